@@ -1,0 +1,1 @@
+"""Serverless model averaging by durable, mass-conserving push-sum gossip."""

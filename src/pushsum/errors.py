@@ -1,0 +1,49 @@
+"""Exceptions, grouped by whose fault they are: the caller's, a remote peer's or the disk's."""
+
+
+class PushsumError(Exception):
+    """Base class of every exception that pushsum raises on purpose."""
+
+
+class InvalidInputError(PushsumError, ValueError):
+    """An argument, tensor or file is invalid. Nothing was changed."""
+
+
+class UpdateConflictError(InvalidInputError):
+    """The `update_id` was already used for different data."""
+
+
+class StaleUpdateError(PushsumError):
+    """The update's `base` is older than the staleness limit. Nothing was saved."""
+
+
+class CredentialsError(InvalidInputError):
+    """Credentials are missing, malformed, expired, revoked or issued by another swarm."""
+
+
+class PeerUnavailableError(PushsumError, ConnectionError):
+    """The call may or may not have reached the peer. Retry it with the same `update_id`."""
+
+
+class PeerStateError(PushsumError):
+    """The peer's state forbids the call, for example an update after `leave`."""
+
+
+class PeerTimeoutError(PushsumError, TimeoutError):
+    """The call did not finish within `timeout_s`. The peer and its disk are intact."""
+
+
+class ProtocolError(PushsumError):
+    """A remote peer sent malformed or oversized data. Only that connection is closed."""
+
+
+class StorageError(PushsumError):
+    """The data directory cannot be read or written. A running peer stops."""
+
+
+class DirectoryInUseError(StorageError):
+    """Another peer holds the lock on the data directory."""
+
+
+class CorruptDataError(StorageError):
+    """Saved data fails its checksum or an invariant."""

@@ -1,0 +1,1 @@
+"""The pure protocol core: events in, effects out, no I/O."""

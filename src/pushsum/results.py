@@ -1,0 +1,111 @@
+"""Values that `Peer`, `Client`, `read_holdings` and audits return."""
+
+from dataclasses import dataclass, field
+
+from pushsum.arrays import Tensors
+
+
+@dataclass(frozen=True, slots=True)
+class Estimate:
+    """A peer's estimate of the target, in the shapes and dtypes of the joined model."""
+
+    tensors: Tensors
+    round_index: int
+    # False while the peer is frozen after a restart, catching up, or unmixed for over K rounds.
+    is_current: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    """Proof that an update is on disk. The peer's contribution grew by `scale * delta`."""
+
+    update_id: str
+    # 1 for the peer's first update, 2 for the next, and so on.
+    update_index: int
+    round_index: int
+    # 1.0 unless the update was submitted with `as_step=True`.
+    scale: float
+    digest: str
+
+
+@dataclass(frozen=True, slots=True)
+class JoinReceipt:
+    """Proof of the join. `adopted_tensors` is what the peer contributed in place of its own model."""
+
+    weight: float
+    adopted_tensors: Tensors | None
+
+
+@dataclass(frozen=True, slots=True)
+class Holdings:
+    """Everything that one data directory holds, pending and owed mass included."""
+
+    mass: Tensors
+    weight: float
+    # `weight` exactly, in units of 2**-64.
+    weight_units: int
+
+
+@dataclass(frozen=True, slots=True)
+class Status:
+    """A peer's state at one instant."""
+
+    peer_id: str
+    address: str | None
+    # One of "joining", "frozen", "active", "suspending", "suspended", "leaving" and "left".
+    phase: str
+    round_index: int
+    round_period_s: float
+    is_current: bool
+    is_stale: bool
+    is_leaf: bool
+    parameter_count: int
+    joined_weight: float
+    weight: float
+    owed_weight: float
+    # Running means over recent partners: their joined weight, and the weight that they hold.
+    mean_joined_weight: float
+    mean_partner_weight: float
+    join_copy_count: int
+    update_count: int
+    # The `update_index` of the last update that has been mixed with another peer.
+    mixed_update_index: int
+    rounds_since_mix: float
+    # How often this data directory turned out to be an old copy.
+    rollback_count: int
+    staged_share_count: int
+    unacknowledged_share_count: int
+    contact_count: int
+    connection_count: int
+    # Why the last connection was refused (another swarm, schema or protocol version), if one was.
+    last_refusal: str | None
+    # Event totals since this process opened the peer. A counter that is absent is zero.
+    counters: dict[str, int] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class AuditReport:
+    """The weight ledger of a set of disks. Sums are exact; each is rounded to float only for this report."""
+
+    peer_count: int
+    joined_weight: float
+    # Weight on the audited disks or in flight between them, less `owed_weight`.
+    live_weight: float
+    # Derived from the audited disks' records of everyone else, never as joined minus live.
+    departed_weight: float
+    in_flight_weight: float
+    # Shares that are unsettled with a disk outside the audit. They are part of `departed_weight`.
+    in_doubt_weight: float
+    in_doubt_share_count: int
+    owed_weight: float
+    # |joined - live - departed|
+    weight_error: float
+    mismatches: tuple[str, ...]
+    # Addresses or directories that could not be read.
+    unreachable: tuple[str, ...]
+    # True if an unreachable peer was heard from within `departure_timeout_s`, so its weight may only be absent.
+    is_provisional: bool
+
+    @property
+    def is_balanced(self) -> bool:
+        return self.weight_error == 0 and not self.mismatches

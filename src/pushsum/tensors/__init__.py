@@ -1,0 +1,1 @@
+"""Tensor schemas, flat-vector arithmetic and share codecs."""
