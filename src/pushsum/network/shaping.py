@@ -1,0 +1,53 @@
+"""Emulation of a slow device or link, for benchmarks and fault tests."""
+
+import math
+from dataclasses import dataclass
+
+from pushsum.errors import InvalidInputError
+
+
+@dataclass(frozen=True, slots=True)
+class Shaping:
+    """Limits that a peer imposes on itself. The protocol is never told about them."""
+
+    # Divides the bandwidth, and multiplies compute time and the period between the exchanges that the peer starts.
+    slowdown: float = 1.0
+    # The limit in each direction, shared by all connections. None is unlimited.
+    bandwidth_bits_per_s: float | None = None
+    # One-way delay of everything that the peer sends.
+    delay_s: float = 0.0
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.slowdown < math.inf:
+            raise InvalidInputError(f"slowdown must be a finite number of at least 1, got {self.slowdown!r}")
+        if self.bandwidth_bits_per_s is not None and not 0 < self.bandwidth_bits_per_s < math.inf:
+            raise InvalidInputError(
+                f"bandwidth_bits_per_s must be a positive finite number, got {self.bandwidth_bits_per_s!r}"
+            )
+        if not 0 <= self.delay_s < math.inf:
+            raise InvalidInputError(f"delay_s must be a non-negative finite number, got {self.delay_s!r}")
+
+
+class RateLimiter:
+    """One direction of an emulated link. Connections take turns on it in pieces of `piece_size_bytes`."""
+
+    # The longest that one piece occupies the link, and so the longest that it delays another connection.
+    _PIECE_DURATION_S = 0.01
+    _MIN_PIECE_SIZE_BYTES = 1024
+
+    def __init__(self, bytes_per_s: float) -> None:
+        self._bytes_per_s = bytes_per_s
+        self._idle_time = 0.0
+        self.piece_size_bytes = max(self._MIN_PIECE_SIZE_BYTES, int(bytes_per_s * self._PIECE_DURATION_S))
+
+    def reserve_bytes(self, byte_count: int, now: float) -> float:
+        """Return the time at which `byte_count` more bytes will have crossed the link."""
+        # A late timer may catch up by one piece; otherwise timer latency would lower the bandwidth.
+        self._idle_time = max(self._idle_time, now - self._PIECE_DURATION_S) + byte_count / self._bytes_per_s
+        return self._idle_time
+
+
+def create_rate_limiter(shaping: Shaping) -> RateLimiter | None:
+    if shaping.bandwidth_bits_per_s is None:
+        return None
+    return RateLimiter(shaping.bandwidth_bits_per_s / 8 / shaping.slowdown)

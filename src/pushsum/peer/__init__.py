@@ -1,0 +1,1 @@
+"""The runtime that joins the protocol, storage and network into a running peer."""

@@ -1,0 +1,77 @@
+"""The methods that `Peer` and `Client` share."""
+
+from typing import TYPE_CHECKING, Protocol
+
+from pushsum.arrays import Tensors
+from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+
+if TYPE_CHECKING:
+    from pushsum.protocol.audit import LedgerReport
+
+DEFAULT_TIMEOUT_S = 60.0
+DEFAULT_SUSPEND_TIMEOUT_S = 20.0
+
+
+class PeerInterface(Protocol):
+    """A running peer, in this process or another. Every method is thread-safe.
+
+    A call to a peer that is closed or unreachable raises `PeerUnavailableError`.
+    """
+
+    def get_estimate(self) -> Estimate:
+        """Return a copy of the peer's current estimate."""
+
+    def submit_update(
+        self,
+        delta: Tensors,
+        *,
+        update_id: str,
+        base: Estimate | None = None,
+        as_step: bool = False,
+        checkpoint: bytes | None = None,
+    ) -> Receipt:
+        """Add `delta` to the peer's contribution, and return once it is on disk.
+
+        A repeated `update_id` returns the first receipt, or raises `UpdateConflictError` if the data differs.
+        `StaleUpdateError` is raised if `base`, the estimate that `delta` was computed from, is too old.
+        With `as_step`, `delta` is scaled so that it moves the estimate by `delta`; see `Receipt.scale`.
+        `checkpoint` is saved atomically with the update, and replaces the previous one.
+        """
+
+    def get_receipt(self, update_id: str) -> Receipt | None:
+        """Return the receipt of a saved update, or None if `update_id` was never saved."""
+
+    def get_join_receipt(self) -> JoinReceipt:
+        """Return the weight that the peer joined with, and the model that it adopted, if any."""
+
+    def get_checkpoint(self) -> bytes | None:
+        """Return the last `checkpoint` passed to `submit_update`."""
+
+    def wait_for_estimate(
+        self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> Estimate:
+        """Return the estimate once it is current and the peer has mixed since the update `mixed_after`."""
+
+    def fetch_partner_estimate(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Estimate:
+        """Download another peer's estimate. No mass or weight moves."""
+
+    def get_status(self) -> Status:
+        """Return the peer's phase, weights and counters."""
+
+    def get_ledger_report(self) -> "LedgerReport":
+        """Return the peer's part of an audit."""
+
+    def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
+        """Hand the mass to other peers and stop. Opening the data directory again resumes.
+
+        On `PeerTimeoutError` the peer keeps running and its disk is intact.
+        """
+
+    def leave(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        """Hand everything to other peers and stop permanently. The contribution stays in the target.
+
+        On `PeerTimeoutError` the peer keeps running and its disk is intact.
+        """
+
+    def close(self) -> None:
+        """Release this object's resources, with no handover. Calling it again has no effect."""
