@@ -1,0 +1,1 @@
+"""Self-contained HTML reports. A running peer never imports this package."""
