@@ -49,8 +49,8 @@ PLOTS = (
 
 def render_plots(timeline: Timeline) -> dict[str, str]:
     """Return an SVG document by title, for each plot that has data."""
-    times = [time_s for points in [*timeline.series.values(), timeline.events] for time_s, _ in points]
-    end_s = max(times, default=0.0) or 1.0
+    times = [time_s for points in timeline.series.values() for time_s, _ in points]
+    end_s = max([*times, *(time_s for time_s, _ in timeline.events)], default=0.0) or 1.0
     documents = {}
     # Event labels are plain text, and the browser's fonts cover more scripts than matplotlib's.
     with rc_context({"text.parse_math": False, "svg.fonttype": "none", "font.size": 9}), warnings.catch_warnings():
