@@ -54,18 +54,24 @@ class Serializer(Generic[T]):
     def decode(self, data: Buffer) -> T:
         """Return the value in `data`. Its arrays and `Buffer` fields alias `data`."""
         view = memoryview(data)
+        return self.decode_ranges(lambda offset, size: view[offset : offset + size], len(view))
+
+    def decode_ranges(self, read: Callable[[int, int], Buffer], total_size: int) -> T:
+        """Return the value in `total_size` bytes of which `read(offset, size)` returns one range."""
         try:
-            offset = _HEADER_LENGTH.size + _HEADER_LENGTH.unpack_from(view)[0]
-            tree, lengths = json.loads(str(view[_HEADER_LENGTH.size : offset], "utf-8"))
+            offset = _HEADER_LENGTH.size + _HEADER_LENGTH.unpack(read(0, _HEADER_LENGTH.size))[0]
+            if offset > total_size:
+                raise ValueError(f"the header declares {offset} bytes, got {total_size}")
+            tree, lengths = json.loads(str(read(_HEADER_LENGTH.size, offset - _HEADER_LENGTH.size), "utf-8"))
             buffers = []
             for length in lengths:
-                if length < 0:
-                    raise ValueError(f"negative buffer length {length}")
                 offset += -offset % _ALIGNMENT
-                buffers.append(view[offset : offset + length])
+                if not 0 <= length <= total_size - offset:
+                    raise ValueError(f"buffer length {length} at offset {offset} is outside {total_size} bytes")
+                buffers.append(memoryview(read(offset, length)))
                 offset += length
-            if offset != len(view):
-                raise ValueError(f"the header declares {offset} bytes, got {len(view)}")
+            if offset != total_size:
+                raise ValueError(f"the header declares {offset} bytes, got {total_size}")
             return typing.cast(T, self._decode(tree, buffers))
         except (ValueError, TypeError, LookupError, OverflowError, RecursionError, struct.error) as error:
             raise DecodeError(f"malformed data: {error!r:.200}") from error

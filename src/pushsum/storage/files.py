@@ -1,0 +1,161 @@
+"""The file operations that the store needs, and their implementation on a POSIX directory.
+
+Every operation reports failure as `OSError`. The simulator supplies another implementation.
+"""
+
+import fcntl
+import os
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal, Protocol
+
+from pushsum.arrays import Buffer
+from pushsum.errors import DirectoryInUseError
+
+# "create" makes an empty file, replacing any file of that name.
+OpenMode = Literal["read", "write", "create"]
+_OPEN_FLAGS = {"read": os.O_RDONLY, "write": os.O_RDWR, "create": os.O_RDWR | os.O_CREAT | os.O_TRUNC}
+_MAX_WRITE_PART_COUNT = os.sysconf("SC_IOV_MAX")
+
+
+class File(Protocol):
+    """An open file. Its content and size are durable only after `sync`."""
+
+    def get_size(self) -> int: ...
+
+    def read(self, offset: int, size: int) -> bytearray:
+        """Return `size` bytes at `offset`, or fewer at the end of the file."""
+
+    def write(self, offset: int, parts: Sequence[Buffer]) -> None:
+        """Write the concatenation of `parts` at `offset`."""
+
+    def truncate(self, size: int) -> None: ...
+
+    def sync(self) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class FileSystem(Protocol):
+    """One flat directory. Creations, renames and deletions are durable only after `sync_directory`."""
+
+    @property
+    def location(self) -> str:
+        """The directory's name in error messages."""
+
+    def lock(self) -> None:
+        """Create the directory if it is missing and lock it, or raise `DirectoryInUseError`."""
+
+    def unlock(self) -> None: ...
+
+    def list_names(self) -> list[str]: ...
+
+    def open_file(self, name: str, mode: OpenMode) -> File: ...
+
+    def rename_file(self, source_name: str, destination_name: str) -> None:
+        """Rename atomically, replacing `destination_name`."""
+
+    def delete_file(self, name: str) -> None: ...
+
+    def sync_directory(self) -> None: ...
+
+
+class LocalFile:
+    """A `File` on a file descriptor."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+
+    def get_size(self) -> int:
+        return os.fstat(self._descriptor).st_size
+
+    def read(self, offset: int, size: int) -> bytearray:
+        data = bytearray(size)
+        filled = 0
+        while filled < size and (count := os.preadv(self._descriptor, [memoryview(data)[filled:]], offset + filled)):
+            filled += count
+        del data[filled:]
+        return data
+
+    def write(self, offset: int, parts: Sequence[Buffer]) -> None:
+        remaining = list(parts)
+        while remaining:
+            count = os.pwritev(self._descriptor, remaining[:_MAX_WRITE_PART_COUNT], offset)
+            offset += count
+            while remaining and count >= len(remaining[0]):
+                count -= len(remaining.pop(0))
+            if count:
+                remaining[0] = memoryview(remaining[0])[count:]
+
+    def truncate(self, size: int) -> None:
+        os.ftruncate(self._descriptor, size)
+
+    def sync(self) -> None:
+        if sys.platform == "darwin" or sys.platform == "ios":
+            # On Apple systems fsync does not flush the drive's write cache.
+            fcntl.fcntl(self._descriptor, fcntl.F_FULLFSYNC)
+        else:
+            os.fdatasync(self._descriptor)
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+class LocalDirectory:
+    """A `FileSystem` on a local directory that only its owner can access."""
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self._path = Path(path).absolute()
+        self._lock_descriptor: int | None = None
+
+    @property
+    def location(self) -> str:
+        return str(self._path)
+
+    def lock(self) -> None:
+        missing_paths = [path for path in (self._path, *self._path.parents) if not path.exists()]
+        self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for path in missing_paths:
+            _sync_path(path.parent)
+        # The lock is on the directory itself, so there is no lock file to delete or to restore from a backup.
+        descriptor = os.open(self._path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            os.fchmod(descriptor, 0o700)
+        except OSError as error:
+            os.close(descriptor)
+            if isinstance(error, BlockingIOError):
+                raise DirectoryInUseError(f"data directory {self._path} is in use by another peer") from None
+            raise
+        self._lock_descriptor = descriptor
+
+    def unlock(self) -> None:
+        if self._lock_descriptor is not None:
+            # Closing alone would keep the lock while a forked child holds a copy of the descriptor.
+            fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)
+            os.close(self._lock_descriptor)
+            self._lock_descriptor = None
+
+    def list_names(self) -> list[str]:
+        return os.listdir(self._path)
+
+    def open_file(self, name: str, mode: OpenMode) -> File:
+        return LocalFile(os.open(self._path / name, _OPEN_FLAGS[mode], 0o600))
+
+    def rename_file(self, source_name: str, destination_name: str) -> None:
+        os.replace(self._path / source_name, self._path / destination_name)
+
+    def delete_file(self, name: str) -> None:
+        os.unlink(self._path / name)
+
+    def sync_directory(self) -> None:
+        _sync_path(self._path)
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,148 @@
+"""An append-only file of checksummed frames that distinguishes a torn tail from corruption.
+
+Fault model. Power loss keeps or reverts each unsynced 512-byte sector independently, and may keep any file size
+since the last sync; reverted bytes past the synced size read as zeros. Independently, any bit may flip.
+
+Two rules ensure that an acknowledged frame is never dropped as a torn tail:
+
+1. The file header holds `synced_size`, which is rewritten after each sync. Any damage below it is corruption.
+2. Power loss can revert that rewrite, so the last synced frames may lie above `synced_size`. There a frame is torn
+   only if one flipped bit cannot explain its damage: its header has both a wrong magic number and a wrong checksum,
+   the file ends inside it, or at least two of its nonzero bytes read as zero.
+"""
+
+import struct
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import xxhash
+
+from pushsum.arrays import Buffer
+from pushsum.errors import CorruptDataError, StorageError
+from pushsum.storage.files import File
+
+FORMAT_VERSION = 1
+_FILE_MAGIC = b"pushsum\n"
+_FRAME_MAGIC = b"\xf7psf"
+# Magic, format version, synced size.
+_FILE_FIELDS = struct.Struct("<8sQQ4x")
+# Payload size, then the count of nonzero bytes and the XXH3-64 of the padded payload.
+_FRAME_FIELDS = struct.Struct("<QQQ")
+# Also the alignment of frames, so that no header spans two sectors.
+_HEADER_SIZE = 32
+# Padding is nonzero, so that the loss of a frame's last sector always zeroes at least two bytes.
+_MIN_PADDING_SIZE = 2
+_CHUNK_SIZE = 1 << 18
+
+
+@dataclass(frozen=True, slots=True)
+class Frame:
+    """The position of a verified payload in its file."""
+
+    offset: int
+    size: int
+
+
+class FrameFile:
+    """Reads and appends frames. On an existing file, exhaust `scan_frames` before any other call."""
+
+    def __init__(self, file: File, path: str) -> None:
+        self.file = file
+        self._path = path
+        self.size = self.synced_size = _HEADER_SIZE
+
+    def scan_frames(self) -> Iterator[Frame]:
+        """Verify and yield each frame, up to the end of the file or a torn tail."""
+        self._read_file_header()
+        file_size = self.file.get_size()
+        while frame := self._verify_frame(file_size):
+            self.size = frame.offset + _get_padded_size(frame.size)
+            yield frame
+        if self.size < self.synced_size:
+            raise self._create_error(f"synced data is missing or overwritten, up to offset {self.synced_size}")
+
+    def repair_tail(self) -> None:
+        """Drop a torn tail, and make every frame before it durable."""
+        self.file.truncate(self.size)
+        # After a failed sync Linux keeps the pages in its cache but marks them clean, so syncing is not enough.
+        for offset in range(self.synced_size, self.size, _CHUNK_SIZE):
+            self.file.write(offset, [self.file.read(offset, min(_CHUNK_SIZE, self.size - offset))])
+        self.sync()
+
+    def append_frame(self, parts: Sequence[Buffer]) -> None:
+        """Append the concatenation of `parts` as one frame, without syncing."""
+        size = sum(map(len, parts))
+        padded_size = _get_padded_size(size)
+        parts = [*parts, b"\xff" * (padded_size - size)]
+        fields = _FRAME_FIELDS.pack(size, *_summarize_parts(parts))
+        self.file.write(self.size, [_FRAME_MAGIC + fields + _compute_header_checksum(fields, self.size), *parts])
+        self.size += _HEADER_SIZE + padded_size
+
+    def sync(self) -> None:
+        self.file.sync()
+        self.write_file_header()
+
+    def write_file_header(self) -> None:
+        """Declare every frame synced. The header itself becomes durable with the next sync."""
+        fields = _FILE_FIELDS.pack(_FILE_MAGIC, FORMAT_VERSION, self.size)
+        self.file.write(0, [fields + _compute_header_checksum(fields, 0)])
+        self.synced_size = self.size
+
+    def _read_file_header(self) -> None:
+        header = self.file.read(0, _HEADER_SIZE)
+        fields, checksum = header[: _FILE_FIELDS.size], header[_FILE_FIELDS.size :]
+        if not header.startswith(_FILE_MAGIC):
+            raise CorruptDataError(
+                f"{self._path} is corrupt or not a pushsum file: it starts with {bytes(header[:8])!r}"
+            )
+        if checksum != _compute_header_checksum(fields, 0):
+            raise self._create_error("the file header fails its checksum")
+        _, version, self.synced_size = _FILE_FIELDS.unpack(fields)
+        if version != FORMAT_VERSION:
+            raise StorageError(
+                f"{self._path} has disk format version {version}; this pushsum reads only version {FORMAT_VERSION}"
+            )
+
+    def _verify_frame(self, file_size: int) -> Frame | None:
+        """Return the frame at `self.size`, or None if it is absent or torn."""
+        header = self.file.read(self.size, _HEADER_SIZE)
+        fields, checksum = header[len(_FRAME_MAGIC) : -4], header[-4:]
+        checks = (header.startswith(_FRAME_MAGIC), checksum == _compute_header_checksum(fields, self.size))
+        if len(header) < _HEADER_SIZE or not any(checks):
+            return None
+        if not all(checks):
+            raise self._create_error("a frame header fails its checksum")
+        size, expected_nonzero_count, expected_hash = _FRAME_FIELDS.unpack(fields)
+        start = self.size + _HEADER_SIZE
+        end = start + _get_padded_size(size)
+        if end > file_size:
+            return None
+        chunks = (self.file.read(offset, min(_CHUNK_SIZE, end - offset)) for offset in range(start, end, _CHUNK_SIZE))
+        nonzero_count, payload_hash = _summarize_parts(chunks)
+        if payload_hash == expected_hash:
+            return Frame(start, size)
+        if nonzero_count <= expected_nonzero_count - _MIN_PADDING_SIZE:
+            return None
+        raise self._create_error(f"a frame of {size} bytes fails its checksum")
+
+    def _create_error(self, reason: str) -> CorruptDataError:
+        return CorruptDataError(f"{self._path} is corrupt at offset {self.size}: {reason}")
+
+
+def _get_padded_size(size: int) -> int:
+    return -(-(size + _MIN_PADDING_SIZE) // _HEADER_SIZE) * _HEADER_SIZE
+
+
+def _compute_header_checksum(fields: Buffer, offset: int) -> bytes:
+    # Seeding with the offset rejects a valid frame that was written to the wrong position.
+    return xxhash.xxh32_digest(fields, seed=offset & 0xFFFFFFFF)
+
+
+def _summarize_parts(parts: Iterable[Buffer]) -> tuple[int, int]:
+    """Return the count of nonzero bytes and the XXH3-64 of the concatenation of `parts`."""
+    nonzero_count, hasher = 0, xxhash.xxh3_64()
+    for part in parts:
+        hasher.update(part)
+        nonzero_count += int(np.count_nonzero(np.frombuffer(part, np.uint8)))
+    return nonzero_count, hasher.intdigest()
