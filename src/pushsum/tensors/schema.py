@@ -200,7 +200,8 @@ def resolve_dtype(name: str) -> np.dtype[Any]:
         # Imported on demand: it has no phone wheels, and only bfloat16 models need it.
         import ml_dtypes
 
-        return np.dtype(ml_dtypes.bfloat16)
+        dtype: np.dtype[Any] = np.dtype(ml_dtypes.bfloat16)
+        return dtype
     return np.dtype(name)
 
 

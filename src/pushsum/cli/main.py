@@ -1,0 +1,54 @@
+"""The command group. Subcommands are imported on demand, so that a peer does not pay for the tools."""
+
+import importlib
+
+import click
+
+from pushsum.cli.output import exit_with_error
+from pushsum.errors import PushsumError
+
+# Summaries are listed here because reading them from the commands would import every one for `--help`.
+COMMAND_SUMMARIES = {
+    "demo": "Train a next-word model on a local swarm while peers crash.",
+    "init": "Create a swarm: its settings and certificate authority.",
+    "enroll": "Write credentials for new devices.",
+    "renew": "Write fresh credentials for enrolled devices.",
+    "revoke": "Revoke the certificates of devices.",
+    "peer": "Run one peer and serve its local API.",
+    "status": "Show the status of a running peer.",
+    "submit": "Save an update from a safetensors file on a running peer.",
+    "export": "Write a running peer's estimate to a safetensors file.",
+    "suspend": "Hand over a peer's mass and stop it until its next start.",
+    "leave": "Hand over everything and remove a peer permanently.",
+    "audit": "Check the weight ledger, over the network or on data directories.",
+    "run": "Run a fault scenario on real processes and check every promise.",
+    "simulate": "Run the protocol in the deterministic fault simulator.",
+    "bench": "Measure rounds, bytes, disk writes, CPU and memory.",
+}
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(COMMAND_SUMMARIES)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMAND_SUMMARIES:
+            return None
+        command: click.Command = importlib.import_module(f"pushsum.cli.{cmd_name}").command
+        return command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl(list(COMMAND_SUMMARIES.items()))
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except PushsumError as error:
+            exit_with_error(error)
+
+
+@click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "show_default": True})
+@click.version_option(package_name="pushsum")
+def main() -> None:
+    """Average a model across devices by durable push-sum gossip, with no server."""

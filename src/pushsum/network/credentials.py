@@ -1,0 +1,195 @@
+"""One device's credentials: its key and certificate, the swarm's authority, revocation list and settings.
+
+The file is TOML whose key and certificate are PEM strings, so OpenSSL reads those directly from it. The authority and
+the revocation list are plain base64, or OpenSSL would take them for part of the certificate chain. This module uses
+only the standard library: every signature is checked by OpenSSL, in a TLS handshake of the device with itself.
+"""
+
+import base64
+import contextlib
+import hashlib
+import logging
+import os
+import ssl
+import time
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+from pushsum.errors import CredentialsError, InvalidInputError
+from pushsum.network.revocations import RevocationList, parse_revocation_list
+from pushsum.settings import SwarmSettings
+from pushsum.toml_files import check_keys, format_settings, parse_settings, read_toml
+
+FORMAT_VERSION = 1
+EXPIRY_WARNING_PERIOD = timedelta(days=30)
+_KEYS = ("format_version", "authority", "revocation_list", "certificate", "private_key", "settings")
+# OpenSSL constants that the ssl module does not name.
+_X509_V_FLAG_NO_CHECK_TIME = 0x200000
+_X509_V_ERR_CERT_REVOKED = 23
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    """What a verified certificate says about its device."""
+
+    name: str
+    serial_number: int
+    valid_from: datetime
+    expires_at: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class Credentials:
+    """A verified credentials file. The private key stays in the file, which must exist while contexts are created."""
+
+    path: Path
+    identity: Identity
+    settings: SwarmSettings
+    # DER encoding.
+    authority_certificate: bytes
+    # The list at the time of issue. A running peer may have learned a newer one.
+    revocation_list: RevocationList
+
+    @property
+    def name(self) -> str:
+        return self.identity.name
+
+    @property
+    def swarm_id(self) -> str:
+        return compute_swarm_id(self.authority_certificate)
+
+    def create_client_context(self) -> ssl.SSLContext:
+        """Return a mutual TLS 1.3 context for dialing. Any enrolled device may answer at any address."""
+        return _create_context(ssl.PROTOCOL_TLS_CLIENT, self.path, self.authority_certificate)
+
+    def create_server_context(self) -> ssl.SSLContext:
+        """Return a mutual TLS 1.3 context for accepting."""
+        return _create_context(ssl.PROTOCOL_TLS_SERVER, self.path, self.authority_certificate)
+
+    def verify_revocation_list(self, data: bytes) -> RevocationList:
+        """Return the DER-encoded list in `data`, or raise `CredentialsError` unless this swarm's authority signed it."""
+        # Imported on demand: it costs memory in every peer, and most never receive a list.
+        import tempfile
+
+        revocation_list = parse_revocation_list(data)
+        client_context = self.create_client_context()
+        client_context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+        try:
+            # OpenSSL accepts a revocation list only as a PEM file.
+            with tempfile.NamedTemporaryFile() as file:
+                file.write(b"-----BEGIN X509 CRL-----\n%b-----END X509 CRL-----\n" % base64.encodebytes(data))
+                file.flush()
+                client_context.load_verify_locations(file.name)
+            _run_handshake(client_context, self.create_server_context())
+        except ssl.SSLError as error:
+            # OpenSSL looks the certificate up only after it has accepted the list's signature.
+            if getattr(error, "verify_code", None) != _X509_V_ERR_CERT_REVOKED:
+                raise CredentialsError(
+                    f"the revocation list is not signed by the authority of swarm {self.swarm_id}: {error}"
+                ) from error
+        return revocation_list
+
+
+def load_credentials(path: str | os.PathLike[str]) -> Credentials:
+    """Return the credentials at `path`, or raise `CredentialsError` if they cannot be used now."""
+    credentials = read_credentials(path)
+    identity, now = credentials.identity, datetime.fromtimestamp(time.time(), UTC)
+    if not identity.valid_from <= now <= identity.expires_at:
+        remedy = f"check the clock, or run `pushsum renew {identity.name}` where the swarm's authority is"
+        problem = "expired" if now > identity.expires_at else "is not valid yet"
+        raise CredentialsError(
+            f"the certificate in {path} {problem}: it is valid from {identity.valid_from} to {identity.expires_at}, "
+            f"and the time is {now:%F %T%z}; {remedy}"
+        )
+    if identity.expires_at - now < EXPIRY_WARNING_PERIOD:
+        logger.warning("the certificate in %s expires at %s; run `pushsum renew`", path, identity.expires_at)
+    if credentials.path.stat().st_mode & 0o077:
+        logger.warning("%s holds a private key but other users can access it; run `chmod 600` on it", path)
+    return credentials
+
+
+def read_credentials(path: str | os.PathLike[str]) -> Credentials:
+    """Return the credentials at `path` after checking the key and the signature, but not the validity period."""
+    try:
+        content = read_toml(path)
+        if (version := content.get("format_version")) != FORMAT_VERSION:
+            raise InvalidInputError(f"{path} has format_version {version!r}, expected {FORMAT_VERSION}")
+        check_keys(content, _KEYS)
+        settings = parse_settings(content["settings"], path)
+        authority_certificate = base64.b64decode(content["authority"], validate=True)
+        revocation_list = parse_revocation_list(base64.b64decode(content["revocation_list"], validate=True))
+        identity = _run_handshake(
+            _create_context(ssl.PROTOCOL_TLS_CLIENT, path, authority_certificate),
+            _create_context(ssl.PROTOCOL_TLS_SERVER, path, authority_certificate),
+        )
+    except InvalidInputError as error:
+        raise CredentialsError(f"invalid credentials (`pushsum enroll` writes them): {error}") from error
+    except (KeyError, TypeError, ValueError, OSError) as error:
+        raise CredentialsError(f"the credentials in {path} are damaged: {error!r}") from error
+    return Credentials(Path(path).absolute(), identity, settings, authority_certificate, revocation_list)
+
+
+def format_credentials(
+    *,
+    comment: str,
+    authority_certificate: bytes,
+    revocation_list: bytes,
+    certificate_pem: str,
+    private_key_pem: str,
+    settings: SwarmSettings,
+) -> str:
+    """Return the content of a credentials file."""
+    return (
+        f"# {comment}\n"
+        f"format_version = {FORMAT_VERSION}\n"
+        f'authority = "{base64.b64encode(authority_certificate).decode()}"\n'
+        f'revocation_list = "{base64.b64encode(revocation_list).decode()}"\n'
+        f'certificate = """\n{certificate_pem}"""\n'
+        f'private_key = """\n{private_key_pem}"""\n'
+        f"\n[settings]\n{format_settings(settings)}"
+    )
+
+
+def compute_swarm_id(authority_certificate: bytes) -> str:
+    return hashlib.sha256(authority_certificate).hexdigest()[:16]
+
+
+def get_remote_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> Identity:
+    """Return the identity at the other end of a finished handshake."""
+    certificate: Any = ssl_object.getpeercert()
+    valid_from, expires_at = (
+        datetime.fromtimestamp(ssl.cert_time_to_seconds(certificate[key]), UTC) for key in ("notBefore", "notAfter")
+    )
+    return Identity(certificate["subject"][0][0][1], int(certificate["serialNumber"], 16), valid_from, expires_at)
+
+
+def _create_context(protocol: ssl._SSLMethod, path: str | os.PathLike[str], authority: bytes) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    context.load_verify_locations(cadata=authority)
+    # The empty password keeps OpenSSL from prompting on the terminal for an encrypted key.
+    context.load_cert_chain(path, password="")
+    if protocol == ssl.PROTOCOL_TLS_SERVER:
+        # asyncio cannot resume sessions, so tickets would only cost bytes and CPU.
+        context.num_tickets = 0
+    return context
+
+
+def _run_handshake(client_context: ssl.SSLContext, server_context: ssl.SSLContext) -> Identity:
+    """Return the server's identity from an in-memory handshake that ignores the clock."""
+    client_context.verify_flags |= _X509_V_FLAG_NO_CHECK_TIME
+    to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(to_client, to_server)
+    server = server_context.wrap_bio(to_server, to_client, server_side=True)
+    for endpoint in (client, server):
+        with contextlib.suppress(ssl.SSLWantReadError):
+            endpoint.do_handshake()
+    client.do_handshake()
+    return get_remote_identity(client)

@@ -1,0 +1,59 @@
+"""Reading the TOML files that users edit, and swarm settings as TOML."""
+
+import difflib
+import json
+import os
+import tomllib
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import fields
+from typing import Any
+
+from pushsum.errors import InvalidInputError
+from pushsum.settings import SwarmSettings
+
+MAX_FILE_SIZE_BYTES = 4 * 2**20
+
+
+def read_toml(path: str | os.PathLike[str]) -> dict[str, Any]:
+    """Return the content of a UTF-8 TOML file, with or without a BOM and with any line endings."""
+    try:
+        with open(path, encoding="utf-8-sig") as file:
+            text = file.read(MAX_FILE_SIZE_BYTES + 1)
+        if len(text) > MAX_FILE_SIZE_BYTES:
+            raise ValueError(f"it exceeds the limit of {MAX_FILE_SIZE_BYTES} bytes")
+        return tomllib.loads(text)
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise InvalidInputError(f"{path} is not UTF-8 text; save it with the UTF-8 encoding ({error})") from error
+    except (ValueError, RecursionError) as error:
+        raise InvalidInputError(f"{path} is not valid TOML: {error}") from error
+
+
+def check_keys(keys: Iterable[str], valid_keys: Collection[str]) -> None:
+    """Raise `InvalidInputError` for the first unknown key, with the closest valid key as a suggestion."""
+    for key in keys:
+        if key not in valid_keys:
+            matches = difflib.get_close_matches(key.lower(), valid_keys, n=1)
+            hint = f"did you mean {matches[0]!r}?" if matches else f"valid keys are {', '.join(valid_keys)}"
+            raise InvalidInputError(f"unknown key {key!r:.100}; {hint}")
+
+
+def parse_settings(values: Mapping[str, Any], source: object) -> SwarmSettings:
+    """Return the settings with `values` in place of the defaults. Errors start with `source`."""
+    try:
+        check_keys(values, [field.name for field in fields(SwarmSettings)])
+        return SwarmSettings(**values)
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{source}: {error}") from error
+
+
+def format_settings(settings: SwarmSettings) -> str:
+    """Return `settings` as commented TOML. TOML has no null, so a setting that is None is commented out."""
+    paragraphs = []
+    for field in fields(settings):
+        value = getattr(settings, field.name)
+        comment = f"# {field.metadata['description']}\n" if "description" in field.metadata else ""
+        assignment = f"# {field.name} =" if value is None else f"{field.name} = {json.dumps(value)}"
+        paragraphs.append(f"{comment}{assignment}\n")
+    return "\n".join(paragraphs)

@@ -1,0 +1,45 @@
+"""Fixtures shared by all test packages."""
+
+import itertools
+
+import pytest
+
+from pushsum.network.authority import create_swarm, enroll_device
+from pushsum.settings import SwarmSettings
+
+
+class SwarmFixture:
+    """A swarm directory that enrolls devices on demand."""
+
+    def __init__(self, directory, settings):
+        self.directory = directory
+        self.settings = settings
+        self.swarm_id = create_swarm(directory, settings)
+        self._indexes = itertools.count()
+
+    def enroll_device(self, name=None):
+        """Return the path of a new device's credentials."""
+        name = name or f"device-{next(self._indexes)}"
+        path = self.directory / f"{name}.credentials"
+        enroll_device(self.directory, name, path)
+        return path
+
+
+@pytest.fixture
+def swarm_factory(tmp_path_factory):
+    """Return a function that creates a `SwarmFixture` from `SwarmSettings` fields. Rounds default to 50 ms."""
+
+    def create_swarm_fixture(**settings):
+        return SwarmFixture(tmp_path_factory.mktemp("swarm"), SwarmSettings(**{"round_period_s": 0.05} | settings))
+
+    return create_swarm_fixture
+
+
+@pytest.fixture
+def swarm(swarm_factory):
+    return swarm_factory()
+
+
+@pytest.fixture
+def credentials_path(swarm):
+    return swarm.enroll_device()
