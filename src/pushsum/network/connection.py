@@ -1,0 +1,261 @@
+"""One TLS connection that carries frames.
+
+TLS runs over memory BIOs, one record at a time. A BIO never shrinks, so this is what keeps an idle connection small.
+Plaintext is decrypted straight into the frame's buffer, and encrypted straight from the caller's buffers.
+"""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+
+from pushsum.arrays import Buffer
+from pushsum.errors import ProtocolError
+from pushsum.network.addresses import connect_socket
+from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
+from pushsum.network.framing import PREAMBLE, FrameReader, FrameWriter
+from pushsum.network.link import Link
+from pushsum.network.pipe import Pipe
+
+_RECORD_SIZE_BYTES = 16 * 1024
+# How long a closed connection may keep sending what was queued, and then wait for the remote end to close.
+_LINGER_TIMEOUT_S = 2.0
+# TLS alerts with which the remote end refuses this end's certificate, by a part of OpenSSL's name for them.
+_CERTIFICATE_ALERTS = {
+    "ALERT_UNKNOWN_CA": "it was issued by another swarm",
+    "ALERT_CERTIFICATE_REVOKED": "it is revoked",
+    "ALERT_CERTIFICATE_EXPIRED": "it has expired",
+    "ALERT_BAD_CERTIFICATE": "it is malformed or not yet valid",
+}
+# OpenSSL's X509_V_ERR_* codes for a chain that does not end at this swarm's authority.
+_OTHER_AUTHORITY_VERIFY_CODES = (2, 7, 18, 19, 20, 21)
+
+_logger = logging.getLogger(__name__)
+
+
+class Connection:
+    """Handshake, then frames, then a lingering close. Any failure ends only this connection."""
+
+    def __init__(
+        self,
+        connection_id: int,
+        link: Link,
+        context: ssl.SSLContext,
+        handshake_timeout_s: float,
+        on_finished: Callable[["Connection"], None],
+    ) -> None:
+        self.connection_id = connection_id
+        self.start_time = link.loop.time()
+        # The common name in the remote certificate. None until the handshake has finished.
+        self.remote_name: str | None = None
+        # True once nothing is left to send on a closed connection.
+        self.is_drained = False
+        self._link = link
+        self._on_finished = on_finished
+        self._incoming = ssl.MemoryBIO()
+        self._outgoing = ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=connection_id < 0)
+        self._reader = FrameReader(link.max_frame_size_bytes)
+        self._writer = FrameWriter()
+        self._pipe: Pipe | None = None
+        self._dial_task: asyncio.Task[None] | None = None
+        self._timer = link.loop.call_later(handshake_timeout_s, self.abort)
+        self._remote_host = ""
+        self._reserved_size_bytes = 0
+        self._next_progress_time = 0.0
+        self._is_closing = self._is_finished = self._has_failed = False
+
+    def dial(self, address: str) -> None:
+        self._dial_task = self._link.loop.create_task(self._connect(address))
+
+    def attach_socket(self, tcp_socket: socket.socket, remote_host: str) -> None:
+        """Take ownership of a connected, non-blocking socket."""
+        self._remote_host = remote_host.removeprefix("::ffff:")
+        self._pipe = Pipe(tcp_socket, self._link, self)
+
+    def send_frame(self, parts: list[Buffer]) -> None:
+        """Queue a frame. `flush` starts sending it."""
+        if self._is_closing:
+            return
+        if self._writer.queued_bytes > self._link.buffer_limit_bytes:
+            self.abort()
+        else:
+            self._writer.add_frame(parts)
+
+    def flush(self) -> None:
+        if self._pipe:
+            self._pipe.flush()
+
+    def close(self) -> None:
+        """Send what is queued and then close, with no further events.
+
+        Input is read and discarded until the remote end closes too. Closing a socket that has unread input would
+        reset the connection, and could destroy the last message or TLS alert.
+        """
+        if self._is_closing:
+            return
+        self._is_closing = True
+        if self.remote_name is None and not self._has_failed and self._writer.queued_bytes <= len(PREAMBLE):
+            self.abort()
+            return
+        self._release_frame()
+        self._timer.cancel()
+        self._timer = self._link.loop.call_later(_LINGER_TIMEOUT_S + self._link.delay_s, self.abort)
+        if self._pipe:
+            self._pipe.set_paused(False)
+            self._pipe.flush()
+
+    def abort(self) -> None:
+        """Release the socket now, and report `Disconnected` unless the connection was already closing."""
+        if self._is_finished:
+            return
+        if not self._is_closing:
+            self._link.emit_event(Disconnected(self.connection_id, None))
+        self._is_closing = self._is_finished = self.is_drained = True
+        self._timer.cancel()
+        if self._dial_task:
+            self._dial_task.cancel()
+        if self._pipe:
+            self._pipe.close()
+            self._pipe = None
+        self._release_frame()
+        self._writer.clear()
+        self._on_finished(self)
+
+    def has_output(self) -> bool:
+        return bool(self._outgoing.pending or (self.remote_name is not None and self._writer.queued_bytes))
+
+    def take_output(self, max_size_bytes: int) -> bytes:
+        records = [self._outgoing.read()] if self._outgoing.pending else []
+        while self.remote_name is not None and self._writer.queued_bytes and max_size_bytes:
+            piece = self._writer.take_piece(min(_RECORD_SIZE_BYTES, max_size_bytes))
+            max_size_bytes -= len(piece)
+            self._tls.write(piece)
+            records.append(self._outgoing.read())
+        return b"".join(records)
+
+    def handle_input(self, data: Buffer) -> None:
+        view = memoryview(data)
+        for offset in range(0, len(view), _RECORD_SIZE_BYTES):
+            if self._has_failed or self._is_finished or (self._is_closing and self.remote_name is not None):
+                return
+            self._incoming.write(view[offset : offset + _RECORD_SIZE_BYTES])
+            self._process_input()
+        if self._reader.is_mid_frame and not self._is_closing:
+            now = self._link.loop.time()
+            if now >= self._next_progress_time:
+                self._next_progress_time = now + self._link.progress_period_s
+                self._link.emit_event(FrameProgressed(self.connection_id))
+        # The preamble of an inbound connection waits for the first reply, unless the connection is refused.
+        if self._outgoing.pending:
+            self.flush()
+
+    def handle_drained(self) -> None:
+        if self._is_closing and not self.is_drained and not self._writer.queued_bytes and self._pipe:
+            self.is_drained = True
+            self._pipe.shut_down_output()
+
+    def handle_end(self) -> None:
+        self.abort()
+
+    async def _connect(self, address: str) -> None:
+        if self._link.delay_s:
+            # The kernel's handshake bypasses the emulated link, so its round trip is added here.
+            await asyncio.sleep(2 * self._link.delay_s)
+        try:
+            tcp_socket, remote_host = await connect_socket(address)
+        except (OSError, ValueError) as error:
+            _logger.debug("cannot connect to %s: %s", address, error)
+            self._dial_task = None
+            self.abort()
+            return
+        self._dial_task = None
+        self.attach_socket(tcp_socket, remote_host)
+        self._process_input()
+        self.flush()
+
+    def _process_input(self) -> None:
+        try:
+            if self.remote_name is None:
+                self._tls.do_handshake()
+                self._finish_handshake()
+            self._read_frames()
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLZeroReturnError:
+            self.abort()
+        except ssl.SSLError as error:
+            # TLS has queued its alert, and encrypts nothing more.
+            self._writer.clear()
+            self._refuse(_describe_tls_error(error))
+        except ProtocolError as error:
+            self._refuse(str(error))
+
+    def _finish_handshake(self) -> None:
+        self._link.counters["handshakes"] += 1
+        self.remote_name = _get_common_name(self._tls)
+        if self.remote_name in self._link.blocked_names:
+            self.abort()
+        elif not self._is_closing:
+            self._timer.cancel()
+            self._link.emit_event(Connected(self.connection_id, self._remote_host))
+
+    def _read_frames(self) -> None:
+        reader = self._reader
+        while not self._is_closing and not reader.pending_size_bytes:
+            if not self._incoming.pending and not self._tls.pending():
+                return
+            buffer = reader.get_buffer()
+            byte_count: int = self._tls.read(len(buffer), buffer)  # type: ignore[arg-type,assignment]
+            if not byte_count:
+                self.abort()
+            elif (frame := reader.advance(byte_count)) is not None:
+                self._reserved_size_bytes = 0
+                self._link.emit_event(FrameReceived(self.connection_id, frame))
+            elif reader.pending_size_bytes:
+                self._reserve_frame()
+
+    def _reserve_frame(self) -> None:
+        size_bytes = self._reader.pending_size_bytes
+        is_reserved = self._link.reserve_frame(size_bytes, self._resume_reading)
+        if is_reserved:
+            self._reserved_size_bytes = size_bytes
+            self._reader.allocate_frame()
+        if self._pipe:
+            self._pipe.set_paused(not is_reserved)
+
+    def _resume_reading(self) -> None:
+        if not self._is_closing:
+            self._reserve_frame()
+            self._process_input()
+
+    def _release_frame(self) -> None:
+        if self._reserved_size_bytes:
+            self._link.release_frame(self._reserved_size_bytes)
+            self._reserved_size_bytes = 0
+            self._reader = FrameReader(self._link.max_frame_size_bytes)
+
+    def _refuse(self, reason: str) -> None:
+        self._has_failed = True
+        if self._is_closing:
+            self.abort()
+        else:
+            self._link.emit_event(Disconnected(self.connection_id, f"{self._remote_host}: {reason}"))
+            self.close()
+
+
+def _get_common_name(tls: ssl.SSLObject) -> str:
+    subject = (tls.getpeercert() or {}).get("subject", ())
+    return next((field[1] for fields in subject for field in fields if field[0] == "commonName"), "")
+
+
+def _describe_tls_error(error: ssl.SSLError) -> str:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        if error.verify_code in _OTHER_AUTHORITY_VERIFY_CODES:
+            return "the remote peer's certificate was issued by another swarm"
+        return f"the remote peer's certificate was refused: {error.verify_message}"
+    for alert, cause in _CERTIFICATE_ALERTS.items():
+        if alert in str(error.reason):
+            return f"the remote peer refused this peer's certificate: {cause}"
+    return f"TLS failed: {error.reason}"

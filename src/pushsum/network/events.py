@@ -1,0 +1,36 @@
+"""What the transport reports. Dials have the caller's positive ids; inbound connections are -1, -2, ..."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class Connected:
+    """The TLS handshake finished. The remote end may still refuse this end's certificate or version."""
+
+    connection_id: int
+    remote_host: str
+
+
+@dataclass(frozen=True, slots=True)
+class FrameReceived:
+    connection_id: int
+    frame: memoryview
+
+
+@dataclass(frozen=True, slots=True)
+class FrameProgressed:
+    """Part of a frame arrived, and the frame is still incomplete."""
+
+    connection_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class Disconnected:
+    """The connection ended or never opened. It is not reported for a connection that the caller closed."""
+
+    connection_id: int
+    # Why either end refused the other. None for an ordinary network failure.
+    refusal: str | None
+
+
+NetworkEvent = Connected | FrameReceived | FrameProgressed | Disconnected

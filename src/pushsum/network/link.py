@@ -1,0 +1,70 @@
+"""State that all connections of one peer share: limits, the emulated link, counters and the event queue."""
+
+import asyncio
+from collections.abc import Callable, Container
+
+from pushsum.network.events import FrameReceived, NetworkEvent
+from pushsum.network.shaping import Shaping, create_rate_limiter
+
+# The most that one system call moves, and so the most work that one connection does before others get a turn.
+PIECE_SIZE_BYTES = 256 * 1024
+# Buffered bytes are limited to this many frames of the maximum size: inbound in total, outbound per connection.
+_MAX_BUFFERED_FRAME_COUNT = 2
+_MIN_BUFFER_LIMIT_BYTES = 8 * 1024 * 1024
+# Small frames have an allowance of their own, so that stalled payloads never delay acknowledgments.
+_SMALL_FRAME_SIZE_BYTES = 16 * 1024
+_SMALL_FRAME_ALLOWANCE_BYTES = 1024 * 1024
+# The memory of the objects that describe one frame. Counting it bounds the number of tiny frames.
+_FRAME_OVERHEAD_BYTES = 512
+
+
+class Link:
+    """One peer's end of the network. Used only on its event loop."""
+
+    def __init__(
+        self, max_frame_size_bytes: int, progress_period_s: float, shaping: Shaping, on_event: Callable[[], None]
+    ) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.max_frame_size_bytes = max_frame_size_bytes
+        self.buffer_limit_bytes = max(_MAX_BUFFERED_FRAME_COUNT * max_frame_size_bytes, _MIN_BUFFER_LIMIT_BYTES)
+        self.progress_period_s = progress_period_s
+        self.delay_s = shaping.delay_s
+        self.send_limiter = create_rate_limiter(shaping)
+        self.receive_limiter = create_rate_limiter(shaping)
+        self.piece_size_bytes = PIECE_SIZE_BYTES
+        if self.send_limiter:
+            self.piece_size_bytes = min(PIECE_SIZE_BYTES, self.send_limiter.piece_size_bytes)
+        self.blocked_names: Container[str] = frozenset()
+        self.counters = {"bytes_sent": 0, "bytes_received": 0, "handshakes": 0}
+        self._events: list[NetworkEvent] = []
+        self._on_event = on_event
+        self._reserved_bytes = 0
+        self._waiters: list[Callable[[], None]] = []
+
+    def emit_event(self, event: NetworkEvent) -> None:
+        self._events.append(event)
+        self._on_event()
+
+    def take_events(self) -> list[NetworkEvent]:
+        """Return the queued events. Their frames stop counting against the inbound limit."""
+        events, self._events = self._events, []
+        for event in events:
+            if isinstance(event, FrameReceived):
+                self.release_frame(len(event.frame))
+        return events
+
+    def reserve_frame(self, size_bytes: int, on_release: Callable[[], None]) -> bool:
+        """Count a frame against the inbound limit. If it does not fit, `on_release` is called when it might."""
+        allowance_bytes = _SMALL_FRAME_ALLOWANCE_BYTES if size_bytes <= _SMALL_FRAME_SIZE_BYTES else 0
+        reserved_bytes = self._reserved_bytes + size_bytes + _FRAME_OVERHEAD_BYTES
+        if reserved_bytes > self.buffer_limit_bytes + allowance_bytes:
+            self._waiters.append(on_release)
+            return False
+        self._reserved_bytes = reserved_bytes
+        return True
+
+    def release_frame(self, size_bytes: int) -> None:
+        self._reserved_bytes -= size_bytes + _FRAME_OVERHEAD_BYTES
+        for waiter in self._waiters:
+            self.loop.call_soon(waiter)
+        self._waiters.clear()

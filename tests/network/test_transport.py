@@ -1,0 +1,320 @@
+import asyncio
+import contextlib
+import functools
+import random
+import socket
+
+import pytest
+
+from pushsum.network import framing, transport
+from pushsum.network.addresses import format_address, open_listener, parse_address
+from pushsum.network.credentials import load_credentials
+from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
+from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
+from pushsum.network.shaping import Shaping
+from pushsum.network.transport import Transport
+
+MAX_FRAME_SIZE_BYTES = 4 * 2**20
+TIMEOUT_S = 30
+
+
+class Endpoint:
+    """A listening transport that keeps its events."""
+
+    def __init__(self, credentials, listener, **options):
+        self.credentials = credentials
+        self.address = format_address(*listener.getsockname()[:2])
+        self.events = []
+        self.event_count = 0
+        self._has_events = asyncio.Event()
+        self.transport = Transport(
+            credentials, max_frame_size_bytes=MAX_FRAME_SIZE_BYTES, on_event=self._handle_event, **options
+        )
+        self.transport.start_accepting(listener)
+
+    def _handle_event(self):
+        self.event_count += 1
+        self._has_events.set()
+
+    async def take_event(self, event_type):
+        while True:
+            self._has_events.clear()
+            self.events += self.transport.take_events()
+            for index, event in enumerate(self.events):
+                if isinstance(event, event_type):
+                    return self.events.pop(index)
+            await self._has_events.wait()
+
+    def send_to(self, address, *frames, connection_id=1):
+        self.transport.dial(connection_id, address)
+        self.transport.send_frames((connection_id, [frame]) for frame in frames)
+
+
+@pytest.fixture
+def open_endpoint(swarm):
+    endpoints = []
+
+    async def open_one(credentials_path=None, host="127.0.0.1", **options):
+        credentials = load_credentials(credentials_path or swarm.enroll_device())
+        endpoints.append(Endpoint(credentials, await open_listener(host, 0), **options))
+        return endpoints[-1]
+
+    open_one.endpoints = endpoints
+    return open_one
+
+
+def run_async(test):
+    """Run a coroutine test, fail it on any error in a loop callback, and close its endpoints."""
+
+    @functools.wraps(test)
+    def wrapper(**arguments):
+        callback_errors = []
+
+        async def main():
+            asyncio.get_running_loop().set_exception_handler(lambda _, context: callback_errors.append(context))
+            try:
+                async with asyncio.timeout(TIMEOUT_S):
+                    await test(**arguments)
+            finally:
+                for endpoint in arguments["open_endpoint"].endpoints:
+                    await endpoint.transport.close()
+
+        asyncio.run(main())
+        assert not callback_errors
+
+    return wrapper
+
+
+@contextlib.asynccontextmanager
+async def connect_stream(endpoint, *, use_tls=True):
+    """Connect with asyncio's own streams, to send what the transport never would."""
+    context = endpoint.credentials.create_client_context() if use_tls else None
+    reader, writer = await asyncio.open_connection(*parse_address(endpoint.address), ssl=context)
+    try:
+        yield reader, writer
+    finally:
+        writer.transport.abort()
+
+
+async def assert_delivers(client, server, connection_id=100):
+    client.send_to(server.address, b"still works", connection_id=connection_id)
+    assert (await server.take_event(FrameReceived)).frame == b"still works"
+
+
+def has_ipv6():
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        return False
+    return True
+
+
+@pytest.mark.parametrize("shaping", [None, Shaping(2, 8e8, 0.005)])
+@run_async
+async def test_frames_arrive_intact_and_in_order_in_both_directions(open_endpoint, shaping):
+    client, server = await open_endpoint(shaping=shaping), await open_endpoint(shaping=shaping)
+    rng = random.Random(0)
+    frames = [rng.randbytes(size) for size in (1, 16_376, 16_384, 16_385, 7, MAX_FRAME_SIZE_BYTES, 300_000)]
+    client.send_to(server.address, *frames)
+    assert await server.take_event(Connected) == Connected(-1, "127.0.0.1")
+    for frame in frames:
+        received = (await server.take_event(FrameReceived)).frame
+        server.transport.send_frames([(-1, [received[:5], b"", received[5:]])])
+        assert (await client.take_event(FrameReceived)).frame == frame
+    assert await server.take_event(FrameProgressed) == FrameProgressed(-1)
+
+
+@run_async
+async def test_counters_equal_the_bytes_that_a_relay_sees(open_endpoint):
+    client, server = await open_endpoint(), await open_endpoint()
+    totals = {"up": 0, "down": 0}
+
+    async def copy_stream(reader, writer, direction):
+        with contextlib.closing(writer):
+            while data := await reader.read(65536):
+                totals[direction] += len(data)
+                writer.write(data)
+
+    async def relay(client_reader, client_writer):
+        server_reader, server_writer = await asyncio.open_connection(*parse_address(server.address))
+        await asyncio.gather(
+            copy_stream(client_reader, server_writer, "up"), copy_stream(server_reader, client_writer, "down")
+        )
+
+    async with await asyncio.start_server(relay, "127.0.0.1", 0) as relay_server:
+        client.send_to(format_address(*relay_server.sockets[0].getsockname()), bytes(100_000))
+        await server.take_event(FrameReceived)
+        server.transport.send_frames([(-1, [b"reply"])])
+        server.transport.close_connection(-1)
+        await client.take_event(Disconnected)
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+    assert totals["up"] > 100_500 and totals["down"] > 500
+    assert client.transport.counters == {"bytes_sent": totals["up"], "bytes_received": totals["down"], "handshakes": 1}
+    assert server.transport.counters == {"bytes_sent": totals["down"], "bytes_received": totals["up"], "handshakes": 1}
+
+
+@run_async
+async def test_close_delivers_frames_queued_during_the_dial(open_endpoint):
+    client, server = await open_endpoint(), await open_endpoint()
+    client.send_to(server.address, b"first", b"last")
+    client.transport.close_connection(1)
+    assert await server.take_event(Disconnected) == Disconnected(-1, None)
+    assert [bytes(event.frame) for event in server.events[1:]] == [b"first", b"last"]
+    assert client.event_count == 0
+
+
+@run_async
+async def test_failed_dials_are_reported_without_a_refusal(open_endpoint):
+    client = await open_endpoint()
+    with socket.socket() as unlistening_socket:
+        unlistening_socket.bind(("127.0.0.1", 0))
+        for connection_id, address in enumerate([format_address(*unlistening_socket.getsockname()), "no port"], 1):
+            client.send_to(address, b"lost", connection_id=connection_id)
+            assert await client.take_event(Disconnected) == Disconnected(connection_id, None)
+
+
+@run_async
+async def test_host_names_are_resolved(open_endpoint):
+    client, server = await open_endpoint(), await open_endpoint()
+    client.send_to(server.address.replace("127.0.0.1", "localhost"))
+    assert await client.take_event(Connected) == Connected(1, "127.0.0.1")
+
+
+@pytest.mark.skipif(not has_ipv6(), reason="this machine has no IPv6 loopback")
+@run_async
+async def test_ipv6_listener_accepts_both_families(open_endpoint):
+    client, server = await open_endpoint(), await open_endpoint(host="::")
+    for connection_id, host in enumerate(["::1", "127.0.0.1"], 1):
+        client.send_to(format_address(host, parse_address(server.address)[1]), connection_id=connection_id)
+        assert (await server.take_event(Connected)).remote_host == host
+
+
+@run_async
+async def test_another_swarm_is_refused_by_name_at_both_ends(open_endpoint, swarm_factory):
+    client, server = await open_endpoint(swarm_factory().enroll_device()), await open_endpoint()
+    client.send_to(server.address, b"secret")
+    assert "another swarm" in (await client.take_event(Disconnected)).refusal
+    assert "another swarm" in (await server.take_event(Disconnected)).refusal
+    assert client.events == server.events == []
+
+
+@run_async
+async def test_another_version_is_refused_by_name_and_told_ours(open_endpoint):
+    server = await open_endpoint()
+    async with connect_stream(server) as (reader, writer):
+        writer.write(MAGIC + bytes([framing.PROTOCOL_VERSION + 1]) + FRAME_HEADER.pack(1) + b"x")
+        refusal = (await server.take_event(Disconnected)).refusal
+        assert f"version {framing.PROTOCOL_VERSION + 1}, this peer uses {framing.PROTOCOL_VERSION}" in refusal
+        assert await reader.read() == PREAMBLE
+    assert not any(isinstance(event, FrameReceived) for event in server.events)
+
+
+@pytest.mark.parametrize(
+    ("data", "use_tls", "expected_refusal"),
+    [
+        (PREAMBLE + FRAME_HEADER.pack(MAX_FRAME_SIZE_BYTES + 1), True, "frame length"),
+        (PREAMBLE + FRAME_HEADER.pack(2**64 - 1), True, "frame length"),
+        (PREAMBLE + FRAME_HEADER.pack(0), True, "frame length"),
+        (b"GET / HTTP/1.1\r\n\r\n", True, "preamble"),
+        (b"GET / HTTP/1.1\r\n\r\n", False, "TLS failed"),
+        (PREAMBLE + FRAME_HEADER.pack(1) + b"x", False, "TLS failed"),
+    ],
+)
+@run_async
+async def test_bad_stream_closes_only_its_own_connection(open_endpoint, data, use_tls, expected_refusal):
+    client, server = await open_endpoint(), await open_endpoint()
+    await assert_delivers(client, server, connection_id=1)
+    async with connect_stream(server, use_tls=use_tls) as (reader, writer):
+        writer.write(data)
+        assert expected_refusal in (await server.take_event(Disconnected)).refusal
+        await reader.read()
+    client.transport.send_frames([(1, [b"again"])])
+    assert (await server.take_event(FrameReceived)).frame == b"again"
+
+
+@run_async
+async def test_silent_handshakes_time_out_at_both_ends(open_endpoint):
+    endpoint = await open_endpoint(handshake_timeout_s=0.05)
+    async with connect_stream(endpoint, use_tls=False) as (reader, _):
+        assert await reader.read() == b""
+    assert await endpoint.take_event(Disconnected) == Disconnected(-1, None)
+    with socket.create_server(("127.0.0.1", 0)) as silent_listener:
+        endpoint.send_to(format_address(*silent_listener.getsockname()))
+        assert await endpoint.take_event(Disconnected) == Disconnected(1, None)
+
+
+@run_async
+async def test_silent_sockets_at_the_handshake_limit_do_not_lock_peers_out(open_endpoint, monkeypatch):
+    monkeypatch.setattr(transport, "MAX_INBOUND_HANDSHAKE_COUNT", 1)
+    client, server = await open_endpoint(), await open_endpoint(handshake_timeout_s=10 * TIMEOUT_S)
+    async with connect_stream(server, use_tls=False) as (reader, _):
+        await assert_delivers(client, server)
+        assert server.events[0] == Disconnected(-1, None)
+        assert await reader.read() == b""
+
+
+@run_async
+async def test_dials_wait_at_the_connection_limit(open_endpoint, monkeypatch):
+    monkeypatch.setattr(transport, "MAX_CONNECTION_COUNT", 1)
+    client, server = await open_endpoint(), await open_endpoint()
+    await assert_delivers(client, server, connection_id=1)
+    client.send_to(server.address, b"second", connection_id=2)
+    await asyncio.sleep(0.1)
+    assert server.transport.counters["handshakes"] == 1
+    client.transport.close_connection(1)
+    assert (await server.take_event(FrameReceived)).frame == b"second"
+
+
+@run_async
+async def test_unread_frames_are_bounded_and_do_not_block_small_ones(open_endpoint):
+    client, server = await open_endpoint(), await open_endpoint()
+    frame = bytes(3 * 2**20)
+    for connection_id in range(1, 7):
+        client.send_to(server.address, frame, connection_id=connection_id)
+    while server.transport.counters["bytes_received"] < 2 * len(frame):
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(0.2)
+    previous_event_count = server.event_count
+    client.send_to(server.address, b"small", connection_id=7)
+    while server.event_count < previous_event_count + 2:
+        await asyncio.sleep(0.01)
+    assert server.transport.counters["bytes_received"] < 3 * len(frame)
+    sizes = [len((await server.take_event(FrameReceived)).frame) for _ in range(7)]
+    assert sorted(sizes) == [5] + [len(frame)] * 6
+
+
+@run_async
+async def test_broken_frames_return_their_share_of_the_inbound_limit(open_endpoint):
+    client, server = await open_endpoint(), await open_endpoint()
+    for _ in range(4):
+        async with connect_stream(server) as (_, writer):
+            writer.write(PREAMBLE + FRAME_HEADER.pack(MAX_FRAME_SIZE_BYTES) + b"partial")
+            await server.take_event(FrameProgressed)
+        assert (await server.take_event(Disconnected)).refusal is None
+    client.send_to(server.address, bytes(MAX_FRAME_SIZE_BYTES))
+    assert len((await server.take_event(FrameReceived)).frame) == MAX_FRAME_SIZE_BYTES
+
+
+@run_async
+async def test_a_remote_that_never_reads_is_disconnected(open_endpoint):
+    server = await open_endpoint()
+    async with connect_stream(server):
+        await server.take_event(Connected)
+        server.transport.send_frames([(-1, [bytes(MAX_FRAME_SIZE_BYTES)])] * 8)
+        assert await server.take_event(Disconnected) == Disconnected(-1, None)
+
+
+@run_async
+async def test_blocked_peers_are_cut_and_refused_in_both_directions(open_endpoint):
+    client, server, other = await open_endpoint(), await open_endpoint(), await open_endpoint()
+    await assert_delivers(client, server, connection_id=1)
+    server.transport.set_blocked_peers({client.credentials.name})
+    assert await client.take_event(Disconnected) == Disconnected(1, None)
+    client.send_to(server.address, b"blocked", connection_id=2)
+    assert await client.take_event(Disconnected) == Disconnected(2, None)
+    server.send_to(client.address, b"blocked", connection_id=3)
+    assert await client.take_event(Disconnected) == Disconnected(-1, None)
+    assert not any(isinstance(event, FrameReceived) for event in client.events)
+    await assert_delivers(other, server)
+    server.transport.set_blocked_peers(set())
+    await assert_delivers(client, server)
