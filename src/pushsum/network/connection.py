@@ -13,10 +13,12 @@ from collections.abc import Callable
 from pushsum.arrays import Buffer
 from pushsum.errors import ProtocolError
 from pushsum.network.addresses import connect_socket
+from pushsum.network.credentials import Identity, get_remote_identity
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
 from pushsum.network.framing import PREAMBLE, FrameReader, FrameWriter
 from pushsum.network.link import Link
 from pushsum.network.pipe import Pipe
+from pushsum.network.revocation_gossip import is_revocation_frame
 
 _RECORD_SIZE_BYTES = 16 * 1024
 # How long a closed connection may keep sending what was queued, and then wait for the remote end to close.
@@ -51,6 +53,7 @@ class Connection:
         self.remote_name: str | None = None
         # True once nothing is left to send on a closed connection.
         self.is_drained = False
+        self._remote_identity: Identity | None = None
         self._link = link
         self._on_finished = on_finished
         self._incoming = ssl.MemoryBIO()
@@ -106,12 +109,12 @@ class Connection:
             self._pipe.set_paused(False)
             self._pipe.flush()
 
-    def abort(self) -> None:
+    def abort(self, refusal: str | None = None) -> None:
         """Release the socket now, and report `Disconnected` unless the connection was already closing."""
         if self._is_finished:
             return
         if not self._is_closing:
-            self._link.emit_event(Disconnected(self.connection_id, None))
+            self._link.emit_event(Disconnected(self.connection_id, refusal))
         self._is_closing = self._is_finished = self.is_drained = True
         self._timer.cancel()
         if self._dial_task:
@@ -122,6 +125,15 @@ class Connection:
         self._release_frame()
         self._writer.clear()
         self._on_finished(self)
+
+    def apply_revocation_list(self) -> None:
+        """Cut the connection if the peer's new list revokes either end, and otherwise announce the list."""
+        if self._remote_identity is None:
+            return
+        if reason := self._link.revocations.describe_revocation(self._remote_identity):
+            self.abort(f"{self._remote_host}: {reason}")
+        else:
+            self._send_revocation_frame(self._link.revocations.create_announcement())
 
     def has_output(self) -> bool:
         return bool(self._outgoing.pending or (self.remote_name is not None and self._writer.queued_bytes))
@@ -194,11 +206,19 @@ class Connection:
 
     def _finish_handshake(self) -> None:
         self._link.counters["handshakes"] += 1
-        self.remote_name = _get_common_name(self._tls)
+        self._remote_identity = get_remote_identity(self._tls)
+        self.remote_name = self._remote_identity.name
+        revocations = self._link.revocations
         if self.remote_name in self._link.blocked_names:
             self.abort()
+        elif reason := revocations.describe_revocation(self._remote_identity):
+            # A revoked device gets none of the queued frames, only the list that tells it why.
+            self._writer = FrameWriter()
+            self._writer.add_frame(revocations.create_list_frame())
+            self._refuse(reason)
         elif not self._is_closing:
             self._timer.cancel()
+            self._send_revocation_frame(revocations.create_announcement())
             self._link.emit_event(Connected(self.connection_id, self._remote_host))
 
     def _read_frames(self) -> None:
@@ -212,9 +232,18 @@ class Connection:
                 self.abort()
             elif (frame := reader.advance(byte_count)) is not None:
                 self._reserved_size_bytes = 0
-                self._link.emit_event(FrameReceived(self.connection_id, frame))
+                if is_revocation_frame(frame):
+                    self._link.release_frame(len(frame))
+                    self._send_revocation_frame(self._link.revocations.handle_frame(frame))
+                else:
+                    self._link.emit_event(FrameReceived(self.connection_id, frame))
             elif reader.pending_size_bytes:
                 self._reserve_frame()
+
+    def _send_revocation_frame(self, parts: list[Buffer] | None) -> None:
+        if parts:
+            self.send_frame(parts)
+            self._link.loop.call_soon(self.flush)
 
     def _reserve_frame(self) -> None:
         size_bytes = self._reader.pending_size_bytes
@@ -243,11 +272,6 @@ class Connection:
         else:
             self._link.emit_event(Disconnected(self.connection_id, f"{self._remote_host}: {reason}"))
             self.close()
-
-
-def _get_common_name(tls: ssl.SSLObject) -> str:
-    subject = (tls.getpeercert() or {}).get("subject", ())
-    return next((field[1] for fields in subject for field in fields if field[0] == "commonName"), "")
 
 
 def _describe_tls_error(error: ssl.SSLError) -> str:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Container
 
 from pushsum.network.events import FrameReceived, NetworkEvent
+from pushsum.network.revocation_gossip import RevocationGossip
 from pushsum.network.shaping import Shaping, create_rate_limiter
 
 # The most that one system call moves, and so the most work that one connection does before others get a turn.
@@ -22,7 +23,12 @@ class Link:
     """One peer's end of the network. Used only on its event loop."""
 
     def __init__(
-        self, max_frame_size_bytes: int, progress_period_s: float, shaping: Shaping, on_event: Callable[[], None]
+        self,
+        max_frame_size_bytes: int,
+        progress_period_s: float,
+        shaping: Shaping,
+        revocations: RevocationGossip,
+        on_event: Callable[[], None],
     ) -> None:
         self.loop = asyncio.get_running_loop()
         self.max_frame_size_bytes = max_frame_size_bytes
@@ -35,6 +41,7 @@ class Link:
         if self.send_limiter:
             self.piece_size_bytes = min(PIECE_SIZE_BYTES, self.send_limiter.piece_size_bytes)
         self.blocked_names: Container[str] = frozenset()
+        self.revocations = revocations
         self.counters = {"bytes_sent": 0, "bytes_received": 0, "handshakes": 0}
         self._events: list[NetworkEvent] = []
         self._on_event = on_event

@@ -12,6 +12,7 @@ from pushsum.network.connection import Connection
 from pushsum.network.credentials import Credentials
 from pushsum.network.events import NetworkEvent
 from pushsum.network.link import Link
+from pushsum.network.revocation_gossip import RevocationGossip
 from pushsum.network.shaping import Shaping
 
 # Above either limit, new inbound connections wait in the kernel's backlog.
@@ -43,9 +44,12 @@ class Transport:
         on_event: Callable[[], None],
         progress_period_s: float = 1.0,
         shaping: Shaping | None = None,
+        revocations: RevocationGossip | None = None,
         handshake_timeout_s: float = HANDSHAKE_TIMEOUT_S,
     ) -> None:
-        self._link = Link(max_frame_size_bytes, progress_period_s, shaping or Shaping(), on_event)
+        revocations = revocations or RevocationGossip(credentials)
+        revocations.on_change = self._apply_revocation_list
+        self._link = Link(max_frame_size_bytes, progress_period_s, shaping or Shaping(), revocations, on_event)
         self._client_context = credentials.create_client_context()
         self._server_context = credentials.create_server_context()
         self._handshake_timeout_s = handshake_timeout_s
@@ -114,6 +118,10 @@ class Transport:
                 connection.abort()
         # Cancelled dials close their sockets in the next iteration of the loop.
         await asyncio.sleep(0)
+
+    def _apply_revocation_list(self) -> None:
+        for connection in list(self._connections.values()):
+            connection.apply_revocation_list()
 
     def _add_connection(self, connection_id: int) -> Connection:
         context = self._server_context if connection_id < 0 else self._client_context
