@@ -170,6 +170,10 @@ def get_remote_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> Identity:
 def _create_context(protocol: ssl._SSLMethod, path: str | os.PathLike[str], authority: bytes) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        # Some systems prefer P-384, which triples a handshake's CPU time for no gain with P-256 certificates.
+        # Later versions keep their defaults, which include a post-quantum group.
+        context.set_ecdh_curve("prime256v1")
     context.check_hostname = False
     context.verify_mode = ssl.CERT_REQUIRED
     context.verify_flags |= ssl.VERIFY_X509_STRICT
