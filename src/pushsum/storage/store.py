@@ -1,0 +1,258 @@
+"""A peer's data directory: one state file, a marker and archive blobs.
+
+The state file's first frame is a snapshot, and each later frame is one batch of records, which is therefore atomic.
+A new snapshot replaces the whole file by a rename, so no combination of files can present an older state.
+"""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from pushsum.arrays import Buffer
+from pushsum.errors import CorruptDataError, StorageError
+from pushsum.protocol.effects import Effects
+from pushsum.protocol.records import Record
+from pushsum.protocol.state import STATE_SERIALIZER, PeerState
+from pushsum.protocol.transitions import apply_record, estimate_replay_cost
+from pushsum.serialization import DecodeError, Serializer
+from pushsum.storage.files import FileSystem, OpenMode
+from pushsum.storage.frames import Frame, FrameFile
+
+T = TypeVar("T")
+STATE_NAME = "peer.state"
+# An empty file that proves that the directory has held a state file.
+MARKER_NAME = "peer.marker"
+_TEMPORARY_NAME = "peer.partial"
+_BLOB_PREFIX = "peer.blob."
+_BATCH_SERIALIZER: Serializer[list[Record]] = Serializer(list[Record])
+
+
+@dataclass(frozen=True, slots=True)
+class SnapshotPolicy:
+    """When to replace the log by a snapshot. Higher limits save disk writes and cost disk space and recovery time."""
+
+    # Snapshots add 1 / max_log_ratio to the bytes written, and the file grows to 1 + max_log_ratio snapshots.
+    max_log_ratio: float = 8.0
+    # In passes over the model; this bounds recovery time when records are small but costly to replay.
+    max_replay_cost: float = 400.0
+    # A shorter log is never replaced, since a snapshot costs two syncs however small the model is.
+    min_log_bytes: int = 1 << 20
+
+    def is_due(self, snapshot_bytes: int, log_bytes: int, replay_cost: float) -> bool:
+        is_over_limit = log_bytes >= self.max_log_ratio * snapshot_bytes or replay_cost >= self.max_replay_cost
+        return is_over_limit and log_bytes >= self.min_log_bytes
+
+
+class Store:
+    """Saves and recovers one peer's state, and implements `Archive`. Not thread-safe.
+
+    The outcome of a failed write or sync is unknown, so after one `StorageError` every call but `close` raises.
+    """
+
+    def __init__(self, files: FileSystem, policy: SnapshotPolicy | None = None) -> None:
+        self.counters = {"disk_bytes_written": 0, "syncs": 0, "snapshots": 0}
+        self._files = files
+        self._policy = policy or SnapshotPolicy()
+        self._log: FrameFile | None = None
+        self._snapshot_bytes = 0
+        self._replay_cost = 0.0
+        self._blob_names: set[str] = set()
+        self._obsolete_blob_names: set[str] = set()
+        self._failure: str | None = None
+        with _translate_errors(files):
+            files.lock()
+
+    def recover(self) -> PeerState | None:
+        """Return the saved state, now durable, or None if the directory has never held one."""
+        with self._guard_failure():
+            names = self._files.list_names()
+            if not _has_state(self._files, names):
+                return None
+            self._log = _open_frames(self._files, STATE_NAME, "write")
+            state, self._snapshot_bytes, self._replay_cost = _replay_log(self._files, self._log)
+            self._blob_names = {name.removeprefix(_BLOB_PREFIX) for name in names if name.startswith(_BLOB_PREFIX)}
+            for name in sorted(self._blob_names):
+                with self._open_blob(name):
+                    pass
+            self._log.repair_tail()
+            if _TEMPORARY_NAME in names:
+                self._files.delete_file(_TEMPORARY_NAME)
+            # The previous process may have stopped between renaming a file and syncing the directory.
+            self._sync_directory()
+            if MARKER_NAME not in names:
+                self._create_marker()
+            return state
+
+    def create(self, state: PeerState) -> None:
+        """Save the first snapshot durably."""
+        with self._guard_failure():
+            if _has_state(self._files, self._files.list_names()):
+                raise StorageError(f"data directory {self._files.location} already holds a peer")
+            self._write_snapshot(state)
+            self._create_marker()
+
+    def save(self, effects: Effects, state: PeerState) -> None:
+        """Save `effects.records` atomically, and durably if `effects.must_sync`. `state` must include them."""
+        with self._guard_failure():
+            log = self._log
+            if log is None:
+                raise StorageError("save was called before recover or create")
+            if effects.records:
+                parts = _BATCH_SERIALIZER.encode(effects.records)
+                self._replay_cost += sum(estimate_replay_cost(state, record) for record in effects.records)
+                log_bytes = log.size - self._snapshot_bytes + sum(map(len, parts))
+                if self._policy.is_due(self._snapshot_bytes, log_bytes, self._replay_cost):
+                    log = self._write_snapshot(state)
+                else:
+                    self._append_frame(log, parts)
+            if effects.must_sync and log.synced_size < log.size:
+                log.sync()
+                self.counters["syncs"] += 1
+            while self._obsolete_blob_names and log.synced_size == log.size:
+                name = min(self._obsolete_blob_names)
+                self._files.delete_file(_BLOB_PREFIX + name)
+                self._obsolete_blob_names.remove(name)
+                self._blob_names.remove(name)
+
+    def save_blob(self, name: str, parts: list[Buffer]) -> None:
+        with self._guard_failure():
+            self._replace_file(_BLOB_PREFIX + name, parts).file.close()
+            self._blob_names.add(name)
+            self._obsolete_blob_names.discard(name)
+
+    def load_blob(self, name: str) -> Buffer:
+        with self._guard_failure(), self._open_blob(name) as (frames, frame):
+            return frames.file.read(frame.offset, frame.size)
+
+    def retain_blobs(self, names: set[str]) -> None:
+        """Delete the other blobs once the log is next synced: until then the saved state may refer to them."""
+        self._obsolete_blob_names = self._blob_names - names
+
+    def close(self) -> None:
+        """Sync the log unless the store has failed, and release the lock. Closing again does nothing."""
+        log, self._log = self._log, None
+        has_failed, self._failure = self._failure is not None, "it is closed"
+        with _translate_errors(self._files), contextlib.ExitStack() as cleanup:
+            cleanup.callback(self._files.unlock)
+            if log is not None:
+                cleanup.callback(log.file.close)
+                if not has_failed and log.synced_size < log.size:
+                    log.sync()
+
+    def _write_snapshot(self, state: PeerState) -> FrameFile:
+        # A snapshot deletes the only other copy of the state, so it must not be damaged.
+        state.verify()
+        old_log, self._log = self._log, self._replace_file(STATE_NAME, STATE_SERIALIZER.encode(state))
+        if old_log is not None:
+            old_log.file.close()
+        self._snapshot_bytes, self._replay_cost = self._log.size, 0.0
+        self.counters["snapshots"] += 1
+        return self._log
+
+    def _replace_file(self, name: str, parts: Sequence[Buffer]) -> FrameFile:
+        """Atomically and durably replace `name` by a file of one frame, and return that file open."""
+        frames = FrameFile(self._files.open_file(_TEMPORARY_NAME, "create"), f"{self._files.location}/{name}")
+        try:
+            self._append_frame(frames, parts)
+            frames.write_file_header()
+            frames.file.sync()
+            self.counters["syncs"] += 1
+            self._files.rename_file(_TEMPORARY_NAME, name)
+            self._sync_directory()
+        except BaseException:
+            frames.file.close()
+            raise
+        return frames
+
+    def _append_frame(self, frames: FrameFile, parts: Sequence[Buffer]) -> None:
+        old_size = frames.size
+        frames.append_frame(parts)
+        self.counters["disk_bytes_written"] += frames.size - old_size
+
+    def _create_marker(self) -> None:
+        self._files.open_file(MARKER_NAME, "create").close()
+        self._sync_directory()
+
+    def _sync_directory(self) -> None:
+        self._files.sync_directory()
+        self.counters["syncs"] += 1
+
+    @contextlib.contextmanager
+    def _open_blob(self, name: str) -> Iterator[tuple[FrameFile, Frame]]:
+        if name not in self._blob_names:
+            raise CorruptDataError(f"{self._files.location}/{_BLOB_PREFIX}{name} is missing")
+        frames = _open_frames(self._files, _BLOB_PREFIX + name, "read")
+        with contextlib.closing(frames.file):
+            yield frames, _get_first_frame(self._files, frames.scan_frames())
+
+    @contextlib.contextmanager
+    def _guard_failure(self) -> Iterator[None]:
+        if self._failure is not None:
+            raise StorageError(f"the store of {self._files.location} is unusable: {self._failure}")
+        try:
+            with _translate_errors(self._files):
+                yield
+        except BaseException as error:
+            self._failure = str(error) or repr(error)
+            raise
+
+
+def read_state(files: FileSystem) -> PeerState:
+    """Return the saved state without locking or writing anything."""
+    with _translate_errors(files):
+        if not _has_state(files, files.list_names()):
+            raise StorageError(f"{files.location} is not a peer's data directory: it has no {STATE_NAME}")
+        log = _open_frames(files, STATE_NAME, "read")
+        with contextlib.closing(log.file):
+            return _replay_log(files, log)[0]
+
+
+@contextlib.contextmanager
+def _translate_errors(files: FileSystem) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise StorageError(f"cannot use data directory {files.location}: {error.strerror or error}") from error
+
+
+def _has_state(files: FileSystem, names: list[str]) -> bool:
+    if STATE_NAME not in names and MARKER_NAME in names:
+        raise CorruptDataError(
+            f"{files.location}/{STATE_NAME} is missing; restore it, or delete the directory to join as a new peer"
+        )
+    return STATE_NAME in names
+
+
+def _open_frames(files: FileSystem, name: str, mode: OpenMode) -> FrameFile:
+    return FrameFile(files.open_file(name, mode), f"{files.location}/{name}")
+
+
+def _get_first_frame(files: FileSystem, frames: Iterator[Frame]) -> Frame:
+    if (frame := next(frames, None)) is None:
+        raise CorruptDataError(f"a file in {files.location} has no frame")
+    return frame
+
+
+def _replay_log(files: FileSystem, log: FrameFile) -> tuple[PeerState, int, float]:
+    """Return the verified state, the size of its snapshot and the replay cost of the records after it."""
+    frames = log.scan_frames()
+    try:
+        state = _decode_frame(STATE_SERIALIZER, log, _get_first_frame(files, frames))
+        snapshot_bytes = log.size
+        replay_cost = sum(_replay_batch(state, _decode_frame(_BATCH_SERIALIZER, log, frame)) for frame in frames)
+    except DecodeError as error:
+        raise CorruptDataError(f"{files.location}/{STATE_NAME} is corrupt before offset {log.size}: {error}") from error
+    state.verify()
+    return state, snapshot_bytes, replay_cost
+
+
+def _replay_batch(state: PeerState, records: list[Record]) -> float:
+    for record in records:
+        apply_record(state, record)
+    return sum(estimate_replay_cost(state, record) for record in records)
+
+
+def _decode_frame(serializer: Serializer[T], log: FrameFile, frame: Frame) -> T:
+    # Each array gets its own allocation, so that a long-lived one does not keep the whole frame in memory.
+    return serializer.decode_ranges(lambda offset, size: log.file.read(frame.offset + offset, size), frame.size)
