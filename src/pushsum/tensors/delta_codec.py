@@ -1,0 +1,86 @@
+"""Entropy coding of small differences, for a receiver that has no side information.
+
+Each lattice index is split by its frame's divisor into a quotient and a nearly uniform remainder. Remainders are
+packed as they are. Quotients take four bits, and pairs of them are Huffman-coded, which halves both zlib's time and
+the rounding loss of a prefix code. A quotient that does not fit is stored separately. See docs/share-codec.md.
+"""
+
+import struct
+import zlib
+
+import numpy as np
+
+from pushsum.arrays import Array, Bounds, Buffer, Float32Array, Float64Array
+from pushsum.errors import ProtocolError
+from pushsum.tensors.grid import cast_values, iterate_grids, read_steps
+from pushsum.tensors.packing import MAX_RADIX, Reader, compress_bytes, pack_digits, unpack_digits
+
+_DIVISOR = struct.Struct("<I")
+_BIAS = 7
+_ESCAPE = 15
+_SAMPLE_COUNT = 512
+# The divisor brings the 90th percentile of the magnitudes down to this quotient.
+_TYPICAL_QUOTIENT = 4
+
+
+def encode_deltas(values: Array, bounds: Bounds, steps: Float64Array) -> tuple[bytes, Float32Array]:
+    """Round `values` to multiples of `steps`. Return the payload and exactly what `decode_deltas` makes of it."""
+    points, effective_steps = cast_values(values, bounds, steps)
+    parts = [effective_steps.tobytes()]
+    for frame, grid in iterate_grids(bounds, effective_steps, 0.0):
+        indexes = grid.compute_indexes(points[frame])
+        grid.write_points(indexes, points[frame])
+        parts += _encode_indexes(indexes)
+    return b"".join(parts), points
+
+
+def decode_deltas(payload: Buffer, bounds: Bounds) -> Float32Array:
+    """Return the finite values in `payload`, or raise ProtocolError."""
+    reader = Reader(payload)
+    steps = read_steps(reader, bounds)
+    points = np.empty(bounds[-1], np.float32)
+    for frame, grid in iterate_grids(bounds, steps, 0.0):
+        grid.write_points(_decode_indexes(reader, frame.stop - frame.start), points[frame])
+    reader.check_exhausted()
+    return points
+
+
+def _encode_indexes(indexes: Array) -> list[bytes]:
+    # An odd stride does not lock onto the columns of a matrix whose width is a power of two.
+    sample = np.sort(np.abs(indexes[:: len(indexes) // _SAMPLE_COUNT | 1]))
+    divisor = min(MAX_RADIX, max(1, -(-int(sample[len(sample) * 9 // 10]) // _TYPICAL_QUOTIENT)))
+    quotients, remainders = indexes, b""
+    if divisor > 1:
+        shifted = indexes + divisor // 2
+        quotients = shifted // divisor
+        shifted -= quotients * divisor
+        remainders = pack_digits(shifted, divisor)
+    half = (len(indexes) + 1) // 2
+    symbols = np.zeros(2 * half, np.uint8)
+    symbols[: len(indexes)] = (quotients + _BIAS).view(np.uint32).clip(0, _ESCAPE)
+    outliers = quotients[np.flatnonzero(symbols == _ESCAPE)]
+    zigzag = (outliers << 1) ^ (outliers >> 31)
+    return [
+        _DIVISOR.pack(divisor),
+        compress_bytes(symbols[:half] * 16 + symbols[half:], zlib.Z_HUFFMAN_ONLY),
+        compress_bytes(zigzag.view(np.uint8).reshape(-1, 4).T, zlib.Z_RLE),
+        remainders,
+    ]
+
+
+def _decode_indexes(reader: Reader, count: int) -> Array:
+    (divisor,) = reader.read_struct(_DIVISOR)
+    if not 1 <= divisor <= MAX_RADIX:
+        raise ProtocolError(f"expected a divisor between 1 and {MAX_RADIX}, got {divisor}")
+    pairs = reader.read_compressed((count + 1) // 2)
+    symbols = np.concatenate([pairs // 16, pairs & 15])[:count]
+    indexes = symbols.astype(np.int32)
+    indexes -= _BIAS
+    escapes = np.flatnonzero(symbols == _ESCAPE)
+    zigzag = reader.read_compressed(4 * len(escapes)).reshape(4, -1).T.flatten().view("<u4")
+    indexes[escapes] = ((zigzag >> 1) ^ -(zigzag & 1)).view(np.int32)
+    if divisor > 1:
+        indexes *= divisor
+        indexes += unpack_digits(reader, count, divisor)
+        indexes -= divisor // 2
+    return indexes

@@ -1,0 +1,223 @@
+"""One pass of modulo coding over one frame.
+
+Before a pass, the receiver knows each index modulo its block's *known modulus* (1 at first) and has a guess of the
+quotient. The pass sends that quotient modulo the block's *modulus*, and the receiver picks the candidate nearest to
+its guess. What remains unknown is the *wrap count*, the quotient by both moduli. Optional parity checks and an
+optional repair table over the wrap counts correct the candidates that were wrong.
+"""
+
+import struct
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from pushsum.arrays import Array, Float32Array
+from pushsum.errors import ProtocolError
+from pushsum.tensors import parity_code, repair_table
+from pushsum.tensors.grid import BLOCK_SIZE, count_blocks
+from pushsum.tensors.packing import MAX_RADIX, Reader, compress_bytes, compute_packed_size, pack_digits, unpack_digits
+
+RAW = 0
+MAX_MODULUS = MAX_RADIX
+_PER_BLOCK = -1
+_MODULUS = struct.Struct("<i")
+_WIDTHS = struct.Struct("<HH")
+
+# One number for a whole frame, which is faster, or an int32 column with one for each block.
+Moduli = Any
+
+
+@dataclass(frozen=True)
+class PassPlan:
+    """The sender's choices. A block of modulus RAW is sent as int32 indexes. A width of 0 omits that code."""
+
+    moduli: Moduli
+    parity_width: int = 0
+    table_width: int = 0
+
+
+@dataclass(frozen=True)
+class CodedPass:
+    """A validated pass, whose fields alias the payload."""
+
+    plan: PassPlan
+    residues: memoryview
+    parities: Array
+    cells: Array
+
+
+@dataclass(frozen=True)
+class PassResult:
+    indexes: Array
+    # How far the guess is above the chosen candidate. Its sign breaks ties in the next pass.
+    residuals: Float32Array
+    # Whether the repair table shows that at most a few indexes are wrong.
+    is_close: bool
+
+
+def collapse_moduli(moduli: Array) -> Moduli:
+    """Return flat per-block `moduli` as Moduli."""
+    return int(moduli[0]) if (moduli == moduli[0]).all() else moduli.astype(np.int32)[:, None]
+
+
+def write_moduli(moduli: Moduli) -> bytes:
+    if isinstance(moduli, int):
+        return _MODULUS.pack(moduli)
+    return _MODULUS.pack(_PER_BLOCK) + compress_bytes(moduli.view(np.uint8).T)
+
+
+def read_moduli(reader: Reader, size: int, lowest: int, highest: int) -> Moduli:
+    (moduli,) = reader.read_struct(_MODULUS)
+    extremes = moduli, moduli
+    if moduli == _PER_BLOCK:
+        moduli = reader.read_compressed(4 * count_blocks(size)).reshape(4, -1).T.copy().view("<i4")
+        extremes = moduli.min(), moduli.max()
+    if extremes[0] < lowest or extremes[1] > highest:
+        raise ProtocolError(f"expected moduli between {lowest} and {highest}, got {extremes[0]} to {extremes[1]}")
+    return moduli
+
+
+def split_blocks(values: Array) -> Array:
+    """Return flat `values` with one block a row. The last row is padded with zeros, in a copy."""
+    if len(values) > BLOCK_SIZE and (padding := -len(values) % BLOCK_SIZE):
+        values = np.concatenate([values, np.zeros(padding, values.dtype)])
+    return values.reshape(count_blocks(len(values)), -1)
+
+
+def combine_moduli(known: Moduli, moduli: Moduli) -> Moduli:
+    """Return the known moduli after a pass. Raw blocks restart at 1, since their indexes are certain."""
+    return collapse_moduli(np.maximum(np.multiply(known, moduli, dtype=np.int64), 1).ravel())
+
+
+def encode_pass(indexes: Array, known: Moduli, plan: PassPlan) -> list[bytes]:
+    """Return the pass over the int32 `indexes` of a frame."""
+    size = len(indexes)
+    known, divisors = _replace_raw(known, plan.moduli), _replace_raw(plan.moduli, plan.moduli)
+    blocks = split_blocks(indexes)
+    quotients = blocks if _is_one(known) else blocks // known
+    wrap_counts = quotients // divisors
+    residues = wrap_counts * divisors
+    np.subtract(quotients, residues, out=residues)
+    parts = [write_moduli(plan.moduli), _WIDTHS.pack(plan.parity_width, plan.table_width)]
+    for modulus, rows, count in _group_blocks(plan.moduli, size):
+        digits = (blocks if modulus == RAW else residues)[rows].ravel()[:count]
+        parts.append(digits.tobytes() if modulus == RAW else pack_digits(digits, modulus))
+    wrap_counts = wrap_counts.ravel()[:size]
+    if plan.parity_width:
+        parts.append(np.packbits(parity_code.compute_parities(wrap_counts, plan.parity_width)).tobytes())
+    if plan.table_width:
+        parts.append(repair_table.build_table(wrap_counts, plan.table_width).tobytes())
+    return parts
+
+
+def read_pass(reader: Reader, size: int) -> CodedPass:
+    """Validate and return the pass over a frame of `size` values. Decoding it cannot fail."""
+    plan = PassPlan(read_moduli(reader, size, RAW, MAX_MODULUS), *reader.read_struct(_WIDTHS))
+    if 0 < min(plan.parity_width or size, plan.table_width or size) < repair_table.compute_min_width(size):
+        raise ProtocolError(f"widths {plan.parity_width} and {plan.table_width} are too small for {size} values")
+    residue_size = sum(
+        4 * count if modulus == RAW else compute_packed_size(count, modulus)
+        for modulus, _, count in _group_blocks(plan.moduli, size)
+    )
+    return CodedPass(
+        plan,
+        reader.read_bytes(residue_size),
+        reader.read_array("u1", plan.parity_width and -(-parity_code.count_checks(plan.parity_width) // 8)),
+        reader.read_array("<u2", plan.table_width and repair_table.count_cells(plan.table_width)),
+    )
+
+
+def decode_pass(coded: CodedPass, guesses: Array, fractions: Float32Array, known: Moduli) -> PassResult:
+    """Decode a frame against int32 `guesses` plus `fractions`, in units of `known`. Both arrays are overwritten."""
+    size, plan = len(guesses), coded.plan
+    known, divisors = _replace_raw(known, plan.moduli), _replace_raw(plan.moduli, plan.moduli)
+    quotients, residuals = split_blocks(guesses), split_blocks(fractions)
+    residues = _unpack_residues(coded, quotients, size)
+    remainders = None
+    if not _is_one(known):
+        quotients, remainders = _divide(quotients, known)
+    # From here on, `quotients` is the guess minus the residue, whose nearest multiple of the modulus is the candidate.
+    quotients -= residues
+    wrap_counts = quotients + (divisors - 1) // 2
+    if not isinstance(divisors, int):
+        wrap_counts += (residuals > 0) & (divisors % 2 == 0)
+    elif divisors % 2 == 0:
+        wrap_counts += residuals > 0
+    wrap_counts //= divisors
+    multiples = wrap_counts * divisors
+    quotients -= multiples
+    residuals += quotients.astype(np.float32)
+    is_close = _correct_wrap_counts(coded, wrap_counts, residuals, divisors, size)
+    indexes = np.multiply(wrap_counts, divisors, out=multiples)
+    indexes += residues
+    if remainders is not None:
+        indexes *= known
+        indexes += remainders
+    return PassResult(indexes.ravel()[:size], residuals.ravel()[:size], is_close)
+
+
+def _correct_wrap_counts(coded: CodedPass, blocks: Array, residuals: Array, divisors: Moduli, size: int) -> bool:
+    """Correct the wrap counts in `blocks`, and return whether the repair table shows few errors or none."""
+    plan, wrap_counts = coded.plan, blocks.ravel()[:size]
+    if plan.parity_width:
+        syndrome = parity_code.compute_parities(wrap_counts, plan.parity_width)
+        syndrome ^= np.unpackbits(coded.parities, count=len(syndrome))
+        # For normal differences, the log-likelihood ratio is proportional to the distance from the wrap boundary.
+        closeness = np.abs(residuals)
+        closeness *= np.float32(-2 * parity_code.MAX_RELIABILITY) / np.asarray(divisors, np.float32)
+        closeness.clip(-parity_code.MAX_RELIABILITY, 0, out=closeness)
+        reliabilities = closeness.astype(np.int8).ravel()[:size]
+        reliabilities += parity_code.MAX_RELIABILITY
+        flips = parity_code.find_flips(reliabilities, syndrome, plan.parity_width, plan.table_width)
+        wrap_counts[flips] += np.sign(residuals.ravel()[flips]).astype(np.int32)
+    if not plan.table_width:
+        return False
+    cells = coded.cells - repair_table.build_table(wrap_counts, plan.table_width)
+    positions, errors = repair_table.peel_errors(cells, plan.table_width, size)
+    # The matches in an overloaded table are mostly false.
+    if 2 * np.count_nonzero(cells) > len(cells):
+        return False
+    np.add.at(wrap_counts, positions, errors)
+    return bool(np.count_nonzero(cells) <= count_blocks(size))
+
+
+def _unpack_residues(coded: CodedPass, guesses: Array, size: int) -> Array:
+    """Return the residues in the shape of `guesses`, whose raw blocks are replaced by their indexes."""
+    reader = Reader(coded.residues)
+    if isinstance(coded.plan.moduli, int) and coded.plan.moduli != RAW:
+        return split_blocks(unpack_digits(reader, size, coded.plan.moduli))
+    residues = np.zeros_like(guesses)
+    for modulus, rows, count in _group_blocks(coded.plan.moduli, size):
+        digits = reader.read_array("<i4", count) if modulus == RAW else unpack_digits(reader, count, modulus)
+        padded = np.concatenate([digits, np.zeros(-count % guesses.shape[1], np.int32)])
+        (guesses if modulus == RAW else residues)[rows] = padded.reshape(-1, guesses.shape[1])
+    return residues
+
+
+def _group_blocks(moduli: Moduli, size: int) -> Iterator[tuple[int, Any, int]]:
+    """Yield each distinct modulus in ascending order, with the rows and the value count of its blocks."""
+    if isinstance(moduli, int):
+        yield moduli, slice(None), size
+        return
+    for modulus in sorted(set(moduli.ravel().tolist())):
+        rows = np.flatnonzero(moduli == modulus)
+        yield modulus, rows, len(rows) * BLOCK_SIZE - (-size % BLOCK_SIZE if rows[-1] == len(moduli) - 1 else 0)
+
+
+def _divide(dividends: Array, divisors: Moduli) -> tuple[Array, Array]:
+    # np.divmod has no SIMD loop.
+    quotients = dividends // divisors
+    return quotients, dividends - quotients * divisors
+
+
+def _replace_raw(values: Moduli, moduli: Moduli) -> Moduli:
+    """Return `values` with 1 for each raw block."""
+    if isinstance(moduli, int):
+        return 1 if moduli == RAW else values
+    return collapse_moduli(np.where(moduli == RAW, 1, values).ravel())
+
+
+def _is_one(moduli: Moduli) -> bool:
+    return isinstance(moduli, int) and moduli == 1
