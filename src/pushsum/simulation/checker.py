@@ -5,6 +5,7 @@ staged, and compares them with the peer's after every step. A share is debited a
 staged, and credited at most once, only while its debit exists. Together these imply that the total is conserved.
 """
 
+import copy
 import dataclasses
 from collections import Counter
 from dataclasses import dataclass, field
@@ -20,6 +21,8 @@ from pushsum.protocol.state import STATE_SERIALIZER, PeerState
 from pushsum.results import Receipt
 
 MASS_TOLERANCE = 1e-12
+# A documented limit: for a fork more starts ago than this, a peer owes the exact weight but an estimated mass.
+_EXACT_DEBT_START_COUNT = 4
 
 
 class PromiseViolationError(Exception):
@@ -64,7 +67,7 @@ class Version:
 
     held: Amount
     has_joined: bool
-    # The hash of the serialized state, or None while the directory has no state.
+    # The hash of the serialized state. 0 stands for a directory with no state, and None for one that is unknown.
     digest: int | None = None
     receipts: dict[str, Receipt] = field(default_factory=dict)
     staged_ids: frozenset[ShareId] = frozenset()
@@ -119,10 +122,10 @@ class Checker:
         """Track a new disk whose first snapshot, `state`, is about to be written."""
         nothing = Amount(0, np.zeros(len(member.model)))
         joined = Version(nothing if adopt else member.compute_contribution(member.model), has_joined=not adopt)
-        history = History(name, member, [Version(nothing, has_joined=False), joined])
+        history = History(name, member, [Version(nothing, has_joined=False, digest=0), joined])
         self.histories.append(history)
         self._check_holdings(history, state)
-        joined.digest = _compute_digest(state)
+        self.remember_state(history, state)
         return history
 
     def add_copy(self, name: str, member: Member, version: Version) -> History:
@@ -134,11 +137,16 @@ class Checker:
     def check_step(self, history: History, batch: list[records.Record], state: PeerState) -> None:
         """Check `state` after a step that produced `batch`, before that is saved."""
         if batch:
-            history.versions.append(dataclasses.replace(history.current, digest=_compute_digest(state)))
+            history.versions.append(copy.copy(history.current))
+            history.current.digest = None
             for record in batch:
                 self.record_counts[type(record).__name__] += 1
                 self._apply_record(history, record, state)
         self._check_holdings(history, state)
+
+    def remember_state(self, history: History, state: PeerState) -> None:
+        """Allow recovery to return exactly `state`. This is costly, and needed only if the peer may stop here."""
+        history.current.digest = history.current.digest or _compute_digest(state)
 
     def mark_synced(self, history: History) -> None:
         del history.versions[:-1]
@@ -151,7 +159,7 @@ class Checker:
 
     def check_recovery(self, history: History, state: PeerState | None) -> None:
         """Check the `state` that a stopped peer's disk holds, and forget the versions that it lost."""
-        digest = None if state is None else _compute_digest(state)
+        digest = 0 if state is None else _compute_digest(state)
         lost_commits = history.current.committed_ids
         while history.versions and history.current.digest != digest:
             history.versions.pop()
@@ -180,6 +188,9 @@ class Checker:
         if not (error := np.abs(mass - expected.mass).max()) <= MASS_TOLERANCE * self.magnitude:
             raise PromiseViolationError("mass", f"{history.name} is off by {error:.3g} of {self.magnitude:.3g}")
 
+    def get_committed_ids(self) -> set[ShareId]:
+        return {share_id for history in self.histories for share_id in history.current.committed_ids}
+
     def _is_committed(self, share_id: ShareId) -> bool:
         return any(share_id in history.current.committed_ids for history in self.histories)
 
@@ -206,7 +217,7 @@ class Checker:
             case records.ShareCredited():
                 self._credit_share(history, record.share_id)
             case records.RolledBack():
-                self._roll_back(history, state.ledger.chain[0].incarnation)
+                self._roll_back(history, record, state)
 
     def _stage_share(self, version: Version, share_id: ShareId, state: PeerState) -> None:
         version.staged_ids |= {share_id}
@@ -235,8 +246,8 @@ class Checker:
             for start in version.starts
         )
 
-    def _roll_back(self, history: History, incarnation: int) -> None:
-        version, member = history.current, history.member
+    def _roll_back(self, history: History, record: records.RolledBack, state: PeerState) -> None:
+        version, member, incarnation = history.current, history.member, state.ledger.chain[0].incarnation
         version.rollbacks |= {incarnation}
         rollbacks = {fork for other in self.histories if other.member is member for fork in other.current.rollbacks}
         require(
@@ -246,8 +257,11 @@ class Checker:
         )
         index = [start.incarnation for start in version.starts].index(incarnation)
         owed = version.starts[index].owed
+        if len(state.ledger.chain) > _EXACT_DEBT_START_COUNT:
+            owed = Amount(owed.weight, record.owed_mass.copy())
         version.held -= owed
-        version.starts = version.starts[index:]
+        # What is written off now cannot be owed again for a later fork.
+        version.starts = tuple(dataclasses.replace(start, owed=start.owed - owed) for start in version.starts[index:])
 
 
 def _compute_digest(state: PeerState) -> int:

@@ -53,6 +53,8 @@ class Device:
         self.node: CheckedNode | None = None
         # What the disk holds while no process is running.
         self.stopped_state: PeerState | None = None
+        # Once cleared, the process stops only between steps and with its log synced or cached.
+        self.may_crash = True
         self._on_stop = on_stop
         self._crash_kind = "kill"
         self._crash_countdown = 0
@@ -74,11 +76,12 @@ class Device:
         self.run_guarded(self._open, config, initial_state)
 
     def arm_crash(self, kind: str, operation_count: int) -> None:
-        """Crash before the `operation_count`-th next disk operation or send; 0 disarms."""
+        """Crash before the `operation_count`-th next disk operation or send."""
         self._crash_kind, self._crash_countdown = kind, operation_count
 
     def pass_crash_point(self, operation: str) -> None:
-        if self._crash_countdown == 0 or (operation == "send" and self._crash_kind in _ERROR_NUMBERS):
+        is_exempt = operation == "send" and self._crash_kind in _ERROR_NUMBERS
+        if self._crash_countdown == 0 or is_exempt or not self.may_crash:
             return
         self._crash_countdown -= 1
         if self._crash_countdown == 0:
@@ -100,6 +103,8 @@ class Device:
         """End the process, if there is one, and check what the disk holds."""
         self.world.scheduler.log_event(self.history.name, "stop", f"is_power_lost={is_power_lost}")
         if self.node is not None:
+            if not self.may_crash:
+                self.checker.remember_state(self.history, self.node.core.state)
             self.node.stop(is_power_lost=is_power_lost)
             self.node = None
         self._crash_countdown = 0
@@ -114,6 +119,13 @@ class Device:
         """The peer has told its client that it holds nothing, so power loss must not change that."""
         self.stop(is_power_lost=self.world.rng.random() < 0.5)
         self.checker.check_handover(self.history)
+
+    def describe_state(self) -> str:
+        if self.node is None:
+            return "stopped"
+        state = self.node.core.state
+        details = (self.node.core.get_status(self.node.now), state.holding, state.held, state.contacts, state.incoming)
+        return "\n    ".join(map(str, (*details, state.outgoing, state.ledger.build_lineage())))
 
     def _open(self, config: NodeConfig, initial_state: PeerState | None) -> None:
         store = Store(self.disk, self.options.snapshot_policy)
@@ -163,7 +175,7 @@ class CheckedNode(Node):
     def _run_batched(self, action: Callable[..., None], arguments: tuple[Any, ...]) -> None:
         action(*arguments)
         rng = self._world.rng
-        if rng.random() < self._device.options.batch_probability:
+        if self._device.may_crash and rng.random() < self._device.options.batch_probability:
             delay_s = 0.01 * rng.random() * self._world.settings.round_period_s
             self._scheduler.call_later(delay_s, self.run_step, lambda: None)
         else:
@@ -175,6 +187,8 @@ class CheckedNode(Node):
             for record in effects.records:
                 self._scheduler.log_event(history.name, "  log and sync" if effects.must_sync else "  log", record)
         checker.check_step(history, effects.records, self.core.state)
+        if self._device.may_crash:
+            checker.remember_state(history, self.core.state)
         super()._save_effects(effects)
         if effects.must_sync:
             checker.mark_synced(history)

@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 
 from pushsum.simulation.checker import PromiseViolationError
-from pushsum.simulation.final_checks import check_healed_swarm
+from pushsum.simulation.final_checks import check_departed_weight, check_healed_swarm
 from pushsum.simulation.scheduler import Scheduler
 from pushsum.simulation.swarm import FAULTS, Swarm
 
@@ -85,16 +85,24 @@ def _heal_swarm(swarm: Swarm) -> int:
     swarm.heal()
     round_count, has_passed = 0, False
     while True:
+        due_share_ids = swarm.checker.get_committed_ids()
         swarm.scheduler.run_for(_CHECK_INTERVAL_ROUNDS * swarm.settings.round_period_s)
         round_count += _CHECK_INTERVAL_ROUNDS
         swarm.replace_first_seed()
+        check_departed_weight(swarm)
         try:
-            check_healed_swarm(swarm)
+            check_healed_swarm(swarm, due_share_ids)
         except PromiseViolationError:
             if round_count >= MAX_HEALING_ROUND_COUNT:
+                for device in swarm.devices.values():
+                    swarm.scheduler.log_event(device.history.name, "final state", device.describe_state())
                 raise
             has_passed = False
         else:
             if has_passed:
-                return round_count
+                break
             has_passed = True
+    # Stopping replays each log once more, including what healing added to it.
+    for device in list(swarm.devices.values()):
+        device.stop()
+    return round_count

@@ -4,8 +4,8 @@ import itertools
 
 import numpy as np
 
-from pushsum.protocol.audit import build_ledger_report, compute_audit, format_peer_id
-from pushsum.protocol.state import PeerState
+from pushsum.protocol.audit import LedgerReport, build_ledger_report, compute_audit
+from pushsum.protocol.shares import ShareId
 from pushsum.simulation.checker import MASS_TOLERANCE, Amount, History, require
 from pushsum.simulation.swarm import Swarm
 
@@ -13,12 +13,46 @@ TARGET_ERROR = 1e-3
 _UNITS_PER_WEIGHT = 2**64
 
 
-def check_healed_swarm(swarm: Swarm) -> None:
-    """Raise PromiseViolationError unless the swarm has reached its final state."""
+def check_healed_swarm(swarm: Swarm, due_share_ids: set[ShareId]) -> None:
+    """Raise PromiseViolationError unless the swarm has reached its final state and `due_share_ids` have settled."""
     _check_convergence(swarm)
     _check_forks(swarm)
-    _check_settlement(swarm)
-    _check_audit(swarm)
+    _check_settlement(swarm, due_share_ids)
+    reports = _build_reports(swarm)
+    # Clones that have not spent anything yet are rightly reported as a mismatch.
+    if len({report.peer_id for report in reports}) == len(reports):
+        audit = compute_audit(reports)
+        require(audit.is_balanced, "audit", f"{audit.mismatches} in {audit}")
+
+
+def check_departed_weight(swarm: Swarm) -> None:
+    """Unless a disk was copied, the audit must at any instant report exactly what is held and what was lost."""
+    checker, live = swarm.checker, _get_live_histories(swarm)
+    if any(history.member.started_copy_count for history in checker.histories):
+        return
+    credited_ids = {share_id for history in checker.histories for share_id in history.current.credited_ids}
+    open_ids = checker.get_committed_ids() - credited_ids
+    in_flight_ids = {share_id for history in live for share_id in history.current.committed_ids & open_ids}
+    in_flight_ids &= {share_id for history in live for share_id in history.current.staged_ids}
+    live_weight = sum(history.current.held.weight for history in live)
+    live_weight += sum(checker.shares[share_id].weight for share_id in in_flight_ids)
+    lost_weight = sum(checker.shares[share_id].weight for share_id in open_ids - in_flight_ids)
+    reports = _build_reports(swarm)
+    recorded_ids = {peer_id for report in reports for peer_id in report.joins}
+    for device in swarm.departed_devices:
+        version, state = device.history.current, device.state
+        lost_weight += version.held.weight
+        is_recorded = state is not None and build_ledger_report(state).peer_id in recorded_ids
+        if version.has_joined and not is_recorded:
+            # Every copy of this join was destroyed, so the audit counts it neither as joined nor as departed.
+            lost_weight -= device.history.member.units
+    audit, expected = compute_audit(reports), (live_weight / _UNITS_PER_WEIGHT, lost_weight / _UNITS_PER_WEIGHT)
+    is_correct = audit.is_balanced and (audit.live_weight, audit.departed_weight) == expected
+    require(is_correct, "audit", f"expected live and departed weights of {expected}, got {audit}")
+
+
+def _build_reports(swarm: Swarm) -> list[LedgerReport]:
+    return [build_ledger_report(device.state) for device in swarm.devices.values() if device.state]
 
 
 def _get_live_histories(swarm: Swarm) -> list[History]:
@@ -61,48 +95,13 @@ def _check_forks(swarm: Swarm) -> None:
             )
 
 
-def _check_settlement(swarm: Swarm) -> None:
+def _check_settlement(swarm: Swarm, due_share_ids: set[ShareId]) -> None:
     """Every committed share must be credited, unless the disk of one end was lost or copied."""
     intact = _get_live_histories(swarm) + [d.history for d in swarm.departed_devices if d.state and d.state.has_left]
     intact = [history for history in intact if history.member.started_copy_count == 0]
     for sender, receiver in itertools.permutations(intact, 2):
-        share_ids = (sender.current.committed_ids & receiver.current.staged_ids) - receiver.current.credited_ids
+        share_ids = due_share_ids & sender.current.committed_ids & receiver.current.staged_ids
+        share_ids -= receiver.current.credited_ids
         require(not share_ids, "settlement", f"{sorted(share_ids)} from {sender.name} never reached {receiver.name}")
-    for history in intact:
-        for share_id in history.current.committed_ids:
-            is_staged = any(share_id in other.current.staged_ids for other in swarm.checker.histories)
-            require(is_staged, "saved", f"{share_id}, committed by {history.name}, is on no receiver's disk")
-
-
-def _check_audit(swarm: Swarm) -> None:
-    states: list[PeerState] = [device.state for device in swarm.devices.values() if device.state]
-    reports = [build_ledger_report(state) for state in states]
-    if len({report.peer_id for report in reports}) < len(reports):
-        # Clones that have not spent anything yet are rightly reported as a mismatch.
-        return
-    audit = compute_audit(reports)
-    require(audit.is_balanced, "audit", str(audit))
-    held_weight = sum(history.current.held.weight for history in _get_live_histories(swarm))
-    if any(history.member.started_copy_count for history in swarm.checker.histories):
-        is_correct = audit.in_flight_weight != 0 or audit.live_weight == held_weight / _UNITS_PER_WEIGHT
-        require(is_correct, "audit", f"the disks hold {held_weight / _UNITS_PER_WEIGHT}: {audit}")
-        return
-    histories = swarm.checker.histories
-    credited_ids = {share_id for history in histories for share_id in history.current.credited_ids}
-    open_ids = {share_id for history in histories for share_id in history.current.committed_ids} - credited_ids
-    lost_weight = sum(swarm.checker.shares[share_id].weight for share_id in open_ids)
-    recorded_ids = {peer_id for report in reports for peer_id in report.joins}
-    for device in swarm.departed_devices:
-        lost_weight += device.history.current.held.weight
-        is_recorded = (
-            device.state and device.state.ledger.chain and format_peer_id(device.state.ledger.peer_id) in recorded_ids
-        )
-        if device.history.current.has_joined and not is_recorded:
-            # Every copy of this join was destroyed, so the audit counts it neither as joined nor as departed.
-            lost_weight -= device.history.member.units
-    require(
-        (audit.live_weight, audit.departed_weight)
-        == (held_weight / _UNITS_PER_WEIGHT, lost_weight / _UNITS_PER_WEIGHT),
-        "audit",
-        f"the disks hold {held_weight / _UNITS_PER_WEIGHT} and {lost_weight / _UNITS_PER_WEIGHT} was lost: {audit}",
-    )
+    staged_ids = {share_id for history in swarm.checker.histories for share_id in history.current.staged_ids}
+    require(due_share_ids <= staged_ids, "saved", f"committed shares {due_share_ids - staged_ids} are on no disk")

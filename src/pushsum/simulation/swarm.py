@@ -20,6 +20,7 @@ from pushsum.tensors.schema import TensorSchema
 
 MAX_HOST_COUNT = 8
 SLOWDOWN = 10.0
+_LINK_BYTES_PER_ROUND = 25e6
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,7 +38,8 @@ class Swarm:
         self.rng = rng = random.Random(seed)
         self.scheduler = scheduler
         self.checker = Checker()
-        self.settings = _draw_settings(rng)
+        self._slow_fraction = rng.choice((0, 0, 0, 0.3))
+        self.settings = _draw_settings(rng, has_slow_peers=self._slow_fraction > 0)
         self.devices: dict[str, Device] = {}
         self.departed_devices: list[Device] = []
         self.is_healed = False
@@ -45,7 +47,10 @@ class Swarm:
         shapes = {f"tensor{index}": rng.choice((1, 3, 16, 70, 300)) for index in range(rng.randint(1, 3))}
         self.schema = TensorSchema.from_tensors({name: np.zeros(size) for name, size in shapes.items()})
         period_s = self.settings.round_period_s
-        links = LinkModel(round_trip_s=period_s * rng.choice((0.005, 0.005, 0.03)), progress_interval_s=0.1 * period_s)
+        # An uncompressed share takes this many rounds on a fast link.
+        share_rounds = rng.choice((0.001, 0.05, 0.5))
+        model_scale = share_rounds * _LINK_BYTES_PER_ROUND / (4 * max(self.schema.size, 64))
+        links = LinkModel(period_s * rng.choice((0.005, 0.005, 0.03)), 0.1 * period_s, model_scale)
         self.network = Network(scheduler, rng, links)
         self._world = World(scheduler, self.network, rng, self.settings)
         self._options = DeviceOptions(SnapshotPolicy(rng.choice((0.5, 2.0, 8.0)), 400.0, 0), rng.choice((0.0, 0.3)))
@@ -61,7 +66,7 @@ class Swarm:
         self.network.faults = None
         self.network.set_blocked_routes(set())
         for device in list(self.devices.values()):
-            device.arm_crash("kill", 0)
+            device.may_crash = False
             self._restart(device)
             if device.node is not None:
                 device.node.resume()
@@ -151,10 +156,9 @@ class Swarm:
 
     def _draw_configs(self) -> dict[str, NodeConfig]:
         rng = self.rng
-        # An uncompressed share takes this many rounds on a fast link.
-        bytes_per_s = 4 * self.schema.size / (rng.choice((0.001, 0.05, 0.5)) * self.settings.round_period_s)
-        slow_fraction, dial_only_fraction = rng.choice((0, 0, 0.3)), rng.choice((0, 0, 0.5))
-        slowdowns = [SLOWDOWN if rng.random() < slow_fraction else 1.0 for _ in range(MAX_HOST_COUNT)]
+        bytes_per_s = _LINK_BYTES_PER_ROUND / self.settings.round_period_s
+        dial_only_fraction = rng.choice((0, 0, 0.5))
+        slowdowns = [SLOWDOWN if rng.random() < self._slow_fraction else 1.0 for _ in range(MAX_HOST_COUNT)]
         hosts = [Host(f"host{index}", bytes_per_s / slowdown) for index, slowdown in enumerate(slowdowns)]
         self.network.hosts = {host.name: host for host in hosts}
         configs = {}
@@ -197,13 +201,14 @@ class Swarm:
         history = self.checker.add_member(self._create_name(config), member, state, adopt=adopt)
         self.scheduler.log_event(history.name, "join", f"weight={member.weight} adopt={adopt}")
         device = self._add_device(config, history, {})
-        if not self.is_healed and self.rng.random() < 0.05:
+        if self.rng.random() < 0.05:
             device.arm_crash(self.rng.choice(CRASH_KINDS), self.rng.randint(1, 12))
         device.start(state)
 
     def _add_device(self, config: NodeConfig, history: History, contents: dict[str, bytes]) -> Device:
         disk = SimulatedDisk(self.rng, history.name, contents)
         device = Device(self._world, self.checker, config, self._options, disk, history, self._handle_stop)
+        device.may_crash = not self.is_healed
         self.devices[config.host.name] = device
         return device
 
@@ -251,5 +256,7 @@ FAULTS: dict[str, Callable[[Swarm], None]] = {
 }
 
 
-def _draw_settings(rng: random.Random) -> SwarmSettings:
-    return SwarmSettings(round_period_s=rng.choice((0.5, 10.0)), staleness_limit_rounds=rng.choice((12, 40)))
+def _draw_settings(rng: random.Random, *, has_slow_peers: bool) -> SwarmSettings:
+    # The staleness limit must span several periods of the slowest peer.
+    staleness_limit_rounds = 40 if has_slow_peers else rng.choice((6, 12, 40))
+    return SwarmSettings(round_period_s=rng.choice((0.5, 10.0)), staleness_limit_rounds=staleness_limit_rounds)
