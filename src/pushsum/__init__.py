@@ -1,1 +1,66 @@
 """Serverless model averaging by durable, mass-conserving push-sum gossip."""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+from pushsum.errors import (
+    CorruptDataError,
+    CredentialsError,
+    DirectoryInUseError,
+    InvalidInputError,
+    PeerStateError,
+    PeerTimeoutError,
+    PeerUnavailableError,
+    PushsumError,
+    StaleUpdateError,
+    StorageError,
+    UpdateConflictError,
+)
+
+if TYPE_CHECKING:
+    from pushsum.network.shaping import Shaping as Shaping
+    from pushsum.peer.client import Client as Client
+    from pushsum.peer.holdings import read_holdings as read_holdings
+    from pushsum.peer.interface import PeerInterface as PeerInterface
+    from pushsum.peer.peer import Peer as Peer
+    from pushsum.results import AuditReport as AuditReport
+    from pushsum.results import Estimate as Estimate
+    from pushsum.results import Holdings as Holdings
+    from pushsum.results import JoinReceipt as JoinReceipt
+    from pushsum.results import Receipt as Receipt
+    from pushsum.results import Status as Status
+
+# Imported on first use, so that `pushsum --help` loads no NumPy and a peer loads no HTTP client.
+_LAZY_MODULES = {
+    "Client": "pushsum.peer.client",
+    "Peer": "pushsum.peer.peer",
+    "PeerInterface": "pushsum.peer.interface",
+    "Shaping": "pushsum.network.shaping",
+    "read_holdings": "pushsum.peer.holdings",
+    **dict.fromkeys(("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Receipt", "Status"), "pushsum.results"),
+}
+
+__all__ = [
+    "CorruptDataError",
+    "CredentialsError",
+    "DirectoryInUseError",
+    "InvalidInputError",
+    "PeerStateError",
+    "PeerTimeoutError",
+    "PeerUnavailableError",
+    "PushsumError",
+    "StaleUpdateError",
+    "StorageError",
+    "UpdateConflictError",
+]
+__all__ += _LAZY_MODULES
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _LAZY_MODULES:
+        raise AttributeError(f"module 'pushsum' has no attribute {name!r}")
+    return getattr(importlib.import_module(_LAZY_MODULES[name]), name)
+
+
+def __dir__() -> list[str]:
+    return sorted({*globals(), *__all__})

@@ -1,0 +1,126 @@
+"""One batch of a peer's work: inputs go through the core, and its records are saved before any output is returned.
+
+Nothing here touches the event loop, so a batch can run in a worker thread.
+"""
+
+import asyncio
+import math
+import random
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from pushsum.arrays import Buffer
+from pushsum.errors import PushsumError, StorageError
+from pushsum.network.events import Connected, Disconnected, FrameReceived, NetworkEvent
+from pushsum.protocol.core import PeerCore
+from pushsum.protocol.messages import MESSAGE_SERIALIZER
+from pushsum.serialization import DecodeError
+from pushsum.storage.store import Store
+
+
+class Pending:
+    """The type of `PENDING`, which `Call.poll` returns to be polled again in the next batch."""
+
+
+PENDING = Pending()
+
+
+@dataclass(slots=True, eq=False)
+class Call:
+    """An application call. It is polled in every batch until it returns a value or raises a PushsumError."""
+
+    poll: Callable[[PeerCore, float], Any]
+    future: asyncio.Future[Any]
+    # A batch runs at this time at the latest, so that `poll` can time out.
+    deadline: float = math.inf
+    result: Any = PENDING
+    error: PushsumError | None = None
+
+    @property
+    def is_finished(self) -> bool:
+        return self.result is not PENDING or self.error is not None
+
+
+@dataclass(slots=True)
+class BatchOutput:
+    """What the driver may do now that the batch is saved, in field order."""
+
+    # Emulated compute time of a slow device.
+    stall_s: float = 0.0
+    dials: list[tuple[int, str]] = field(default_factory=list)
+    frames: list[tuple[int, list[Buffer]]] = field(default_factory=list)
+    closes: list[int] = field(default_factory=list)
+
+
+class BatchProcessor:
+    """Owns the core and the store. Not thread-safe: one batch runs at a time."""
+
+    def __init__(self, core: PeerCore, store: Store, round_period_s: float, slowdown: float, now: float) -> None:
+        self.core = core
+        self.store = store
+        self._slowdown = slowdown
+        self._slow_round_period_s = slowdown * round_period_s
+        self._earliest_round_time = now + random.uniform(0, self._slow_round_period_s) if slowdown > 1 else -math.inf
+
+    def get_deadline(self) -> float:
+        return min(self.core.get_deadline(), self._get_round_deadline())
+
+    def process_batch(self, events: list[NetworkEvent], calls: list[Call], now: float) -> BatchOutput:
+        """Run and save one batch, and empty `events`. Any exception means that the peer must stop.
+
+        `now` is when the events were collected. A later time could expire a timeout whose answer has just arrived.
+        """
+        start_cpu_s = time.thread_time() if self._slowdown > 1 else 0.0
+        output = BatchOutput()
+        events.reverse()
+        while events:
+            # Popping frees each frame as soon as the core is done with it.
+            self._handle_event(events.pop(), output.closes, now)
+        if now >= self.core.get_deadline():
+            self.core.handle_timer(now)
+        for call in calls:
+            self._poll_call(call, now)
+        if now >= self._get_round_deadline():
+            self.core.start_round(now)
+            if self._slowdown > 1:
+                self._earliest_round_time = now + self._slow_round_period_s
+        effects = self.core.take_effects()
+        self.store.save(effects, self.core.state)
+        output.dials = effects.dials
+        output.frames = [(connection_id, MESSAGE_SERIALIZER.encode(item)) for connection_id, item in effects.sends]
+        output.closes += effects.closes
+        if self._slowdown > 1:
+            output.stall_s = (self._slowdown - 1) * (time.thread_time() - start_cpu_s)
+        return output
+
+    def _get_round_deadline(self) -> float:
+        return max(self.core.get_round_deadline(), self._earliest_round_time)
+
+    def _handle_event(self, event: NetworkEvent, malformed_ids: list[int], now: float) -> None:
+        connection_id = event.connection_id
+        if connection_id in malformed_ids:
+            return
+        if isinstance(event, FrameReceived):
+            try:
+                message = MESSAGE_SERIALIZER.decode(event.frame)
+            except DecodeError as error:
+                malformed_ids.append(connection_id)
+                self.core.handle_disconnected(connection_id, now, f"malformed frame: {error}")
+            else:
+                self.core.handle_message(connection_id, message, now)
+        elif isinstance(event, Connected):
+            self.core.handle_connected(connection_id, event.remote_host, now)
+        elif isinstance(event, Disconnected):
+            self.core.handle_disconnected(connection_id, now, event.refusal)
+        else:
+            self.core.handle_progress(connection_id, now)
+
+    def _poll_call(self, call: Call, now: float) -> None:
+        try:
+            call.result = call.poll(self.core, now)
+        except StorageError:
+            raise
+        except PushsumError as error:
+            call.error = error

@@ -1,0 +1,171 @@
+"""`Peer`: the blocking, thread-safe front end of a `PeerDriver` that runs on its own event loop thread."""
+
+import asyncio
+import os
+import threading
+from collections.abc import Callable, Coroutine, Sequence
+from concurrent.futures import Future
+from typing import Any, Self, TypeVar
+
+from pushsum.arrays import Tensors
+from pushsum.errors import PeerUnavailableError
+from pushsum.network.shaping import Shaping
+from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
+from pushsum.peer.driver import PeerDriver
+from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
+from pushsum.protocol.audit import LedgerReport
+from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+
+T = TypeVar("T")
+
+
+class Peer(PeerInterface):
+    """A peer in this process. It gossips in the background from construction until `close`, `suspend` or `leave`.
+
+    The constructor returns once the join is on disk. Opening a data directory again resumes its peer.
+
+    Args:
+        data_directory: Where the peer keeps its state. It is created if missing, and locked while the peer runs.
+        credentials: The file that `pushsum enroll` wrote for this device.
+        model: The tensors that the peer joins with. On resume it is optional, and only its schema is compared.
+        weight: The peer's weight in the average, 1.0 by default. It is fixed at the join.
+        listen: "host:port" to accept connections on; port 0 picks a free one. None makes the peer dial-only.
+        advertise: The "host:port" at which others reach this peer, if that is not `listen`.
+        seeds: Addresses of any peers of the swarm. Contacts are saved, so a resumed peer needs none.
+        adopt: Contribute the swarm's current estimate instead of the values of `model`.
+        join_timeout_s: How long an adopting peer waits for that estimate before raising `PeerTimeoutError`.
+        shaping: Emulates a slow device or link.
+    """
+
+    def __init__(
+        self,
+        data_directory: str | os.PathLike[str],
+        *,
+        credentials: str | os.PathLike[str],
+        model: Tensors | None = None,
+        weight: float | None = None,
+        listen: str | None = DEFAULT_LISTEN_ADDRESS,
+        advertise: str | None = None,
+        seeds: Sequence[str] = (),
+        adopt: bool = False,
+        join_timeout_s: float = DEFAULT_TIMEOUT_S,
+        shaping: Shaping | None = None,
+    ) -> None:
+        config = PeerConfig(
+            data_directory, credentials, model, weight, listen, advertise, seeds, adopt, join_timeout_s, shaping
+        )
+        self._loop_thread = _LoopThread()
+        try:
+            self._driver = self._loop_thread.run(lambda: PeerDriver.open(config))
+        except BaseException:
+            self._loop_thread.stop()
+            raise
+        # The advertised "host:port", or None for a dial-only peer.
+        self.address = self._driver.address
+        self.settings = self._driver.settings
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def get_estimate(self) -> Estimate:
+        return self._loop_thread.run(self._driver.get_estimate)
+
+    def submit_update(
+        self,
+        delta: Tensors,
+        *,
+        update_id: str,
+        base: Estimate | None = None,
+        as_step: bool = False,
+        checkpoint: bytes | None = None,
+    ) -> Receipt:
+        return self._loop_thread.run(
+            lambda: self._driver.submit_update(
+                delta, update_id=update_id, base=base, as_step=as_step, checkpoint=checkpoint
+            )
+        )
+
+    def get_receipt(self, update_id: str) -> Receipt | None:
+        return self._loop_thread.run(lambda: self._driver.get_receipt(update_id))
+
+    def get_join_receipt(self) -> JoinReceipt:
+        return self._loop_thread.run(self._driver.get_join_receipt)
+
+    def get_checkpoint(self) -> bytes | None:
+        return self._loop_thread.run(self._driver.get_checkpoint)
+
+    def wait_for_estimate(
+        self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> Estimate:
+        return self._loop_thread.run(
+            lambda: self._driver.wait_for_estimate(mixed_after=mixed_after, timeout_s=timeout_s)
+        )
+
+    def fetch_partner_estimate(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Estimate:
+        return self._loop_thread.run(lambda: self._driver.fetch_partner_estimate(timeout_s))
+
+    def get_status(self) -> Status:
+        return self._loop_thread.run(self._driver.get_status)
+
+    def get_ledger_report(self) -> LedgerReport:
+        return self._loop_thread.run(self._driver.get_ledger_report)
+
+    def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
+        self._loop_thread.run(lambda: self._driver.suspend(timeout_s))
+        self.close()
+
+    def leave(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        self._loop_thread.run(lambda: self._driver.leave(timeout_s))
+        self.close()
+
+    def close(self) -> None:
+        """Stop the peer with no handover, and release its directory. Calling it again has no effect."""
+        self._loop_thread.stop(self._driver.close)
+
+
+class _LoopThread:
+    """An event loop in a daemon thread. Exiting the process without `stop` is safe, because a crash is."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.new_event_loop()
+        self._lock = threading.Lock()
+        self._is_stopping = False
+        self._thread = threading.Thread(target=self._run_loop, name="pushsum-loop", daemon=True)
+        self._thread.start()
+
+    def run(self, create_coroutine: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        with self._lock:
+            if self._is_stopping:
+                raise PeerUnavailableError("the peer is closed")
+            future: Future[T] = asyncio.run_coroutine_threadsafe(create_coroutine(), self._loop)
+        return future.result()
+
+    def stop(self, create_cleanup: Callable[[], Coroutine[Any, Any, None]] | None = None) -> None:
+        """Run the cleanup, which ends all calls in progress, or else cancel them. Then join the thread."""
+        with self._lock:
+            if not self._is_stopping:
+                self._is_stopping = True
+                asyncio.run_coroutine_threadsafe(self._finish_tasks(create_cleanup), self._loop)
+        self._thread.join()
+
+    def _run_loop(self) -> None:
+        try:
+            self._loop.run_forever()
+        finally:
+            self._loop.close()
+
+    async def _finish_tasks(self, create_cleanup: Callable[[], Coroutine[Any, Any, None]] | None) -> None:
+        tasks = asyncio.all_tasks() - {asyncio.current_task()}
+        try:
+            if create_cleanup:
+                await create_cleanup()
+            else:
+                for task in tasks:
+                    task.cancel()
+            await asyncio.gather(*filter(None, tasks), return_exceptions=True)
+        finally:
+            # After the callbacks that hand the tasks' results to their threads.
+            self._loop.call_soon(self._loop.stop)

@@ -1,0 +1,107 @@
+"""The steps of opening a peer. Arguments are checked before anything is written."""
+
+import contextlib
+import logging
+import socket
+from pathlib import Path
+
+from pushsum.errors import InvalidInputError, PeerStateError
+from pushsum.network.addresses import format_address, open_listener, parse_address
+from pushsum.network.credentials import Credentials
+from pushsum.peer.config import PeerConfig
+from pushsum.protocol.state import PeerState, create_state
+from pushsum.protocol.weights import to_float, to_units
+from pushsum.storage.files import LocalDirectory
+from pushsum.storage.store import Store
+from pushsum.tensors.schema import TensorSchema
+
+_DEFAULT_WEIGHT = 1.0
+# A hint only: it is never synced, and a missing or damaged file means that any free port is used.
+_PORT_FILE_NAME = "peer.port"
+
+_logger = logging.getLogger(__name__)
+
+
+def validate_join(config: PeerConfig) -> TensorSchema | None:
+    """Check `model` and `weight`, and return the model's schema if there is a model."""
+    if config.weight is not None:
+        to_units(config.weight)
+    if config.model is None:
+        if not Path(config.data_directory).exists():
+            raise _create_missing_model_error(config)
+        return None
+    schema = TensorSchema.from_tensors(config.model)
+    schema.flatten(config.model)
+    return schema
+
+
+def open_store(config: PeerConfig, resources: contextlib.ExitStack) -> Store:
+    """Lock the data directory until `resources` is closed."""
+    return resources.enter_context(contextlib.closing(Store(LocalDirectory(config.data_directory))))
+
+
+def load_state(config: PeerConfig, credentials: Credentials, schema: TensorSchema | None, store: Store) -> PeerState:
+    """Return the saved state, or save and return a new peer's."""
+    state = store.recover()
+    if state is not None:
+        _check_resume(config, credentials, schema, state)
+        return state
+    if config.model is None or schema is None:
+        raise _create_missing_model_error(config)
+    weight = _DEFAULT_WEIGHT if config.weight is None else config.weight
+    state = create_state(credentials.swarm_id, schema, schema.flatten(config.model), weight, config.adopt)
+    store.create(state)
+    return state
+
+
+async def bind_listener(listen: str, data_directory: Path) -> socket.socket:
+    """Listen on `listen`. Port 0 means the previous port if it is free, since other peers have saved that one."""
+    host, port = parse_address(listen, allow_any_port=True)
+    if port == 0:
+        with contextlib.suppress(OSError, ValueError):
+            previous_address = format_address(host, int((data_directory / _PORT_FILE_NAME).read_bytes()))
+            return await open_listener(*parse_address(previous_address))
+    try:
+        return await open_listener(host, port)
+    except OSError as error:
+        raise InvalidInputError(f"cannot listen on {listen}: {error.strerror or error}") from error
+
+
+def save_port(listener: socket.socket, data_directory: Path) -> None:
+    path = data_directory / _PORT_FILE_NAME
+    with contextlib.suppress(OSError):
+        path.touch(mode=0o600)
+        path.write_bytes(b"%d\n" % listener.getsockname()[1])
+
+
+def get_advertised_address(advertise: str | None, listener: socket.socket) -> str:
+    """Return `advertise`, or the listener's own address. An advertised port 0 stands for the listener's port."""
+    host, port = listener.getsockname()[:2]
+    if advertise is None:
+        return format_address(host, port)
+    advertised_host, advertised_port = parse_address(advertise, allow_any_port=True)
+    return format_address(advertised_host, advertised_port or port)
+
+
+def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSchema | None, state: PeerState) -> None:
+    directory = config.data_directory
+    if state.swarm_id != credentials.swarm_id:
+        raise InvalidInputError(
+            f"data directory {directory} belongs to swarm {state.swarm_id}, "
+            f"but the credentials are for another swarm, {credentials.swarm_id}"
+        )
+    if schema is not None and (difference := state.schema.describe_difference(schema)):
+        raise InvalidInputError(f"model has another schema than the one saved in {directory}: {difference}")
+    if state.has_left:
+        raise PeerStateError(f"the peer in {directory} has left its swarm; join again with a new data directory")
+    if config.weight is not None and to_units(config.weight) != state.joined_weight:
+        _logger.warning(
+            "ignoring weight=%g: the peer in %s joined with weight %g",
+            config.weight,
+            directory,
+            to_float(state.joined_weight),
+        )
+
+
+def _create_missing_model_error(config: PeerConfig) -> InvalidInputError:
+    return InvalidInputError(f"model is required: data directory {config.data_directory} holds no peer to resume")
