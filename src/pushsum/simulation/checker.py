@@ -77,6 +77,10 @@ class Version:
     # The incarnations that were found to have resumed an old disk.
     rollbacks: frozenset[int] = frozenset()
 
+    @property
+    def peer_id(self) -> int | None:
+        return self.starts[0].incarnation if self.starts else None
+
 
 @dataclass(eq=False, slots=True)
 class Member:
@@ -198,7 +202,9 @@ class Checker:
         version, member = history.current, history.member
         match record:
             case records.Started():
-                version.starts += (Start(record.incarnation, version.held, version.staged_ids),)
+                # Until it has joined, every start of a disk is a new peer.
+                earlier_starts = version.starts if version.has_joined else ()
+                version.starts = (*earlier_starts, Start(record.incarnation, version.held, version.staged_ids))
             case records.Adopted():
                 require(not version.has_joined, "weight", f"{history.name} joined twice")
                 version.held += member.compute_contribution(member.model if record.values is None else record.values)

@@ -118,7 +118,10 @@ class Device:
     def finish_handover(self) -> None:
         """The peer has told its client that it holds nothing, so power loss must not change that."""
         self.stop(is_power_lost=self.world.rng.random() < 0.5)
-        self.checker.check_handover(self.history)
+        state = self.stopped_state
+        # A peer that knows no other has nobody to hand over to, and suspends with its mass.
+        if state is None or state.has_left or state.contacts.view:
+            self.checker.check_handover(self.history)
 
     def describe_state(self) -> str:
         if self.node is None:

@@ -84,12 +84,12 @@ def _check_forks(swarm: Swarm) -> None:
     """Of two copies of a disk one must roll back, if the other spent mass and a surviving peer received it."""
     live = _get_live_histories(swarm)
     for copy, original in itertools.product(live, swarm.checker.histories):
-        if copy.member is not original.member or copy.current.rollbacks != original.current.rollbacks:
+        if copy.current.peer_id != original.current.peer_id:
             continue
         spent_ids = original.current.committed_ids - copy.current.committed_ids
         for witness in live:
             require(
-                witness.member is copy.member or not spent_ids & witness.current.credited_ids,
+                witness is copy or not spent_ids & witness.current.credited_ids,
                 "old disk",
                 f"{copy.name} has not rolled back, although {witness.name} received mass from {original.name}",
             )
