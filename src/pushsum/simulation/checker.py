@@ -57,6 +57,7 @@ class Start:
     """One start of a peer, with everything that it would owe if its disk were an old copy."""
 
     incarnation: int
+    wall_time: int
     owed: Amount
     staged_ids: frozenset[ShareId]
 
@@ -106,6 +107,8 @@ class History:
     name: str
     member: Member
     versions: list[Version]
+    # The disk that this one is a copy of.
+    source: "History | None" = None
     acknowledged_receipts: dict[str, Receipt] = field(default_factory=dict)
 
     @property
@@ -132,10 +135,10 @@ class Checker:
         self.remember_state(history, state)
         return history
 
-    def add_copy(self, name: str, member: Member, version: Version) -> History:
+    def add_copy(self, name: str, source: History, version: Version) -> History:
         """Track a restored backup or a clone that is about to start."""
-        member.started_copy_count += 1
-        self.histories.append(History(name, member, [version]))
+        source.member.started_copy_count += 1
+        self.histories.append(History(name, source.member, [version], source))
         return self.histories[-1]
 
     def check_step(self, history: History, batch: list[records.Record], state: PeerState) -> None:
@@ -202,9 +205,10 @@ class Checker:
         version, member = history.current, history.member
         match record:
             case records.Started():
+                start = Start(record.incarnation, record.started_at, version.held, version.staged_ids)
                 # Until it has joined, every start of a disk is a new peer.
                 earlier_starts = version.starts if version.has_joined else ()
-                version.starts = (*earlier_starts, Start(record.incarnation, version.held, version.staged_ids))
+                version.starts = (*earlier_starts, start)
             case records.Adopted():
                 require(not version.has_joined, "weight", f"{history.name} joined twice")
                 version.held += member.compute_contribution(member.model if record.values is None else record.values)

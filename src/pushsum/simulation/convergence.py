@@ -23,6 +23,8 @@ from pushsum.tensors.schema import TensorSchema
 
 _LEAVE_TIMEOUT_ROUNDS = 6
 _STATE_SAMPLE_COUNT = 100
+# Each simulated value takes about 30 bytes of memory.
+_MAX_VALUE_COUNT = 1_000_000_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,6 +53,10 @@ class ConvergenceConfig:
     settings: SwarmSettings = field(default_factory=SwarmSettings)
 
     def __post_init__(self) -> None:
+        if (value_count := self.peer_count * self.parameter_count) > _MAX_VALUE_COUNT:
+            raise InvalidInputError(
+                f"peer_count * parameter_count must be at most {_MAX_VALUE_COUNT}, got {value_count}"
+            )
         for name in ("slow_fraction", "dial_only_fraction"):
             if not 0 <= getattr(self, name) <= 1:
                 raise InvalidInputError(f"{name} must be between 0 and 1, got {getattr(self, name)}")

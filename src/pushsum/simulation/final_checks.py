@@ -15,9 +15,9 @@ _UNITS_PER_WEIGHT = 2**64
 
 def check_healed_swarm(swarm: Swarm, due_share_ids: set[ShareId]) -> None:
     """Raise PromiseViolationError unless the swarm has reached its final state and `due_share_ids` have settled."""
-    _check_convergence(swarm)
     _check_forks(swarm)
     _check_settlement(swarm, due_share_ids)
+    _check_convergence(swarm)
     reports = _build_reports(swarm)
     # Clones that have not spent anything yet are rightly reported as a mismatch.
     if len({report.peer_id for report in reports}) == len(reports):
@@ -87,12 +87,26 @@ def _check_forks(swarm: Swarm) -> None:
         if copy.current.peer_id != original.current.peer_id:
             continue
         spent_ids = original.current.committed_ids - copy.current.committed_ids
+        if original not in live and not _is_provably_older(copy, original, spent_ids):
+            continue
         for witness in live:
             require(
                 witness is copy or not spent_ids & witness.current.credited_ids,
                 "old disk",
                 f"{copy.name} has not rolled back, although {witness.name} received mass from {original.name}",
             )
+
+
+def _is_provably_older(copy: History, original: History, spent_ids: frozenset[ShareId]) -> bool:
+    """Return whether `copy` must lose the fork. If the loser is a disk that is gone, its debt is gone with it."""
+    copy_starts, original_starts = (
+        {start.incarnation: start.wall_time for start in history.current.starts} for history in (copy, original)
+    )
+    if any(incarnation in copy_starts for incarnation, _ in spent_ids):
+        return True
+    copy_times = [time for incarnation, time in copy_starts.items() if incarnation not in original_starts]
+    original_times = [time for incarnation, time in original_starts.items() if incarnation not in copy_starts]
+    return copy.source is original and max(original_times, default=0) < min(copy_times, default=0)
 
 
 def _check_settlement(swarm: Swarm, due_share_ids: set[ShareId]) -> None:

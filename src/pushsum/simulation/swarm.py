@@ -25,9 +25,8 @@ _LINK_BYTES_PER_ROUND = 25e6
 
 @dataclass(frozen=True, slots=True)
 class _Backup:
-    name: str
+    source: History
     contents: dict[str, bytes]
-    member: Member
     version: Version
 
 
@@ -239,15 +238,15 @@ class Swarm:
     def _take_backup(self, device: Device) -> _Backup:
         history = device.history
         self.scheduler.log_event(history.name, "backup")
-        return _Backup(history.name, device.disk.get_contents(), history.member, history.current)
+        return _Backup(history, device.disk.get_contents(), history.current)
 
     def _restore(self, backup: _Backup, config: NodeConfig) -> None:
         if self.is_healed:
             return
         if device := self.devices.get(config.host.name):
             self._destroy(device)
-        history = self.checker.add_copy(self._create_name(config), backup.member, backup.version)
-        self.scheduler.log_event(history.name, "restore", backup.name)
+        history = self.checker.add_copy(self._create_name(config), backup.source, backup.version)
+        self.scheduler.log_event(history.name, "restore", backup.source.name)
         self._add_device(config, history, backup.contents).start()
 
 
