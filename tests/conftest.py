@@ -1,6 +1,7 @@
 """Fixtures shared by all test packages."""
 
 import itertools
+import socket
 
 import pytest
 
@@ -33,6 +34,14 @@ def swarm_factory(tmp_path_factory):
         return SwarmFixture(tmp_path_factory.mktemp("swarm"), SwarmSettings(**{"round_period_s": 0.05} | settings))
 
     return create_swarm_fixture
+
+
+@pytest.fixture
+def unreachable_address():
+    """Return an address that refuses connections: its port is reserved, but nothing listens."""
+    with socket.socket() as reserved_socket:
+        reserved_socket.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{reserved_socket.getsockname()[1]}"
 
 
 @pytest.fixture

@@ -36,10 +36,14 @@ def print_result(result: object, text: str | None = None) -> None:
         click.echo(format_fields(result) if text is None else text)
 
 
+def describe_error(error: Exception) -> dict[str, object]:
+    return {"error_type": type(error).__name__, "message": str(error)}
+
+
 def exit_with_error(error: Exception) -> NoReturn:
     """Print `error` on standard error, and with `--json` also on standard output, then exit with code 1."""
     if is_json_mode():
-        print_result({"error_type": type(error).__name__, "message": str(error)})
+        print_result(describe_error(error))
     raise click.ClickException(str(error))
 
 

@@ -21,13 +21,12 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from pushsum.errors import CredentialsError, InvalidInputError
 from pushsum.network.credentials import compute_swarm_id, format_credentials, read_credentials
-from pushsum.network.revocations import RevocationList, parse_revocation_list
+from pushsum.network.revocations import REVOCATION_FILE_NAME, RevocationList, parse_revocation_list
 from pushsum.private_files import write_private_file
 from pushsum.settings import SwarmSettings
 from pushsum.toml_files import format_settings, parse_settings, read_toml
 
 SETTINGS_FILE_NAME = "swarm.toml"
-REVOCATION_FILE_NAME = "revocations.crl"
 DEFAULT_VALIDITY_DAYS = 365
 MAX_VALIDITY_DAYS = 3650
 # Certificates are backdated by this much, so that a device whose clock is behind accepts a new one.

@@ -38,8 +38,16 @@ class Identity:
 
     name: str
     serial_number: int
-    valid_from: datetime
-    expires_at: datetime
+    # notBefore and notAfter as the ssl module formats them. They are parsed on demand, not on every handshake.
+    validity_period: tuple[str, str]
+
+    @property
+    def valid_from(self) -> datetime:
+        return datetime.fromtimestamp(ssl.cert_time_to_seconds(self.validity_period[0]), UTC)
+
+    @property
+    def expires_at(self) -> datetime:
+        return datetime.fromtimestamp(ssl.cert_time_to_seconds(self.validity_period[1]), UTC)
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,7 +79,7 @@ class Credentials:
         return _create_context(ssl.PROTOCOL_TLS_SERVER, self.path, self.authority_certificate)
 
     def verify_revocation_list(self, data: bytes) -> RevocationList:
-        """Return the DER-encoded list in `data`, or raise `CredentialsError` unless this swarm's authority signed it."""
+        """Return the DER list in `data`, or raise `CredentialsError` unless this swarm's authority signed it."""
         # Imported on demand: it costs memory in every peer, and most never receive a list.
         import tempfile
 
@@ -161,10 +169,8 @@ def compute_swarm_id(authority_certificate: bytes) -> str:
 def get_remote_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> Identity:
     """Return the identity at the other end of a finished handshake."""
     certificate: Any = ssl_object.getpeercert()
-    valid_from, expires_at = (
-        datetime.fromtimestamp(ssl.cert_time_to_seconds(certificate[key]), UTC) for key in ("notBefore", "notAfter")
-    )
-    return Identity(certificate["subject"][0][0][1], int(certificate["serialNumber"], 16), valid_from, expires_at)
+    validity_period = certificate["notBefore"], certificate["notAfter"]
+    return Identity(certificate["subject"][0][0][1], int(certificate["serialNumber"], 16), validity_period)
 
 
 def _create_context(protocol: ssl._SSLMethod, path: str | os.PathLike[str], authority: bytes) -> ssl.SSLContext:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from pushsum.errors import CredentialsError
 
+REVOCATION_FILE_NAME = "revocations.crl"
 # About 28,000 certificates.
 MAX_REVOCATION_LIST_SIZE_BYTES = 2**20
 _CRL_NUMBER_OID = bytes.fromhex("551d14")

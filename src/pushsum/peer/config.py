@@ -54,3 +54,9 @@ class PeerConfig:
 def check_timeout(name: str, timeout_s: float) -> None:
     if isinstance(timeout_s, bool) or not isinstance(timeout_s, numbers.Real) or not 0 <= float(timeout_s) <= math.inf:
         raise InvalidInputError(f"{name} must be a non-negative number of seconds, got {timeout_s!r:.100}")
+
+
+def check_type(name: str, value: object, expected_type: type, *, is_optional: bool = False) -> None:
+    if not isinstance(value, expected_type) and not (is_optional and value is None):
+        expected = f"{expected_type.__name__} or None" if is_optional else expected_type.__name__
+        raise InvalidInputError(f"{name} must be of type {expected}, got {type(value).__name__}")

@@ -17,19 +17,20 @@ from typing import Self, TypeVar
 
 from pushsum.arrays import Tensors
 from pushsum.errors import (
-    InvalidInputError,
     PeerStateError,
     PeerTimeoutError,
     PeerUnavailableError,
     PushsumError,
     StorageError,
 )
-from pushsum.network.credentials import load_credentials
+from pushsum.network.credentials import Identity, load_credentials
+from pushsum.network.revocation_gossip import RevocationGossip
+from pushsum.network.revocations import REVOCATION_FILE_NAME
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
 from pushsum.peer import startup
 from pushsum.peer.batch import PENDING, BatchOutput, BatchProcessor, Call, Pending
-from pushsum.peer.config import PeerConfig, check_timeout
+from pushsum.peer.config import PeerConfig, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.worker import Worker
 from pushsum.protocol.audit import LedgerReport
@@ -58,6 +59,8 @@ class PeerDriver:
     address: str | None
     settings: SwarmSettings
     schema: TensorSchema
+    identity: Identity
+    revocations: RevocationGossip
     _transport: Transport
     _processor: BatchProcessor
     _task: asyncio.Task[None]
@@ -104,12 +107,12 @@ class PeerDriver:
         as_step: bool = False,
         checkpoint: bytes | None = None,
     ) -> Receipt:
-        _check_type("update_id", update_id, str)
-        _check_type("base", base, Estimate, is_optional=True)
-        _check_type("as_step", as_step, bool)
-        _check_type("checkpoint", checkpoint, bytes, is_optional=True)
+        check_type("update_id", update_id, str)
+        check_type("base", base, Estimate, is_optional=True)
+        check_type("as_step", as_step, bool)
+        check_type("checkpoint", checkpoint, bytes, is_optional=True)
         base_round_index = None if base is None else base.round_index
-        _check_type("base.round_index", base_round_index, int, is_optional=True)
+        check_type("base.round_index", base_round_index, int, is_optional=True)
         self._check_running()
         flat_delta = await self._worker.run(self.schema.flatten, delta)
         return await self._call(
@@ -119,7 +122,7 @@ class PeerDriver:
         )
 
     async def get_receipt(self, update_id: str) -> Receipt | None:
-        _check_type("update_id", update_id, str)
+        check_type("update_id", update_id, str)
         return await self._call(lambda core, _: core.get_receipt(update_id))
 
     async def get_join_receipt(self) -> JoinReceipt:
@@ -131,9 +134,9 @@ class PeerDriver:
     async def wait_for_estimate(
         self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> Estimate:
-        _check_type("mixed_after", mixed_after, Receipt, is_optional=True)
+        check_type("mixed_after", mixed_after, Receipt, is_optional=True)
         update_index = 0 if mixed_after is None else mixed_after.update_index
-        _check_type("mixed_after.update_index", update_index, int)
+        check_type("mixed_after.update_index", update_index, int)
         goal = f"has not mixed since update {update_index}" if update_index else "has no current estimate"
         return await self._wait_for_result(
             lambda core, now: core.get_estimate(now) if core.has_mixed(update_index, now) else PENDING,
@@ -169,6 +172,11 @@ class PeerDriver:
     async def get_ledger_report(self) -> LedgerReport:
         return await self._call(PeerCore.get_ledger_report)
 
+    async def install_revocation_list(self, data: bytes) -> None:
+        check_type("data", data, bytes)
+        self._check_running()
+        self.revocations.install_list(data)
+
     async def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
         await self._hand_over(timeout_s, is_permanent=False)
 
@@ -193,6 +201,8 @@ class PeerDriver:
     async def _start(self, config: PeerConfig) -> None:
         run, data_directory = self._worker.run, Path(config.data_directory)
         credentials = load_credentials(config.credentials)
+        self.identity = credentials.identity
+        self.revocations = RevocationGossip(credentials, data_directory / REVOCATION_FILE_NAME)
         schema = await run(startup.validate_join, config)
         store = await run(startup.open_store, config, self._resources)
         listener = self.address = None
@@ -220,6 +230,7 @@ class PeerDriver:
             on_event=self._wakeup.set,
             progress_period_s=_PROGRESS_PERIOD_ROUNDS * self.settings.round_period_s,
             shaping=shaping,
+            revocations=self.revocations,
         )
         self._transport.set_blocked_peers(config.blocked_peers)
         if listener:
@@ -383,12 +394,6 @@ class PeerDriver:
             self._worker.stop_thread()
             # This does nothing unless a cancellation dropped the call above from the worker's queue.
             self._resources.close()
-
-
-def _check_type(name: str, value: object, expected_type: type, *, is_optional: bool = False) -> None:
-    if not isinstance(value, expected_type) and not (is_optional and value is None):
-        expected = f"{expected_type.__name__} or None" if is_optional else expected_type.__name__
-        raise InvalidInputError(f"{name} must be of type {expected}, got {type(value).__name__}")
 
 
 def _describe_connectivity(core: PeerCore, now: float) -> str:

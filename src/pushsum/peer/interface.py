@@ -61,6 +61,9 @@ class PeerInterface(Protocol):
     def get_ledger_report(self) -> "LedgerReport":
         """Return the peer's part of an audit."""
 
+    def install_revocation_list(self, data: bytes) -> None:
+        """Enforce and spread the content of the authority's `revocations.crl`. An older list has no effect."""
+
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
         """Hand the mass to other peers and stop. Opening the data directory again resumes.
 

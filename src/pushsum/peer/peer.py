@@ -113,6 +113,9 @@ class Peer(PeerInterface):
     def get_ledger_report(self) -> LedgerReport:
         return self._loop_thread.run(self._driver.get_ledger_report)
 
+    def install_revocation_list(self, data: bytes) -> None:
+        self._loop_thread.run(lambda: self._driver.install_revocation_list(data))
+
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
         self._loop_thread.run(lambda: self._driver.suspend(timeout_s))
         self.close()

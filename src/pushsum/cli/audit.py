@@ -1,0 +1,49 @@
+"""`pushsum audit`."""
+
+from pathlib import Path
+
+import click
+
+from pushsum.cli.options import PATH_TYPE, seeds_option
+from pushsum.cli.output import convert_to_json, json_option, print_result
+from pushsum.errors import InvalidInputError
+from pushsum.network.audit_client import DEFAULT_REQUEST_TIMEOUT_S, audit_swarm
+from pushsum.network.credentials import load_credentials
+from pushsum.peer.config import check_timeout
+from pushsum.peer.holdings import read_ledger_report
+from pushsum.protocol.audit import compute_audit
+
+# 1 is any other error and 2 is a usage error.
+MISMATCH_EXIT_CODE = 3
+
+
+@click.command()
+@click.argument("data_directories", nargs=-1, type=PATH_TYPE, metavar="[DATA_DIRECTORY]...")
+@click.option("--credentials", "credentials_path", type=PATH_TYPE, help="Any enrolled device's file, for --seed.")
+@seeds_option
+@click.option("--timeout-s", default=DEFAULT_REQUEST_TIMEOUT_S, help="How long to wait for each running peer.")
+@json_option
+def command(
+    data_directories: tuple[Path, ...], credentials_path: Path | None, seeds: tuple[str, ...], timeout_s: float
+) -> None:
+    """Check that joined weight equals live plus departed weight. The exit code is 3 on a mismatch.
+
+    Running peers are found through --seed. Stopped peers are read from each DATA_DIRECTORY, which is not changed.
+    The weight of every other peer counts as departed.
+    """
+    if not seeds and not data_directories:
+        raise click.UsageError("pass --seed with --credentials, or data directories, or both")
+    if bool(seeds) != bool(credentials_path):
+        raise click.UsageError("--seed and --credentials must be used together")
+    check_timeout("--timeout-s", timeout_s)
+    if len({directory.resolve() for directory in data_directories}) < len(data_directories):
+        raise InvalidInputError("a DATA_DIRECTORY is repeated")
+    stopped_reports = [read_ledger_report(directory) for directory in data_directories]
+    if credentials_path:
+        credentials = load_credentials(credentials_path)
+        report = audit_swarm(credentials, seeds, stopped_reports=stopped_reports, timeout_s=timeout_s)
+    else:
+        report = compute_audit(stopped_reports)
+    print_result({"is_balanced": report.is_balanced, **convert_to_json(report)})
+    if not report.is_balanced:
+        raise click.exceptions.Exit(MISMATCH_EXIT_CODE)

@@ -1,0 +1,40 @@
+"""`pushsum init`."""
+
+from dataclasses import fields
+from pathlib import Path
+from typing import Any, get_args
+
+import click
+
+from pushsum.cli.options import swarm_directory_argument
+from pushsum.cli.output import json_option, print_result
+from pushsum.network.authority import SETTINGS_FILE_NAME, create_swarm
+from pushsum.settings import SwarmSettings
+
+_SETTING_OPTIONS: list[click.Parameter] = [
+    click.Option(
+        [f"--{field.name.replace('_', '-')}"],
+        # The first member of an optional type, or else the type itself.
+        type=(*get_args(field.type), field.type)[0],
+        default=field.default,
+        help=field.metadata.get("description"),
+    )
+    for field in fields(SwarmSettings)
+]
+
+
+@click.command(params=_SETTING_OPTIONS)
+@swarm_directory_argument
+@json_option
+def command(swarm_directory: Path, **values: Any) -> None:
+    """Create a swarm in SWARM_DIRECTORY: a certificate authority and an editable swarm.toml.
+
+    Keep the directory private and backed up. No peer needs it.
+    """
+    settings = SwarmSettings(**values)
+    swarm_id = create_swarm(swarm_directory, settings)
+    settings_path = swarm_directory / SETTINGS_FILE_NAME
+    print_result(
+        {"swarm_id": swarm_id, "settings_path": settings_path, "settings": settings},
+        f"Created swarm {swarm_id}. Review {settings_path}, then run `pushsum enroll {swarm_directory} NAME`.",
+    )

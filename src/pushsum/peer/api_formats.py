@@ -1,0 +1,36 @@
+"""The safetensors bodies of the local API, encoded by the server and decoded by `Client`."""
+
+import json
+from typing import Any
+
+from pushsum.arrays import Buffer, Tensors
+from pushsum.results import Estimate, JoinReceipt
+from pushsum.tensors.safetensors_io import decode_safetensors, encode_safetensors
+
+
+def build_estimate_metadata(estimate: Estimate) -> dict[str, str]:
+    return {"round_index": json.dumps(estimate.round_index), "is_current": json.dumps(estimate.is_current)}
+
+
+def encode_estimate(estimate: Estimate) -> list[Buffer]:
+    return encode_safetensors(estimate.tensors, build_estimate_metadata(estimate))
+
+
+def decode_estimate(body: Buffer) -> Estimate:
+    tensors, fields = _decode_body(body)
+    return Estimate(tensors, **fields)
+
+
+def encode_join_receipt(receipt: JoinReceipt) -> list[Buffer]:
+    return encode_safetensors(receipt.adopted_tensors or {}, {"weight": json.dumps(receipt.weight)})
+
+
+def decode_join_receipt(body: Buffer) -> JoinReceipt:
+    tensors, fields = _decode_body(body)
+    return JoinReceipt(fields["weight"], tensors or None)
+
+
+def _decode_body(body: Buffer) -> tuple[Tensors, dict[str, Any]]:
+    tensors, metadata = decode_safetensors(body)
+    # Sorted by name, as `Peer` returns them.
+    return dict(sorted(tensors.items())), {name: json.loads(text) for name, text in metadata.items()}

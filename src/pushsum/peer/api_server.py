@@ -1,0 +1,141 @@
+"""The local API: each route is one method of the driver. docs/api.md specifies the requests."""
+
+import dataclasses
+import json
+from http import HTTPStatus
+from typing import Any
+
+from pushsum.errors import InvalidInputError
+from pushsum.network.revocations import MAX_REVOCATION_LIST_SIZE_BYTES
+from pushsum.peer.api_formats import encode_estimate, encode_join_receipt
+from pushsum.peer.driver import PeerDriver
+from pushsum.peer.http_server import Request, Response, Route, Routes, create_json_response
+from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
+from pushsum.peer.metrics import CONTENT_TYPE, format_metrics
+from pushsum.protocol.audit import LEDGER_REPORT_SERIALIZER
+from pushsum.results import Estimate
+from pushsum.tensors.safetensors_io import decode_safetensors, get_max_encoded_size
+
+_NO_CONTENT = Response(status=HTTPStatus.NO_CONTENT)
+# Room for a checkpoint after the delta: four float64 copies of the model, such as optimizer state, and a fixed part.
+_CHECKPOINT_BYTES_PER_PARAMETER = 32
+_CHECKPOINT_FIXED_SIZE_BYTES = 64 * 2**20
+_UPDATE_PARAMETER_NAMES = ("update_id", "base_round_index", "as_step", "checkpoint_size_bytes")
+
+
+class ApiServer:
+    """Translates requests into calls on one driver."""
+
+    def __init__(self, driver: PeerDriver) -> None:
+        self._driver = driver
+        checkpoint_size_bytes = _CHECKPOINT_FIXED_SIZE_BYTES + _CHECKPOINT_BYTES_PER_PARAMETER * driver.schema.size
+        max_update_size_bytes = get_max_encoded_size(driver.schema.size) + checkpoint_size_bytes
+        self.metrics_routes: Routes = {"GET /metrics": Route(self._get_metrics)}
+        self.routes: Routes = {
+            "GET /v1/status": Route(self._get_status),
+            "GET /v1/estimate": Route(self._get_estimate),
+            "GET /v1/current-estimate": Route(self._wait_for_estimate, ("mixed_after", "timeout_s")),
+            "GET /v1/partner-estimate": Route(self._fetch_partner_estimate, ("timeout_s",)),
+            "POST /v1/updates": Route(self._submit_update, _UPDATE_PARAMETER_NAMES, max_update_size_bytes),
+            "GET /v1/receipt": Route(self._get_receipt, ("update_id",)),
+            "GET /v1/join-receipt": Route(self._get_join_receipt),
+            "GET /v1/checkpoint": Route(self._get_checkpoint),
+            "GET /v1/ledger-report": Route(self._get_ledger_report),
+            "PUT /v1/revocation-list": Route(self._install_revocation_list, (), MAX_REVOCATION_LIST_SIZE_BYTES),
+            "POST /v1/suspend": Route(self._suspend_peer, ("timeout_s",)),
+            "POST /v1/leave": Route(self._leave_swarm, ("timeout_s",)),
+            **self.metrics_routes,
+        }
+
+    async def _get_metrics(self, _request: Request) -> Response:
+        gauges = {
+            "certificate_expiry_timestamp_s": self._driver.identity.expires_at.timestamp(),
+            "revocation_list_number": self._driver.revocations.revocation_list.number,
+        }
+        return Response([format_metrics(await self._driver.get_status(), gauges).encode()], CONTENT_TYPE)
+
+    async def _get_status(self, _request: Request) -> Response:
+        return create_json_response(dataclasses.asdict(await self._driver.get_status()))
+
+    async def _get_estimate(self, _request: Request) -> Response:
+        return Response(encode_estimate(await self._driver.get_estimate()))
+
+    async def _wait_for_estimate(self, request: Request) -> Response:
+        receipt = None
+        if (update_id := request.parameters.get("mixed_after")) is not None:
+            receipt = await self._driver.get_receipt(update_id)
+            if receipt is None:
+                raise InvalidInputError(f"mixed_after names update_id {update_id!r}, which this peer has not saved")
+        estimate = await self._driver.wait_for_estimate(mixed_after=receipt, timeout_s=_parse_timeout(request))
+        return Response(encode_estimate(estimate))
+
+    async def _fetch_partner_estimate(self, request: Request) -> Response:
+        return Response(encode_estimate(await self._driver.fetch_partner_estimate(_parse_timeout(request))))
+
+    async def _submit_update(self, request: Request) -> Response:
+        body, checkpoint = memoryview(request.body), None
+        if (checkpoint_size := _parse_parameter(request, "checkpoint_size_bytes", int)) is not None:
+            if not 0 <= checkpoint_size <= len(body):
+                raise InvalidInputError(f"checkpoint_size_bytes must be 0 to {len(body)}, got {checkpoint_size}")
+            delta_size = len(body) - checkpoint_size
+            body, checkpoint = body[:delta_size], bytes(body[delta_size:])
+        base_round_index = _parse_parameter(request, "base_round_index", int)
+        receipt = await self._driver.submit_update(
+            decode_safetensors(body)[0],
+            update_id=_get_update_id(request),
+            # Only the age of a base matters, so its tensors are not sent.
+            base=None if base_round_index is None else Estimate({}, base_round_index, is_current=True),
+            as_step=bool(_parse_parameter(request, "as_step", bool)),
+            checkpoint=checkpoint,
+        )
+        return create_json_response(dataclasses.asdict(receipt))
+
+    async def _get_receipt(self, request: Request) -> Response:
+        receipt = await self._driver.get_receipt(_get_update_id(request))
+        return _NO_CONTENT if receipt is None else create_json_response(dataclasses.asdict(receipt))
+
+    async def _get_join_receipt(self, _request: Request) -> Response:
+        return Response(encode_join_receipt(await self._driver.get_join_receipt()))
+
+    async def _get_checkpoint(self, _request: Request) -> Response:
+        checkpoint = await self._driver.get_checkpoint()
+        return _NO_CONTENT if checkpoint is None else Response([checkpoint])
+
+    async def _get_ledger_report(self, _request: Request) -> Response:
+        return Response(LEDGER_REPORT_SERIALIZER.encode(await self._driver.get_ledger_report()))
+
+    async def _install_revocation_list(self, request: Request) -> Response:
+        await self._driver.install_revocation_list(bytes(request.body))
+        return _NO_CONTENT
+
+    async def _suspend_peer(self, request: Request) -> Response:
+        await self._driver.suspend(_parse_timeout(request, DEFAULT_SUSPEND_TIMEOUT_S))
+        return _NO_CONTENT
+
+    async def _leave_swarm(self, request: Request) -> Response:
+        await self._driver.leave(_parse_timeout(request))
+        return _NO_CONTENT
+
+
+def _get_update_id(request: Request) -> str:
+    if "update_id" not in request.parameters:
+        raise InvalidInputError("the query parameter update_id is required")
+    return request.parameters["update_id"]
+
+
+def _parse_timeout(request: Request, default_s: float = DEFAULT_TIMEOUT_S) -> float:
+    timeout_s: float | None = _parse_parameter(request, "timeout_s", float, int)
+    return default_s if timeout_s is None else timeout_s
+
+
+def _parse_parameter(request: Request, name: str, *valid_types: type) -> Any:
+    """Return a query parameter written as a JSON literal, or None if it is absent."""
+    if (text := request.parameters.get(name)) is None:
+        return None
+    try:
+        value = json.loads(text)
+    except (ValueError, RecursionError):
+        value = None
+    if type(value) not in valid_types:
+        raise InvalidInputError(f"{name} must be a JSON {valid_types[0].__name__} literal, got {text!r:.100}")
+    return value

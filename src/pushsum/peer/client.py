@@ -1,0 +1,171 @@
+"""`Client`: the methods of `Peer`, against the local API of a `pushsum peer` process."""
+
+import contextlib
+import json
+import os
+import socket
+from collections.abc import Mapping, Sequence
+from http import HTTPStatus
+from pathlib import Path
+from typing import Self
+from urllib.parse import urlencode
+
+import h11
+
+from pushsum import errors
+from pushsum.arrays import Buffer, Tensors
+from pushsum.errors import PeerUnavailableError
+from pushsum.peer.api_formats import decode_estimate, decode_join_receipt
+from pushsum.peer.config import check_timeout, check_type
+from pushsum.peer.http_server import READ_SIZE_BYTES
+from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
+from pushsum.peer.unix_socket import connect_unix_socket
+from pushsum.protocol.audit import LEDGER_REPORT_SERIALIZER, LedgerReport
+from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+from pushsum.tensors.safetensors_io import encode_safetensors
+
+# Socket timeouts overflow beyond this; it stands for an infinite `timeout_s`.
+_MAX_SOCKET_TIMEOUT_S = 1e9
+_ERROR_TYPES = {name: value for name, value in vars(errors).items() if isinstance(value, type)}
+
+
+class Client(PeerInterface):
+    """Calls the peer that listens on `socket_path`. Thread-safe.
+
+    Each call opens its own connection, so a client outlives any number of restarts of its peer. If the peer is silent
+    for `response_timeout_s` beyond a call's own `timeout_s`, the call raises `PeerUnavailableError`.
+    """
+
+    def __init__(self, socket_path: str | os.PathLike[str], *, response_timeout_s: float = 30.0) -> None:
+        check_timeout("response_timeout_s", response_timeout_s)
+        self.socket_path = Path(socket_path).absolute()
+        self._response_timeout_s = float(response_timeout_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Do nothing: a client holds no connection between calls, and the peer keeps running."""
+
+    def get_estimate(self) -> Estimate:
+        return decode_estimate(self._fetch_body("GET /v1/estimate"))
+
+    def submit_update(
+        self,
+        delta: Tensors,
+        *,
+        update_id: str,
+        base: Estimate | None = None,
+        as_step: bool = False,
+        checkpoint: bytes | None = None,
+    ) -> Receipt:
+        check_type("update_id", update_id, str)
+        check_type("as_step", as_step, bool)
+        parameters = {"update_id": update_id, "as_step": json.dumps(as_step)}
+        parts = encode_safetensors(delta)
+        if base is not None:
+            check_type("base", base, Estimate)
+            parameters["base_round_index"] = str(base.round_index)
+        if checkpoint is not None:
+            check_type("checkpoint", checkpoint, bytes)
+            parameters["checkpoint_size_bytes"] = str(len(checkpoint))
+            parts.append(checkpoint)
+        return Receipt(**json.loads(self._fetch_body("POST /v1/updates", parameters, parts)))
+
+    def get_receipt(self, update_id: str) -> Receipt | None:
+        check_type("update_id", update_id, str)
+        body = self._fetch_body("GET /v1/receipt", {"update_id": update_id})
+        return Receipt(**json.loads(body)) if body else None
+
+    def get_join_receipt(self) -> JoinReceipt:
+        return decode_join_receipt(self._fetch_body("GET /v1/join-receipt"))
+
+    def get_checkpoint(self) -> bytes | None:
+        status, body = self._send_request("GET /v1/checkpoint", {}, (), None)
+        return None if status == HTTPStatus.NO_CONTENT else bytes(body)
+
+    def wait_for_estimate(
+        self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> Estimate:
+        parameters = {}
+        if mixed_after is not None:
+            check_type("mixed_after", mixed_after, Receipt)
+            parameters["mixed_after"] = mixed_after.update_id
+        return decode_estimate(self._fetch_body("GET /v1/current-estimate", parameters, timeout_s=timeout_s))
+
+    def fetch_partner_estimate(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Estimate:
+        return decode_estimate(self._fetch_body("GET /v1/partner-estimate", timeout_s=timeout_s))
+
+    def get_status(self) -> Status:
+        return Status(**json.loads(self._fetch_body("GET /v1/status")))
+
+    def get_ledger_report(self) -> LedgerReport:
+        return LEDGER_REPORT_SERIALIZER.decode(self._fetch_body("GET /v1/ledger-report"))
+
+    def install_revocation_list(self, data: bytes) -> None:
+        check_type("data", data, bytes)
+        self._fetch_body("PUT /v1/revocation-list", parts=[data])
+
+    def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
+        self._fetch_body("POST /v1/suspend", timeout_s=timeout_s)
+
+    def leave(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        self._fetch_body("POST /v1/leave", timeout_s=timeout_s)
+
+    def _fetch_body(
+        self,
+        route: str,
+        parameters: Mapping[str, str] | None = None,
+        parts: Sequence[Buffer] = (),
+        timeout_s: float | None = None,
+    ) -> bytearray:
+        return self._send_request(route, parameters or {}, parts, timeout_s)[1]
+
+    def _send_request(
+        self, route: str, parameters: Mapping[str, str], parts: Sequence[Buffer], timeout_s: float | None
+    ) -> tuple[int, bytearray]:
+        """Return the status and body of a successful response, or raise the exception that the peer reports."""
+        socket_timeout_s = self._response_timeout_s
+        if timeout_s is not None:
+            check_timeout("timeout_s", timeout_s)
+            parameters = {**parameters, "timeout_s": json.dumps(float(timeout_s))}
+            socket_timeout_s += float(timeout_s)
+        method, path = route.split()
+        request = h11.Request(
+            method=method,
+            target=f"{path}?{urlencode(parameters, errors='surrogatepass')}",
+            headers=[("Host", "localhost"), ("Content-Length", str(sum(map(len, parts))))],
+        )
+        try:
+            with connect_unix_socket(self.socket_path, min(socket_timeout_s, _MAX_SOCKET_TIMEOUT_S)) as connection:
+                status, body = _exchange_request(connection, request, parts)
+        except (OSError, h11.RemoteProtocolError) as error:
+            raise PeerUnavailableError(f"no response from a peer at {self.socket_path}: {error}") from error
+        if status < HTTPStatus.BAD_REQUEST:
+            return status, body
+        content = json.loads(body)
+        raise _ERROR_TYPES.get(content["error_type"], errors.PushsumError)(content["message"])
+
+
+def _exchange_request(
+    connection: socket.socket, request: h11.Request, parts: Sequence[Buffer]
+) -> tuple[int, bytearray]:
+    protocol = h11.Connection(h11.CLIENT)
+    # A peer that refuses a request closes without reading its body, and the response still says why.
+    with contextlib.suppress(ConnectionError):
+        for part in (protocol.send(request), *parts):
+            connection.sendall(part)
+    status, body = 0, bytearray()
+    while not isinstance(event := protocol.next_event(), h11.EndOfMessage):
+        if isinstance(event, h11.Response):
+            status = event.status_code
+        elif isinstance(event, h11.Data):
+            body += event.data
+        elif data := connection.recv(READ_SIZE_BYTES):
+            protocol.receive_data(data)
+        else:
+            raise ConnectionResetError("the peer closed the connection")
+    return status, body

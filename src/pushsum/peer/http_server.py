@@ -1,0 +1,193 @@
+"""A small HTTP/1.1 server on h11 and non-blocking sockets: one request per connection, with every size bounded."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import socket
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass
+from http import HTTPStatus
+from typing import Any
+from urllib.parse import parse_qsl
+
+import h11
+
+from pushsum import errors
+from pushsum.arrays import Buffer
+
+# Further connections wait in the kernel's backlog.
+MAX_CONNECTION_COUNT = 128
+MAX_HEAD_SIZE_BYTES = 64 * 2**10
+# How long a client may stall while it sends a request, and how long it has to read each part of a response.
+IO_TIMEOUT_S = 60.0
+READ_SIZE_BYTES = 256 * 2**10
+# How long responses in progress, such as the one to `leave`, may take once the server stops.
+_DRAIN_TIMEOUT_S = 1.0
+_ACCEPT_RETRY_PERIOD_S = 0.1
+# The first match applies.
+_ERROR_STATUSES = (
+    (errors.UpdateConflictError | errors.StaleUpdateError | errors.PeerStateError, HTTPStatus.CONFLICT),
+    (errors.InvalidInputError, HTTPStatus.BAD_REQUEST),
+    (errors.PeerUnavailableError, HTTPStatus.SERVICE_UNAVAILABLE),
+    (errors.PeerTimeoutError, HTTPStatus.GATEWAY_TIMEOUT),
+    (errors.PushsumError, HTTPStatus.INTERNAL_SERVER_ERROR),
+)
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    parameters: dict[str, str]
+    body: bytearray
+
+
+@dataclass(frozen=True, slots=True)
+class Response:
+    parts: Sequence[Buffer] = ()
+    content_type: str = "application/octet-stream"
+    status: int = HTTPStatus.OK
+
+
+@dataclass(frozen=True, slots=True)
+class Route:
+    handle_request: Callable[[Request], Awaitable[Response]]
+    parameter_names: tuple[str, ...] = ()
+    max_body_size_bytes: int = 0
+
+
+# Keyed by method and path, as in "GET /metrics".
+Routes = Mapping[str, Route]
+
+
+def create_json_response(value: object, status: int = HTTPStatus.OK) -> Response:
+    return Response([json.dumps(value).encode() + b"\n"], "application/json", status)
+
+
+@contextlib.asynccontextmanager
+async def serve_http(listener: socket.socket, routes: Routes) -> AsyncIterator[None]:
+    """Serve `routes` on a non-blocking `listener` in the background while the context is open."""
+    tasks: set[asyncio.Task[None]] = set()
+    accept_task = asyncio.create_task(_accept_connections(listener, routes, tasks))
+    try:
+        yield
+    finally:
+        accept_task.cancel()
+        try:
+            await asyncio.wait([accept_task, *tasks], timeout=_DRAIN_TIMEOUT_S)
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def _accept_connections(listener: socket.socket, routes: Routes, tasks: set[asyncio.Task[None]]) -> None:
+    while True:
+        while len(tasks) >= MAX_CONNECTION_COUNT:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        try:
+            client_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
+        except OSError as error:
+            # Usually out of descriptors. The listener stays readable, so an immediate retry would spin.
+            logger.debug("cannot accept an HTTP connection: %s", error)
+            await asyncio.sleep(_ACCEPT_RETRY_PERIOD_S)
+            continue
+        task = asyncio.create_task(_Connection(client_socket, routes).serve_request())
+        tasks.add(task)
+        task.add_done_callback(tasks.discard)
+        # `sock_accept` does not yield while connections are queued, which would starve the peer.
+        await asyncio.sleep(0)
+
+
+class _Connection:
+    def __init__(self, client_socket: socket.socket, routes: Routes) -> None:
+        self._socket = client_socket
+        self._routes = routes
+        self._loop = asyncio.get_running_loop()
+        self._protocol = h11.Connection(h11.SERVER, max_incomplete_event_size=MAX_HEAD_SIZE_BYTES)
+
+    async def serve_request(self) -> None:
+        # A client that disconnects or stalls gets no response, and retries. A HEAD request can get no error body.
+        with self._socket, contextlib.suppress(OSError, h11.LocalProtocolError):
+            try:
+                route, request = await self._read_request()
+            except h11.RemoteProtocolError as error:
+                response = _create_error_response(errors.InvalidInputError(str(error)), error.error_status_hint)
+            else:
+                response = await _call_route(route, request)
+            await self._send_response(response)
+
+    async def _read_request(self) -> tuple[Route, Request]:
+        head = await self._read_event()
+        if not isinstance(head, h11.Request):
+            raise ConnectionAbortedError
+        path, _, query = head.target.decode().partition("?")
+        route_key = f"{head.method.decode()} {path}"
+        if (route := self._routes.get(route_key)) is None:
+            message = f"unknown request {route_key!r:.100}; valid requests are {', '.join(self._routes)}"
+            raise h11.RemoteProtocolError(message, HTTPStatus.NOT_FOUND)
+        parameters = _parse_query(query, route.parameter_names)
+        _check_body_size(int(dict(head.headers).get(b"content-length", 0)), route)
+        if self._protocol.they_are_waiting_for_100_continue:
+            await self._send_event(h11.InformationalResponse(status_code=HTTPStatus.CONTINUE, headers=[]))
+        body = bytearray()
+        while isinstance(event := await self._read_event(), h11.Data):
+            body += event.data
+            _check_body_size(len(body), route)
+        return route, Request(parameters, body)
+
+    async def _read_event(self) -> object:
+        while (event := self._protocol.next_event()) is h11.NEED_DATA:
+            async with asyncio.timeout(IO_TIMEOUT_S):
+                self._protocol.receive_data(await self._loop.sock_recv(self._socket, READ_SIZE_BYTES))
+        return event
+
+    async def _send_response(self, response: Response) -> None:
+        headers = [("Connection", "close")]
+        if response.status != HTTPStatus.NO_CONTENT:
+            headers += [("Content-Type", response.content_type), ("Content-Length", str(sum(map(len, response.parts))))]
+        reason = HTTPStatus(response.status).phrase
+        await self._send_event(h11.Response(status_code=response.status, headers=headers, reason=reason))
+        for part in response.parts:
+            await self._send_event(h11.Data(part))  # type: ignore[arg-type]
+
+    async def _send_event(self, event: h11.Event) -> None:
+        for data in self._protocol.send_with_data_passthrough(event) or ():
+            async with asyncio.timeout(IO_TIMEOUT_S):
+                await self._loop.sock_sendall(self._socket, data)
+
+
+def _check_body_size(size_bytes: int, route: Route) -> None:
+    if size_bytes > route.max_body_size_bytes:
+        message = f"a request body of {size_bytes} bytes exceeds the limit of {route.max_body_size_bytes}"
+        raise h11.RemoteProtocolError(message, HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
+
+
+def _parse_query(query: str, valid_names: tuple[str, ...]) -> dict[str, str]:
+    try:
+        # With surrogatepass, every Python string survives the round trip.
+        pairs = parse_qsl(query, keep_blank_values=True, errors="surrogatepass")
+    except ValueError as error:
+        raise h11.RemoteProtocolError(f"the query is not percent-encoded UTF-8: {error}") from error
+    parameters = dict(pairs)
+    if len(parameters) < len(pairs) or not parameters.keys() <= set(valid_names):
+        names = [name for name, _ in pairs]
+        raise h11.RemoteProtocolError(f"expected each of {list(valid_names)} at most once, got {names!r:.200}")
+    return parameters
+
+
+async def _call_route(route: Route, request: Request) -> Response:
+    try:
+        return await route.handle_request(request)
+    except errors.PushsumError as error:
+        return _create_error_response(error, next(code for types, code in _ERROR_STATUSES if isinstance(error, types)))
+    except Exception as error:
+        logger.exception("an HTTP request failed")
+        unavailable = errors.PeerUnavailableError(f"the request failed inside the peer: {error!r}")
+        return _create_error_response(unavailable, HTTPStatus.INTERNAL_SERVER_ERROR)
+
+
+def _create_error_response(error: errors.PushsumError, status: int) -> Response:
+    content: dict[str, Any] = {"error_type": type(error).__name__, "message": str(error)}
+    return create_json_response(content, status)
