@@ -36,6 +36,10 @@ class Workload:
         self.parameter_count = parameter_count
         self.seed = seed
 
+    def __reduce__(self) -> tuple[type["Workload"], tuple[int, int, int]]:
+        """Leave the cached model out of the copies that go to the peers' processes."""
+        return type(self), (self.peer_count, self.parameter_count, self.seed)
+
     def get_model(self, peer_index: int) -> Tensors:
         """Return the model that the peer joins with. All peers share these arrays; do not modify them."""
         return self._model

@@ -1,0 +1,76 @@
+"""The parameters of one benchmark run."""
+
+import math
+from dataclasses import dataclass, field
+from typing import Any
+
+from pushsum.errors import InvalidInputError
+from pushsum.network.shaping import Shaping
+from pushsum.toml_files import parse_settings
+
+# The error that counts as converged.
+ERROR_THRESHOLD = 1e-3
+OPTIONAL_PHASES = ("throughput", "load", "faults", "idle")
+LINKS = ("phone", "unlimited")
+SLOWDOWN = 10.0
+# Churn rates refer to the phone's 10 s rounds, whatever the benchmark's period.
+ROUNDS_PER_HOUR = 360
+_PHONE_PARAMETER_COUNT = 5_000_000
+_PHONE_ROUND_PERIOD_S = 10.0
+_PHONE_BANDWIDTH_BITS_PER_S = 20e6
+_PHONE_ROUND_TRIP_S = 0.05
+
+
+@dataclass(frozen=True, slots=True)
+class BenchmarkConfig:
+    """`pushsum bench --help` describes each field."""
+
+    peer_count: int = 32
+    parameter_count: int = 100_000
+    workload: str = "reference"
+    seed: int = 0
+    round_period_s: float = 0.5
+    link: str = "phone"
+    slow_fraction: float = 0.0
+    dial_only_fraction: float = 0.0
+    churn_per_hour: float = 0.0
+    peers_per_process: int = 1
+    warmup_rounds: int = 10
+    phase_rounds: int = 20
+    max_rounds: int = 300
+    phases: tuple[str, ...] = ()
+    # Fields of `SwarmSettings` other than `round_period_s`.
+    settings: dict[str, Any] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        ranges = {
+            "slow_fraction": (0, 1),
+            "dial_only_fraction": (0, 1),
+            "churn_per_hour": (0, ROUNDS_PER_HOUR),
+            "warmup_rounds": (0, math.inf),
+            "phase_rounds": (1, math.inf),
+            "max_rounds": (1, math.inf),
+        }
+        for name, (minimum, maximum) in ranges.items():
+            if not minimum <= getattr(self, name) <= maximum:
+                raise InvalidInputError(f"{name} must be from {minimum} to {maximum}, got {getattr(self, name)!r}")
+        if self.link not in LINKS:
+            raise InvalidInputError(f"link must be one of {', '.join(LINKS)}, got {self.link!r}")
+        if not set(self.phases) <= set(OPTIONAL_PHASES):
+            raise InvalidInputError(f"phases must be among {', '.join(OPTIONAL_PHASES)}, got {self.phases!r}")
+        if "round_period_s" in self.settings:
+            raise InvalidInputError("set round_period_s with --round-period, not with --set")
+        parse_settings(self.settings | {"round_period_s": self.round_period_s}, "swarm settings")
+        if self.peer_count < 3 and (self.churn_per_hour or {"load", "faults"} & set(self.phases)):
+            raise InvalidInputError(f"churn, load and faults need at least 3 peers, got peer_count={self.peer_count}")
+        if self.peers_per_process > 1 and "faults" in self.phases:
+            raise InvalidInputError("the faults phase pauses peers, so peers_per_process must be 1")
+
+    def create_shaping(self, *, is_slow: bool) -> Shaping:
+        """Return a peer's limits. A transfer and a round trip take the same part of a round as on a phone."""
+        slowdown = SLOWDOWN if is_slow else 1.0
+        if self.link == "unlimited":
+            return Shaping(slowdown)
+        time_scale = self.round_period_s / _PHONE_ROUND_PERIOD_S
+        bandwidth = _PHONE_BANDWIDTH_BITS_PER_S * self.parameter_count / _PHONE_PARAMETER_COUNT / time_scale
+        return Shaping(slowdown, bandwidth, _PHONE_ROUND_TRIP_S / 2 * time_scale)

@@ -1,0 +1,69 @@
+"""What a cluster knows about one peer, whether or not it is running."""
+
+import contextlib
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from pushsum.cluster.host import PeerHost
+from pushsum.cluster.launcher import HostProcess
+from pushsum.errors import PeerStateError, PeerUnavailableError, PushsumError
+from pushsum.network.shaping import Shaping
+from pushsum.peer.driver import PeerDriver
+from pushsum.peer.holdings import read_ledger_report
+from pushsum.protocol.audit import LedgerReport
+from pushsum.storage.store import MARKER_NAME, STATE_NAME
+
+_START_POLL_PERIOD_S = 0.01
+
+
+@dataclass(eq=False)
+class ManagedPeer:
+    index: int
+    data_directory: Path
+    socket_path: Path
+    # The advertised address; None for a dial-only peer.
+    address: str | None = None
+    shaping: Shaping | None = None
+    # The process that the peer was last started in. It may have exited since.
+    process: HostProcess | None = None
+    is_starting: bool = False
+    # Serializes starts, signals and destruction.
+    lock: threading.RLock = field(default_factory=threading.RLock)
+
+    def has_disk(self) -> bool:
+        return any((self.data_directory / name).exists() for name in (STATE_NAME, MARKER_NAME))
+
+    def is_running(self) -> bool:
+        """A paused peer counts as running."""
+        process = self.process
+        # A shared process outlives its peers, each of which removes its socket when it stops.
+        return process is not None and process.is_alive() and self.socket_path.exists()
+
+    def get_process(self) -> HostProcess:
+        process = self.process
+        if process is None or not self.is_running():
+            raise PeerStateError(f"peer {self.index} is not running")
+        return process
+
+    def read_ledger_report(self) -> LedgerReport | None:
+        """Ask the peer if it can answer, or else read its disk. Return None if it has never saved a join."""
+        while True:
+            # Read first: a start that ends after a failed read below must lead to another attempt.
+            was_starting, process = self.is_starting, self.process
+            if process is not None and not process.is_paused():
+                with contextlib.suppress(PeerUnavailableError):
+                    return process.send_request(PeerHost.run_probe, self.index, _get_ledger_report)
+            try:
+                return read_ledger_report(self.data_directory)
+            except PushsumError:
+                if not was_starting and not self.is_starting and self.process is process:
+                    if self.has_disk():
+                        raise
+                    return None
+            time.sleep(_START_POLL_PERIOD_S)
+
+
+async def _get_ledger_report(driver: PeerDriver, index: int) -> LedgerReport:
+    return await driver.get_ledger_report()
