@@ -30,6 +30,7 @@ def build_content(is_last_header_durable=True):
         previous_header = disk.get_contents()["file"][:32]
         frames.append_frame([payload])
         frames.sync()
+    frames.trim_file()
     content = disk.get_contents()["file"]
     return content if is_last_header_durable else previous_header + content[32:]
 

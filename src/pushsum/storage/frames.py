@@ -34,6 +34,10 @@ _HEADER_SIZE = 32
 # Padding is nonzero, so that the loss of a frame's last sector always zeroes at least two bytes.
 _MIN_PADDING_SIZE = 2
 _CHUNK_SIZE = 1 << 18
+# Small frames overwrite zeros that were written ahead, so most syncs need no file system journal commit. That gives
+# 60% more syncs a second, and writes those frames' bytes twice (journal/storage.md).
+_MAX_PREALLOCATED_FRAME_SIZE = 1 << 13
+_MAX_PREALLOCATION_SIZE = 1 << 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,6 +55,7 @@ class FrameFile:
         self.file = file
         self._path = path
         self.size = self.synced_size = _HEADER_SIZE
+        self._allocated_size = 0
 
     def scan_frames(self) -> Iterator[Frame]:
         """Verify and yield each frame, up to the end of the file or a torn tail."""
@@ -64,20 +69,31 @@ class FrameFile:
 
     def repair_tail(self) -> None:
         """Drop a torn tail, and make every frame before it durable."""
-        self.file.truncate(self.size)
+        self.trim_file()
         # After a failed sync Linux keeps the pages in its cache but marks them clean, so syncing is not enough.
         for offset in range(self.synced_size, self.size, _CHUNK_SIZE):
             self.file.write(offset, [self.file.read(offset, min(_CHUNK_SIZE, self.size - offset))])
         self.sync()
 
-    def append_frame(self, parts: Sequence[Buffer]) -> None:
-        """Append the concatenation of `parts` as one frame, without syncing."""
+    def trim_file(self) -> None:
+        """Drop everything after the last frame."""
+        self.file.truncate(self.size)
+        self._allocated_size = self.size
+
+    def append_frame(self, parts: Sequence[Buffer]) -> int:
+        """Append the concatenation of `parts` as one frame, without syncing. Return the count of bytes written."""
         size = sum(map(len, parts))
         padded_size = _get_padded_size(size)
         parts = [*parts, b"\xff" * (padded_size - size)]
         fields = _FRAME_FIELDS.pack(size, *_summarize_parts(parts))
-        self.file.write(self.size, [_FRAME_MAGIC + fields + _compute_header_checksum(fields, self.size), *parts])
-        self.size += _HEADER_SIZE + padded_size
+        parts.insert(0, _FRAME_MAGIC + fields + _compute_header_checksum(fields, self.size))
+        end = self.size + _HEADER_SIZE + padded_size
+        if end > self._allocated_size and size <= _MAX_PREALLOCATED_FRAME_SIZE and self.size > _HEADER_SIZE:
+            parts.append(bytes(min(_MAX_PREALLOCATION_SIZE, end // 2)))
+            self._allocated_size = end + len(parts[-1])
+        self.file.write(self.size, parts)
+        self.size = end
+        return sum(map(len, parts))
 
     def sync(self) -> None:
         self.file.sync()

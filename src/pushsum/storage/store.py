@@ -137,7 +137,8 @@ class Store:
             cleanup.callback(self._files.unlock)
             if log is not None:
                 cleanup.callback(log.file.close)
-                if not has_failed and log.synced_size < log.size:
+                if not has_failed:
+                    log.trim_file()
                     log.sync()
 
     def _write_snapshot(self, state: PeerState) -> FrameFile:
@@ -166,9 +167,7 @@ class Store:
         return frames
 
     def _append_frame(self, frames: FrameFile, parts: Sequence[Buffer]) -> None:
-        old_size = frames.size
-        frames.append_frame(parts)
-        self.counters["disk_bytes_written"] += frames.size - old_size
+        self.counters["disk_bytes_written"] += frames.append_frame(parts)
 
     def _create_marker(self) -> None:
         self._files.open_file(MARKER_NAME, "create").close()
