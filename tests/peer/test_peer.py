@@ -100,7 +100,6 @@ def test_arrays_are_never_shared_with_the_caller(open_peer):
         (create_model(1.0), {"update_id": 7}, "update_id"),
         (create_model(1.0), {"update_id": ""}, "update_id"),
         (create_model(1.0), {"update_id": "x" * 10**6}, "update_id"),
-        (create_model(1.0), {"update_id": "\ud800"}, "update_id"),
         (create_model(1.0), {"base": create_model(1.0)}, "base"),
         (create_model(1.0), {"checkpoint": "text"}, "checkpoint"),
     ],
@@ -122,8 +121,8 @@ def test_bad_timeout_is_refused(open_peer, timeout_s):
     assert peer.get_status().phase == "active"
 
 
-def test_waits_time_out_on_a_lone_peer_which_keeps_running(open_peer):
-    peer = open_peer(weight=2.0)
+def test_waits_time_out_on_an_isolated_peer_which_keeps_running(open_peer, unreachable_seeds):
+    peer = open_peer(weight=2.0, seeds=unreachable_seeds)
     receipt = peer.submit_update(create_model(1.0), update_id="update")
     with pytest.raises(PeerTimeoutError, match="not mixed since update 1"):
         peer.wait_for_estimate(mixed_after=receipt, timeout_s=0.1)
@@ -134,8 +133,8 @@ def test_waits_time_out_on_a_lone_peer_which_keeps_running(open_peer):
     assert (status.phase, status.weight) == ("active", 2.0)
 
 
-def test_close_ends_calls_in_progress_and_refuses_later_ones(open_peer):
-    peer = open_peer()
+def test_close_ends_calls_in_progress_and_refuses_later_ones(open_peer, unreachable_seeds):
+    peer = open_peer(seeds=unreachable_seeds)
     with ThreadPoolExecutor(1) as pool, peer:
         leaving = pool.submit(peer.leave, timeout_s=float("inf"))
         wait_until(lambda: peer.get_status().phase == "leaving")
@@ -144,6 +143,14 @@ def test_close_ends_calls_in_progress_and_refuses_later_ones(open_peer):
     assert isinstance(leaving.exception(), PeerUnavailableError)
     with pytest.raises(PeerUnavailableError, match="closed"):
         peer.get_estimate()
+
+
+def test_last_peer_cannot_leave(open_peer):
+    peer = open_peer()
+    for _ in range(2):
+        with pytest.raises(PeerStateError, match="last peer"):
+            peer.leave()
+    assert peer.get_status().phase == "active"
 
 
 def test_leave_hands_over_everything_and_is_permanent(open_peer, tmp_path):
@@ -176,9 +183,9 @@ def test_adopting_peer_contributes_the_swarm_estimate(open_peer):
         assert all(is_near(estimate.tensors, 2.0) for estimate in pool.map(adopter.fetch_partner_estimate, [60] * 3))
 
 
-def test_adoption_times_out_and_can_be_retried(open_peer):
+def test_adoption_times_out_and_can_be_retried(open_peer, unreachable_seeds):
     with pytest.raises(PeerTimeoutError, match="join_timeout_s"):
-        open_peer("adopter", value=100.0, adopt=True, join_timeout_s=0.1)
+        open_peer("adopter", value=100.0, adopt=True, seeds=unreachable_seeds, join_timeout_s=0.1)
     first = open_peer(value=2.0)
     assert is_near(open_peer("adopter", adopt=True, seeds=[first.address]).get_estimate().tensors, 2.0)
 

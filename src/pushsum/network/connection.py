@@ -67,7 +67,7 @@ class Connection:
         self._remote_host = ""
         self._reserved_size_bytes = 0
         self._next_progress_time = 0.0
-        self._is_closing = self._is_finished = self._has_failed = False
+        self._is_closing = self._is_finished = self._has_failed = self._is_reported = False
 
     def dial(self, address: str) -> None:
         self._dial_task = self._link.loop.create_task(self._connect(address))
@@ -131,7 +131,7 @@ class Connection:
         if self._remote_identity is None:
             return
         if reason := self._link.revocations.describe_revocation(self._remote_identity):
-            self.abort(f"{self._remote_host}: {reason}")
+            self.abort(reason)
         else:
             self._send_revocation_frame(self._link.revocations.create_announcement())
 
@@ -219,6 +219,7 @@ class Connection:
         elif not self._is_closing:
             self._timer.cancel()
             self._send_revocation_frame(revocations.create_announcement())
+            self._is_reported = True
             self._link.emit_event(Connected(self.connection_id, self._remote_host))
 
     def _read_frames(self) -> None:
@@ -227,7 +228,7 @@ class Connection:
             if not self._incoming.pending and not self._tls.pending():
                 return
             buffer = reader.get_buffer()
-            byte_count: int = self._tls.read(len(buffer), buffer)  # type: ignore[arg-type,assignment]
+            byte_count: int = self._tls.read(len(buffer), buffer)  # type: ignore[assignment]
             if not byte_count:
                 self.abort()
             elif (frame := reader.advance(byte_count)) is not None:
@@ -270,7 +271,8 @@ class Connection:
         if self._is_closing:
             self.abort()
         else:
-            self._link.emit_event(Disconnected(self.connection_id, f"{self._remote_host}: {reason}"))
+            refused_host = self._remote_host if self.connection_id < 0 and not self._is_reported else None
+            self._link.emit_event(Disconnected(self.connection_id, reason, refused_host))
             self.close()
 
 

@@ -31,6 +31,8 @@ class Disconnected:
     connection_id: int
     # Why either end refused the other. None for an ordinary network failure.
     refusal: str | None
+    # Set only if an inbound connection was refused in its handshake, and so was never reported as connected.
+    refused_host: str | None = None
 
 
 NetworkEvent = Connected | FrameReceived | FrameProgressed | Disconnected

@@ -113,6 +113,9 @@ class BatchProcessor:
         elif isinstance(event, Connected):
             self.core.handle_connected(connection_id, event.remote_host, now)
         elif isinstance(event, Disconnected):
+            if event.refused_host is not None:
+                # The core records refusals only for connections that it knows.
+                self.core.handle_connected(connection_id, event.refused_host, now)
             self.core.handle_disconnected(connection_id, now, event.refusal)
         else:
             self.core.handle_progress(connection_id, now)
