@@ -56,6 +56,7 @@ class Status:
     phase: str
     round_index: int
     round_period_s: float
+    staleness_limit_rounds: int
     is_current: bool
     is_stale: bool
     is_leaf: bool
@@ -66,6 +67,8 @@ class Status:
     # Running means over recent partners: their joined weight, and the weight that they hold.
     mean_joined_weight: float
     mean_partner_weight: float
+    # The joined weights of the last 64 distinct partners.
+    partner_joined_weights: tuple[float, ...]
     join_copy_count: int
     update_count: int
     # The `update_index` of the last update that has been mixed with another peer.

@@ -1,30 +1,39 @@
 """Settings that all peers of one swarm share."""
 
 import math
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
+from typing import TypeVar
 
 from pushsum.errors import InvalidInputError
+
+T = TypeVar("T")
+
+
+def _declare(default: T, description: str) -> T:
+    return field(default=default, metadata={"description": description})
 
 
 @dataclass(frozen=True, slots=True)
 class SwarmSettings:
     """Swarm-wide parameters. Every number must be positive and finite."""
 
-    # Wall time between the exchanges that a peer starts. Traffic is inversely proportional to it.
-    round_period_s: float = 10.0
-    # K: shares and update bases older than this are limited or refused. Keep it above several slow-peer periods.
-    staleness_limit_rounds: int = 40
-    # Silence after which an audit treats an unreachable peer as departed. It never moves weight.
-    departure_timeout_s: float = 3600.0
-    # Largest L2 norm of one update; None accepts any finite update.
-    max_update_norm: float | None = None
+    round_period_s: float = _declare(
+        10.0, "Seconds between the exchanges that a peer starts. Traffic is inversely proportional to it."
+    )
+    staleness_limit_rounds: int = _declare(
+        40, "K: older shares are limited and older update bases refused. Keep it above several slow-peer periods."
+    )
+    departure_timeout_s: float = _declare(
+        3600.0, "Seconds of silence after which an audit counts a peer as departed. It never moves weight."
+    )
+    max_update_norm: float | None = _declare(None, "Largest L2 norm of one update. Unset, any finite one is accepted.")
 
     def __post_init__(self) -> None:
-        for field in fields(self):
-            value = getattr(self, field.name)
-            if value is None and field.default is None:
+        for setting in fields(self):
+            value = getattr(self, setting.name)
+            if value is None and setting.default is None:
                 continue
-            expected_types = int if field.type is int else (int, float)
+            expected_types = int if setting.type is int else (int, float)
             if isinstance(value, bool) or not isinstance(value, expected_types) or not 0 < value < math.inf:
-                kind = "integer" if field.type is int else "finite number"
-                raise InvalidInputError(f"{field.name} must be a positive {kind}, got {value!r}")
+                kind = "integer" if setting.type is int else "finite number"
+                raise InvalidInputError(f"{setting.name} must be a positive {kind}, got {value!r}")

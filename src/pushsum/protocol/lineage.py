@@ -1,0 +1,68 @@
+"""Chains of incarnations, and the rule that decides which side of a fork is the old copy.
+
+Every start of a peer is a new incarnation, whose sequence number counts the shares that it staged, committed or
+credited. A sequence number is spoken only once it is durable, so an honest restart never ends an incarnation
+before a number that anyone has seen. `find_fork` is antisymmetric: of two lineages, at most one loses.
+"""
+
+from dataclasses import dataclass, replace
+
+
+@dataclass(frozen=True, slots=True)
+class Link:
+    incarnation: int
+    sequence: int
+    # Wall-clock seconds. Only breaks the tie between two copies that have both spent; any total order is safe.
+    started_at: int
+
+
+@dataclass(frozen=True, slots=True)
+class Lineage:
+    """The newest links of one peer's chain. `peer_id` is the incarnation that the chain starts with."""
+
+    peer_id: int
+    first_depth: int
+    links: tuple[Link, ...]
+
+    def __post_init__(self) -> None:
+        if not self.links:
+            raise ValueError("a lineage needs at least one link")
+
+    @property
+    def depth(self) -> int:
+        return self.first_depth + len(self.links) - 1
+
+    @property
+    def head(self) -> Link:
+        return self.links[-1]
+
+    def advance(self, sequence: int) -> "Lineage":
+        head = Link(self.head.incarnation, sequence, self.head.started_at)
+        return replace(self, links=(*self.links[:-1], head))
+
+    def has_spent_since(self, depth: int) -> bool:
+        return any(link.sequence for link in self.links[max(0, depth - self.first_depth) :])
+
+
+def find_fork(accused: Lineage, evidence: Lineage) -> int | None:
+    """Return the depth of the incarnation of `accused` that `evidence` proves to have resumed an old disk."""
+    if evidence.first_depth > accused.depth:
+        return accused.depth or None
+    for depth in range(max(accused.first_depth, evidence.first_depth), min(accused.depth, evidence.depth) + 1):
+        own, other = accused.links[depth - accused.first_depth], evidence.links[depth - evidence.first_depth]
+        if own.incarnation != other.incarnation:
+            started_later = (own.started_at, own.incarnation) > (other.started_at, other.incarnation)
+            loses = evidence.has_spent_since(depth) and (started_later or not accused.has_spent_since(depth))
+            return depth if loses else None
+        if own.sequence != other.sequence:
+            return depth + 1 if own.sequence < other.sequence and depth < accused.depth else None
+    return None
+
+
+def choose_lineage(known: Lineage, claim: Lineage) -> Lineage:
+    """Return the stronger evidence: the winner of a fork, or else the later of two views of one chain."""
+    if find_fork(claim, known) is not None:
+        return known
+    if find_fork(known, claim) is not None:
+        return claim
+    return claim if (claim.depth, claim.head.sequence) >= (known.depth, known.head.sequence) else known

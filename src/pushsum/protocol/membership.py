@@ -1,0 +1,229 @@
+"""Whom this peer knows: a partial view shuffled Cyclon-style, a few stable anchors, and lost contacts.
+
+All three are bounded, so the cost per peer does not grow with the swarm. Anchors are visited in turn for as long as
+they answer; they keep the peer's join record and are the witnesses that an old disk still knows. Lost contacts are
+retried so that the sides of a partition meet again. Failure only steers partner choice; it never moves weight.
+"""
+
+from collections.abc import Collection, Sequence
+
+from pushsum.protocol.connections import Connection, Connections
+from pushsum.protocol.context import Context
+from pushsum.protocol.messages import Contact, Deposit, Deposited, Shuffle
+from pushsum.protocol.records import ContactsSaved, JoinCopied, JoinsDeposited
+from pushsum.protocol.rumors import Rumors
+
+VIEW_SIZE = 32
+_SHUFFLE_SIZE = 12
+_ANCHOR_COUNT = 4
+_ANCHOR_VISIT_PERIOD_ROUNDS = 4
+_MAX_LOST_COUNT = 32
+# With a full view most lost contacts are dead, and one peer's success is enough to start a reunion.
+_LOST_RETRY_PROBABILITY = 1 / 64
+_REUNION_RETRY_COUNT = 2
+_SAVE_PERIOD_ROUNDS = 4
+# A handshake costs milliseconds of CPU. When rounds are short, peers mostly reuse their open connections.
+_DIALS_PER_S = 0.5
+_MAX_DIAL_BURST = 32
+_MIN_REUSABLE_COUNT = 8
+_SHUFFLE, _DEPOSIT = "shuffle", "deposit"
+
+
+class Membership:
+    def __init__(self, context: Context, connections: Connections, rumors: Rumors, seeds: Sequence[str]) -> None:
+        self._context = context
+        self._connections = connections
+        self._rumors = rumors
+        saved = context.state.contacts
+        self._own_addresses = {context.address}
+        self._seeds = [address for address in seeds if address != context.address]
+        # Address -> age in rounds.
+        self._view = dict.fromkeys(saved.view or self._seeds[:VIEW_SIZE], 0)
+        self._anchors = list(saved.anchors)
+        self._lost = list(saved.lost)
+        self._sent_addresses: list[str] = []
+        self._round_count = 0
+        self._dial_credit = float(_MAX_DIAL_BURST)
+        self._dial_credit_at = context.now
+
+    @property
+    def contact_count(self) -> int:
+        return len(self._view)
+
+    @property
+    def is_alone(self) -> bool:
+        """True if the peer knows of no other member of the swarm, reachable or not."""
+        if self._view or self._lost or self._seeds:
+            return False
+        return all(sighting.has_left for sighting in self._context.state.ledger.sightings.values())
+
+    def get_addresses(self) -> list[str]:
+        return list(dict.fromkeys([*self._anchors, *self._view]))
+
+    def get_lost_addresses(self) -> list[str]:
+        return list(self._lost)
+
+    def choose_partner(self, excluded: Collection[str | None]) -> Connection | None:
+        """Return a connection to a random responsive peer whose address is not in `excluded`."""
+        connections = self._connections
+        candidates = [address for address in self._view if address not in excluded]
+        if not self._can_dial():
+            reusable = [each.address for each in connections if each.address and each.address not in excluded]
+            if len(reusable) >= _MIN_REUSABLE_COUNT:
+                candidates = reusable
+        while candidates:
+            address = candidates.pop(self._context.rng.randrange(len(candidates)))
+            connection = connections.find(address)
+            if connection is None or not connections.is_unresponsive(connection):
+                return self._connect(address)
+        return None
+
+    def count_partners(self, excluded: Collection[str | None]) -> int:
+        return sum(address not in excluded for address in self._view)
+
+    def start_round(self) -> Connection | None:
+        """Shuffle with the oldest contact, and return the connection so that an exchange can share it."""
+        self._round_count += 1
+        self._view = {address: age + 1 for address, age in self._view.items()}
+        is_full = len(self._view) > VIEW_SIZE * 3 // 4
+        if not is_full or self._context.rng.random() < _LOST_RETRY_PROBABILITY:
+            self._retry_lost(1 if self._view else _REUNION_RETRY_COUNT)
+        if self._round_count % _ANCHOR_VISIT_PERIOD_ROUNDS == 0 and self._anchors and self._can_dial():
+            self._anchors.append(self._anchors.pop(0))
+            self._connect(self._anchors[-1])
+        if not is_full or self._round_count % _SAVE_PERIOD_ROUNDS == 0:
+            self._save()
+        connection = self._shuffle_with_oldest()
+        # A small view is walked in a fixed cycle, which would mix worse than random partners do.
+        return connection if is_full else None
+
+    def add_partner(self, connection: Connection) -> None:
+        """Learn from a peer's Hello."""
+        address = connection.address
+        if address is None:
+            return
+        if address in self._lost:
+            self._lost.remove(address)
+        if address not in self._view and len(self._view) < VIEW_SIZE:
+            self._view[address] = 0
+            self._save()
+        if len(self._anchors) < _ANCHOR_COUNT and address not in self._anchors:
+            self._anchors.append(address)
+            self._save()
+        if address in self._anchors:
+            self._copy_join(connection)
+
+    def visit_anchors(self) -> None:
+        for address in self._anchors:
+            self._connect(address)
+
+    def _copy_join(self, connection: Connection) -> None:
+        ledger = self._context.state.ledger
+        if ledger.joined_weight and connection.peer.peer_id not in ledger.join_holders:
+            self._connections.ask(connection, Deposit({ledger.peer_id: ledger.joined_weight}, (), False), _DEPOSIT)
+
+    def keep_joins(self, connection: Connection, deposit: Deposit) -> None:
+        self._context.write(JoinsDeposited(deposit.joins), sync=True)
+        self._connections.send(connection, Deposited(deposit.is_leaving))
+
+    def handle_join_copied(self, connection: Connection) -> None:
+        peer_id = connection.peer.peer_id
+        if self._connections.fulfil(connection, _DEPOSIT) and peer_id not in self._context.state.ledger.join_holders:
+            self._context.write(JoinCopied(peer_id))
+
+    def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
+        received = list(shuffle.contacts[:_SHUFFLE_SIZE])
+        if shuffle.is_reply:
+            if not self._connections.fulfil(connection, _SHUFFLE):
+                return
+        else:
+            self._send_shuffle(connection, is_reply=True, is_reunion=shuffle.is_reunion)
+            if connection.address is not None:
+                received.insert(0, Contact(connection.address, 0))
+        self._merge(received)
+        if shuffle.is_reunion:
+            self._retry_lost(_REUNION_RETRY_COUNT)
+
+    def remove_failed(self, address: str) -> None:
+        was_known = address in self._view or address in self._anchors
+        self._remove(address)
+        if was_known and address not in self._lost:
+            if len(self._lost) >= _MAX_LOST_COUNT:
+                del self._lost[self._context.rng.randrange(len(self._lost))]
+            self._lost.append(address)
+
+    def remove_permanently(self, address: str, *, is_own: bool = False) -> None:
+        self._remove(address)
+        self._lost = [each for each in self._lost if each != address]
+        self._seeds = [each for each in self._seeds if each != address]
+        if is_own:
+            self._own_addresses.add(address)
+        self._save()
+
+    def _remove(self, address: str) -> None:
+        self._view.pop(address, None)
+        if address in self._anchors:
+            self._anchors.remove(address)
+
+    def _can_dial(self) -> bool:
+        now = self._context.now
+        self._dial_credit = min(_MAX_DIAL_BURST, self._dial_credit + (now - self._dial_credit_at) * _DIALS_PER_S)
+        self._dial_credit_at = now
+        return self._dial_credit >= 1
+
+    def _connect(self, address: str) -> Connection:
+        if self._connections.find(address) is None:
+            self._dial_credit = max(0.0, self._dial_credit - 1)
+        return self._connections.connect(address)
+
+    def _shuffle_with_oldest(self) -> Connection | None:
+        for address in sorted(self._view, key=self._view.__getitem__, reverse=True):
+            connection = self._connections.find(address)
+            if connection is None and not self._can_dial():
+                return None
+            if connection is None or not self._connections.is_unresponsive(connection):
+                connection = self._connect(address)
+                self._view[address] = 0
+                self._send_shuffle(connection, is_reply=False, is_reunion=False)
+                return connection
+        return None
+
+    def _retry_lost(self, count: int) -> None:
+        candidates = [
+            address
+            for address in dict.fromkeys([*self._lost, *self._seeds])
+            if address not in self._view and self._connections.find(address) is None
+        ]
+        for address in self._context.rng.sample(candidates, min(count, len(candidates))):
+            self._context.counters["lost_contacts_retried"] += 1
+            self._send_shuffle(self._connect(address), is_reply=False, is_reunion=address in self._lost)
+
+    def _send_shuffle(self, connection: Connection, *, is_reply: bool, is_reunion: bool) -> None:
+        others = [address for address in self._view if address != connection.address]
+        self._sent_addresses = self._context.rng.sample(others, min(_SHUFFLE_SIZE - (not is_reply), len(others)))
+        contacts = tuple(Contact(address, self._view[address]) for address in self._sent_addresses)
+        self._connections.send(connection, Shuffle(contacts, self._rumors.get_all(), is_reply, is_reunion))
+        if not is_reply:
+            self._connections.expect(connection, _SHUFFLE)
+            # The partner takes a fresh entry for this peer, so this peer gives up its entry for the partner.
+            self._sent_addresses.append(connection.address or "")
+
+    def _merge(self, contacts: list[Contact]) -> None:
+        """Add `contacts` in place of the entries that were sent, which keeps in-degrees even."""
+        for contact in contacts:
+            address = contact.address
+            if address in self._own_addresses:
+                continue
+            if address in self._view:
+                self._view[address] = min(self._view[address], contact.age_rounds)
+            # Others' word does not revive a lost contact, or small swarms would pass the dead around forever.
+            elif address not in self._lost:
+                while len(self._view) >= VIEW_SIZE and self._sent_addresses:
+                    self._view.pop(self._sent_addresses.pop(), None)
+                if len(self._view) < VIEW_SIZE:
+                    self._view[address] = contact.age_rounds
+
+    def _save(self) -> None:
+        saved = ContactsSaved(tuple(sorted(self._view)), tuple(sorted(self._anchors)), tuple(self._lost))
+        if saved != self._context.state.contacts:
+            self._context.write(saved)

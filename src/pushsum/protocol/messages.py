@@ -1,0 +1,227 @@
+"""Messages between peers. Each side of a connection starts with Hello; an auditor sends only AuditRequest."""
+
+from dataclasses import dataclass
+
+from pushsum.arrays import Array
+from pushsum.protocol.audit import LedgerReport
+from pushsum.protocol.ledger import Sighting
+from pushsum.protocol.lineage import Lineage
+from pushsum.protocol.shares import Content, ShareId
+from pushsum.serialization import Serializer
+from pushsum.tensors.schema import TensorSchema
+
+# Room for the largest message that does not grow with the model, which is a ledger report.
+_MAX_SCALAR_MESSAGE_SIZE = 16 * 2**20
+
+
+@dataclass(frozen=True, slots=True)
+class Profile:
+    """What the sender's partners need to know to choose shares."""
+
+    weight: float
+    mean_joined_weight: float
+    # Seconds on the swarm clock, now and when the sender last mixed.
+    clock: float
+    mixed_at: float
+
+
+@dataclass(frozen=True, slots=True)
+class Hello:
+    swarm_id: str
+    schema_fingerprint: str
+    lineage: Lineage
+    joined_weight: int
+    address: str | None
+    # True while the sender is frozen: it wants a Verdict even if there is no objection.
+    wants_verdict: bool
+    profile: Profile
+
+
+@dataclass(frozen=True, slots=True)
+class Verdict:
+    objection: Lineage | None
+
+
+@dataclass(frozen=True, slots=True)
+class Progress:
+    """Part of a large message has arrived, so its sender must not time out."""
+
+
+@dataclass(frozen=True, slots=True)
+class Contact:
+    address: str
+    age_rounds: int
+
+
+@dataclass(frozen=True, slots=True)
+class Rumor:
+    """A peer has restarted with this lineage, or this lineage is evidence against a copy of that peer."""
+
+    lineage: Lineage
+    address: str | None
+    age_rounds: int
+
+
+@dataclass(frozen=True, slots=True)
+class Shuffle:
+    contacts: tuple[Contact, ...]
+    rumors: tuple[Rumor, ...]
+    is_reply: bool
+    # The sender had lost contact with the receiver, so a partition may have healed.
+    is_reunion: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Deposit:
+    """Records for the receiver to keep: the sender's own join, or all its joins and evidence when it leaves."""
+
+    joins: dict[int, int]
+    sightings: tuple[Sighting, ...]
+    is_leaving: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Deposited:
+    is_leaving: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    """Asks the receiver for an Offer. It answers with one, or with a Decline of number 0."""
+
+    profile: Profile
+    is_forced: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Offer:
+    number: int
+    profile: Profile
+    # The sender has no other candidate, so the receiver should accept whatever its weight.
+    is_forced: bool
+    is_handover: bool
+    answers_request: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Accept:
+    number: int
+    profile: Profile
+
+
+@dataclass(frozen=True, slots=True)
+class Decline:
+    number: int
+    profile: Profile
+
+
+@dataclass(frozen=True, slots=True)
+class Withdraw:
+    """No payload follows the accepted offer."""
+
+    number: int
+
+
+@dataclass(frozen=True, slots=True)
+class Payload:
+    number: int
+    weight: int
+    sequence: int
+    mixed_at: float
+    content: Content
+
+
+@dataclass(frozen=True, slots=True)
+class Staged:
+    number: int
+    sequence: int
+
+
+@dataclass(frozen=True, slots=True)
+class Commit:
+    share_id: ShareId
+    receiver_incarnation: int
+    staged_sequence: int
+    sequence: int
+
+
+@dataclass(frozen=True, slots=True)
+class Abort:
+    share_id: ShareId
+
+
+@dataclass(frozen=True, slots=True)
+class Query:
+    """Asks the sender of a staged share for Commit or Abort."""
+
+    share_id: ShareId
+    sender_sequence: int
+
+
+@dataclass(frozen=True, slots=True)
+class Ack:
+    """The receiver has saved the outcome of a Commit or Abort."""
+
+    share_id: ShareId
+    sequence: int
+
+
+@dataclass(frozen=True, slots=True)
+class Forgotten:
+    """The sender has closed the share, so the receiver need not acknowledge it again."""
+
+    share_id: ShareId
+
+
+@dataclass(frozen=True, slots=True)
+class EstimateRequest:
+    pass
+
+
+@dataclass(frozen=True, slots=True)
+class EstimateReply:
+    """A copy of the estimate; no mass moves. None if the sender is busy or not current."""
+
+    values: Array | None
+
+
+@dataclass(frozen=True, slots=True)
+class AuditRequest:
+    pass
+
+
+@dataclass(frozen=True, slots=True)
+class AuditReply:
+    report: LedgerReport
+
+
+Message = (
+    Hello
+    | Verdict
+    | Progress
+    | Shuffle
+    | Deposit
+    | Deposited
+    | Request
+    | Offer
+    | Accept
+    | Decline
+    | Withdraw
+    | Payload
+    | Staged
+    | Commit
+    | Abort
+    | Query
+    | Ack
+    | Forgotten
+    | EstimateRequest
+    | EstimateReply
+    | AuditRequest
+    | AuditReply
+)
+MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message)
+
+
+def get_max_message_size(schema: TensorSchema) -> int:
+    """Return the size in bytes above which a frame is refused. The largest payload is the model in float64."""
+    return _MAX_SCALAR_MESSAGE_SIZE + 8 * schema.size

@@ -1,0 +1,101 @@
+"""Open shares as both ends keep them, and how a share's mass is made, sent and read back.
+
+`build_share` and `read_content` run again when the log is replayed, against the same state, and so must be
+bit-exact. The sender debits exactly the values that the receiver credits.
+"""
+
+from dataclasses import dataclass
+
+from pushsum.arrays import Array, Bounds, Float64Array
+from pushsum.errors import ProtocolError
+from pushsum.protocol.holding import Holding, ShareMass
+from pushsum.protocol.weights import to_float
+from pushsum.tensors import mass
+
+# (sender incarnation, number)
+ShareId = tuple[int, int]
+# No honest share comes near this, and sums of such values cannot overflow.
+MAX_SHARE_MAGNITUDE = 1e100
+
+
+@dataclass(frozen=True, slots=True)
+class Counterparty:
+    peer_id: int
+    incarnation: int
+    address: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Float32Plan:
+    """The estimate, rounded to float32."""
+
+
+@dataclass(frozen=True, slots=True)
+class HandoverPlan:
+    """All the mass, in float64."""
+
+
+Plan = Float32Plan | HandoverPlan
+
+
+@dataclass(frozen=True, slots=True)
+class RawContent:
+    values: Array
+    scale: float
+
+
+Content = RawContent
+
+
+@dataclass(slots=True)
+class OutgoingShare:
+    """Reserved while `mass` is set and the sender still owns it; then committed or aborted until acknowledged."""
+
+    receiver: Counterparty
+    weight: int
+    mass: ShareMass | None
+    # For a handover, the state's `mass_version` when it was reserved.
+    handover_version: int | None
+    is_committed: bool = False
+    # The receiver's sequence number once it had staged the share.
+    staged_sequence: int = 0
+
+
+@dataclass(slots=True)
+class IncomingShare:
+    """Staged while `mass` is set; then credited until the sender has forgotten it."""
+
+    sender: Counterparty
+    receiver_incarnation: int
+    weight: int
+    mass: ShareMass | None
+    # The sender's sequence number and time of last mixing when it sent the payload.
+    sender_sequence: int
+    mixed_at: float
+
+
+@dataclass(slots=True)
+class HeldMass:
+    """Mass that enters the holding in installments: a stale share, or a debt if `weight` is negative."""
+
+    mass: Float64Array
+    weight: int
+
+
+def build_share(holding: Holding, weight: int, plan: Plan) -> ShareMass:
+    if isinstance(plan, HandoverPlan):
+        return ShareMass(holding.compute_mass(), 1.0)
+    return ShareMass(mass.round_to_float32(holding.compute_share_values(weight)), to_float(weight))
+
+
+def read_content(content: Content, bounds: Bounds) -> ShareMass:
+    check_values(content.values, bounds[-1], content.scale)
+    return ShareMass(content.values, content.scale)
+
+
+def check_values(values: Array, size: int, scale: float = 1.0) -> None:
+    """Refuse full-width values from another peer that have the wrong length or are not finite."""
+    if len(values) != size or values.dtype.kind != "f":
+        raise ProtocolError(f"expected {size} floats, got {len(values)} of {values.dtype}")
+    if not mass.compute_max_magnitude(values) * abs(scale) <= MAX_SHARE_MAGNITUDE:
+        raise ProtocolError(f"values are not finite or exceed {MAX_SHARE_MAGNITUDE:g}")

@@ -1,0 +1,64 @@
+"""How this peer stands relative to its partners: its weight, its speed and how fresh its estimate is."""
+
+from pushsum.protocol.clock import SwarmClock
+from pushsum.protocol.context import Context
+from pushsum.protocol.messages import Profile
+from pushsum.protocol.records import ProfileSaved
+from pushsum.protocol.weights import to_float
+
+_PARTNER_WEIGHT_GAIN = 0.125
+# The mean joined weight is a consensus that leaks toward each active peer's own, so it forgets absent peers.
+_CONSENSUS_GAIN = 0.25
+_LEAK_PER_ROUND = 0.02
+
+
+class Standing:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.clock = SwarmClock(context)
+        self.mean_joined_weight = context.state.profile.mean_joined_weight
+        self._mean_partner_weight = context.state.profile.mean_partner_weight
+        self.has_caught_up = False
+        self.mixed_update_index = 0
+        self.is_leaf = False
+
+    @property
+    def weight(self) -> float:
+        return to_float(self._context.state.compute_free_weight())
+
+    @property
+    def mean_partner_weight(self) -> float:
+        return self._mean_partner_weight or to_float(self._context.state.joined_weight)
+
+    @property
+    def is_current(self) -> bool:
+        is_recent = self.clock.age_rounds <= self._context.settings.staleness_limit_rounds
+        return self.has_caught_up and is_recent and not self._context.is_frozen
+
+    def build_profile(self) -> Profile:
+        return Profile(self.weight, self.mean_joined_weight, self.clock.time, self.clock.mixed_at)
+
+    def observe(self, profile: Profile) -> None:
+        self.clock.observe(profile.clock, profile.mixed_at)
+        if profile.weight > 0:
+            gain = _PARTNER_WEIGHT_GAIN if self._mean_partner_weight else 1.0
+            self._mean_partner_weight += gain * (profile.weight - self._mean_partner_weight)
+        self.mean_joined_weight += _CONSENSUS_GAIN * (profile.mean_joined_weight - self.mean_joined_weight)
+
+    def record_mix(self, partner_mixed_at: float, *, replaces_estimate: bool = False) -> None:
+        self.clock.record_mix(partner_mixed_at, replaces_estimate=replaces_estimate)
+        self.has_caught_up = True
+        self.mixed_update_index = self._context.state.receipts.count
+
+    def start_round(self) -> None:
+        joined_weight = to_float(self._context.state.joined_weight)
+        self.mean_joined_weight += _LEAK_PER_ROUND * (joined_weight - self.mean_joined_weight)
+        self.save()
+
+    def save(self) -> None:
+        clock = self.clock
+        self._context.write(
+            ProfileSaved(
+                clock.time, clock.origin, clock.get_saved_mixed_at(), self.mean_joined_weight, self._mean_partner_weight
+            )
+        )

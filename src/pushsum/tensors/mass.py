@@ -1,0 +1,52 @@
+"""In-place arithmetic on flat float64 vectors.
+
+The log is replayed through these functions, so they use only element-wise IEEE operations and are bit-exact on
+every machine. They work in cache-sized chunks and allocate nothing of the vector's size.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from pushsum.arrays import Array, Float32Array, Float64Array
+
+_CHUNK_SIZE = 32_768
+_FLOAT32_MAX = float(np.finfo(np.float32).max)
+
+
+def _iterate_chunks(size: int) -> Iterator[tuple[slice, Float64Array]]:
+    """Yield each chunk's range with a scratch buffer of its length."""
+    scratch = np.empty(min(size, _CHUNK_SIZE))
+    for start in range(0, size, _CHUNK_SIZE):
+        yield slice(start, start + _CHUNK_SIZE), scratch[: size - start]
+
+
+def add_scaled(target: Float64Array, values: Array, scale: float) -> None:
+    """target += scale * values"""
+    for chunk, scratch in _iterate_chunks(len(target)):
+        scratch[:] = values[chunk]
+        scratch *= scale
+        target[chunk] += scratch
+
+
+def add_difference(target: Float64Array, values: Array, value_scale: float, origin: Float64Array, scale: float) -> None:
+    """target += scale * (value_scale * values - origin). `origin` may be `target`."""
+    for chunk, scratch in _iterate_chunks(len(target)):
+        scratch[:] = values[chunk]
+        if value_scale != 1.0:
+            scratch *= value_scale
+        scratch -= origin[chunk]
+        scratch *= scale
+        target[chunk] += scratch
+
+
+def round_to_float32(values: Float64Array) -> Float32Array:
+    """Round to float32, saturating instead of overflowing."""
+    result = np.empty(len(values), np.float32)
+    np.clip(values, -_FLOAT32_MAX, _FLOAT32_MAX, out=result, casting="same_kind")
+    return result
+
+
+def compute_max_magnitude(values: Array) -> float:
+    """Return the largest absolute value, or NaN if any value is NaN."""
+    return max(float(values.max()), -float(values.min()))
