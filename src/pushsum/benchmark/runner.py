@@ -82,16 +82,13 @@ def run_benchmark(
 
 def summarize_runs(results: Sequence[RunResult]) -> dict[str, dict[str, dict[str, float]]]:
     """Return the median, minimum and maximum of every figure."""
-    statistic_functions = {"median": statistics.median, "min": min, "max": max}
+
+    def summarize_figure(phase: str, name: str) -> dict[str, float]:
+        values = [result.figures[phase].get(name, math.nan) for result in results]
+        return {"median": statistics.median(values), "min": min(values), "max": max(values)}
+
     return {
-        phase: {
-            name: {
-                label: function([result.figures[phase].get(name, math.nan) for result in results])
-                for label, function in statistic_functions.items()
-            }
-            for name in figures
-        }
-        for phase, figures in results[0].figures.items()
+        phase: {name: summarize_figure(phase, name) for name in names} for phase, names in results[0].figures.items()
     }
 
 
@@ -99,10 +96,14 @@ def _measure_churn(swarm: BenchmarkSwarm) -> Figures:
     initial_usage = swarm.read_usage()
     replacement_count = swarm.run_churn(swarm.config.phase_rounds)
     interval = UsageInterval(initial_usage, swarm.read_usage(), swarm.config.phase_rounds)
+    failed_count = interval.compute_total("dials_failed")
+    # Connections are reused, so most contacts need no dial. Membership traffic is left out, which overstates the share.
+    contact_count = failed_count + interval.compute_total("shares_sent") + interval.compute_total("agreements")
     return {
         "replaced_peer_count": replacement_count,
         "dials_per_round": interval.compute_mean_per_round("dials"),
-        "dead_dial_fraction": divide(interval.compute_total("dials_failed"), interval.compute_total("dials")),
+        "dead_dial_fraction": divide(failed_count, interval.compute_total("dials")),
+        "dead_contact_fraction": divide(failed_count, contact_count),
     }
 
 

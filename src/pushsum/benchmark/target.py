@@ -61,7 +61,8 @@ class Target:
 
         mass = sum(map_in_threads(sum_disks, _split_work(list(data_directories))))
         # A share that its sender has debited and its receiver has not credited is in neither's mass.
-        mass += sum(staged[key].expand(self._schema.size) for key in staged.keys() & committed)
+        for key in staged.keys() & committed:
+            mass += staged[key].expand(self._schema.size)
         expected_mass = self.weight * self._model + self._update_mass
         return float(np.linalg.norm(mass - expected_mass) / np.linalg.norm(expected_mass))
 

@@ -3,8 +3,9 @@
 import dataclasses
 import functools
 import json
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import click
 
@@ -14,8 +15,10 @@ from pushsum.benchmark.runner import run_benchmark, summarize_runs
 from pushsum.benchmark.workloads import WORKLOAD_NAMES
 from pushsum.cli.output import format_fields, json_option, print_result
 
+F = TypeVar("F", bound=Callable[..., Any])
 
-def _add_config_option(flag: str, field_name: str, description: str, **options: Any) -> Any:
+
+def _add_config_option(flag: str, field_name: str, description: str, **options: Any) -> Callable[[F], F]:
     default = getattr(BenchmarkConfig(), field_name)
     return click.option(flag, field_name, default=default, help=description, **options)
 
