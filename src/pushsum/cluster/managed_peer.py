@@ -54,7 +54,8 @@ class ManagedPeer:
             was_starting, process = self.is_starting, self.process
             if process is not None and not process.is_paused():
                 with contextlib.suppress(PeerUnavailableError):
-                    return process.send_request(PeerHost.run_probe, self.index, _get_ledger_report)
+                    report: LedgerReport = process.send_request(PeerHost.run_probe, self.index, _get_ledger_report)
+                    return report
             try:
                 return read_ledger_report(self.data_directory)
             except PushsumError:
