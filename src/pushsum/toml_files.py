@@ -3,7 +3,9 @@
 import difflib
 import json
 import os
+import re
 import tomllib
+import unicodedata
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import fields
 from typing import Any
@@ -19,15 +21,28 @@ def read_toml(path: str | os.PathLike[str]) -> dict[str, Any]:
     try:
         with open(path, encoding="utf-8-sig") as file:
             text = file.read(MAX_FILE_SIZE_BYTES + 1)
-        if len(text) > MAX_FILE_SIZE_BYTES:
-            raise ValueError(f"it exceeds the limit of {MAX_FILE_SIZE_BYTES} bytes")
-        return tomllib.loads(text)
     except OSError as error:
         raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise InvalidInputError(f"{path} is not UTF-8 text; save it with the UTF-8 encoding ({error})") from error
+    if len(text) > MAX_FILE_SIZE_BYTES:
+        raise InvalidInputError(f"{path} exceeds the limit of {MAX_FILE_SIZE_BYTES} bytes")
+    # A failed save or copy leaves an empty file, which would silently select every default.
+    if not text.strip():
+        raise InvalidInputError(f"{path} is empty")
+    try:
+        return tomllib.loads(text)
     except (ValueError, RecursionError) as error:
-        raise InvalidInputError(f"{path} is not valid TOML: {error}") from error
+        raise InvalidInputError(f"{path} is not valid TOML: {error}{_describe_character(text, error)}") from error
+
+
+def _describe_character(text: str, error: Exception) -> str:
+    """Name the character at the error's position, which may be invisible. Its whole line might be part of a key."""
+    if match := re.search(r"at line (\d+), column (\d+)", str(error)):
+        line = text.split("\n")[int(match[1]) - 1] + "\n"
+        character = line[int(match[2]) - 1]
+        return f", found {character!r} ({unicodedata.name(character, 'control character').lower()})"
+    return ""
 
 
 def check_keys(keys: Iterable[str], valid_keys: Collection[str]) -> None:

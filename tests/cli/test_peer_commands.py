@@ -5,7 +5,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 
 import httpx
 import ml_dtypes
@@ -14,6 +13,7 @@ import pytest
 import safetensors.numpy
 
 from pushsum import Client, PeerUnavailableError, read_holdings
+from tests.peer.support import wait_until
 
 
 @pytest.fixture
@@ -33,11 +33,6 @@ def start_peer(start_command, swarm, tmp_path):
         return process, json.loads(process.stdout.readline())
 
     return start_named_peer
-
-
-def wait_until(condition):
-    while not condition():
-        time.sleep(0.02)
 
 
 def test_two_peers_average_and_hand_over(start_peer, run_command, credentials_path, tmp_path):

@@ -1,20 +1,16 @@
 import contextlib
 import itertools
-import socket
 
 import pytest
 
 from pushsum import Peer
-from pushsum.network.addresses import format_address
 from tests.peer.support import create_model
 
 
 @pytest.fixture
-def unreachable_seeds():
+def unreachable_seeds(unreachable_address):
     """Seeds that refuse connections. A peer with no seeds at all knows that it is the whole swarm."""
-    with socket.socket() as unlistening_socket:
-        unlistening_socket.bind(("127.0.0.1", 0))
-        yield [format_address(*unlistening_socket.getsockname())]
+    return [unreachable_address]
 
 
 @pytest.fixture

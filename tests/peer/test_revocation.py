@@ -1,39 +1,15 @@
 """The revocation list among running peers."""
 
-import contextlib
-import time
-
-import numpy as np
 import pytest
 
-from pushsum import CredentialsError, Peer
+from pushsum import CredentialsError
 from pushsum.network.authority import open_authority
-
-
-@pytest.fixture
-def open_peer(swarm, tmp_path):
-    """Return a function that opens the peer `name`, enrolling it on first use."""
-    with contextlib.ExitStack() as stack:
-
-        def open_named_peer(name, *seed_peers, listen="127.0.0.1:0"):
-            path = swarm.directory / f"{name}.credentials"
-            if not path.exists():
-                swarm.enroll_device(name)
-            seeds = [peer.address for peer in seed_peers]
-            peer = Peer(tmp_path / name, credentials=path, model={"a": np.ones(2)}, listen=listen, seeds=seeds)
-            return stack.enter_context(peer)
-
-        yield open_named_peer
+from tests.peer.support import create_model, is_near, wait_until
 
 
 def revoke_device(swarm, name):
     with open_authority(swarm.directory) as authority:
         return authority.revoke_devices([name]).data
-
-
-def wait_until(condition):
-    while not condition():
-        time.sleep(0.02)
 
 
 def wait_for_list(data_directory, data):
@@ -43,8 +19,12 @@ def wait_for_list(data_directory, data):
 
 def test_list_given_to_one_peer_reaches_all_and_isolates_the_device(swarm, open_peer, tmp_path):
     first = open_peer("first")
-    peers = [first, open_peer("second", first), open_peer("dial-only", first, listen=None)]
-    stolen, offline = open_peer("stolen", first), open_peer("offline", first)
+    peers = [
+        first,
+        open_peer("second", seeds=[first.address]),
+        open_peer("dial-only", seeds=[first.address], listen=None),
+    ]
+    stolen, offline = open_peer("stolen", seeds=[first.address]), open_peer("offline", seeds=[first.address])
     for peer in (*peers, stolen, offline):
         wait_until(lambda peer=peer: peer.get_status().counters.get("shares_received"))
     offline.close()
@@ -57,11 +37,11 @@ def test_list_given_to_one_peer_reaches_all_and_isolates_the_device(swarm, open_
         wait_for_list(tmp_path / name, data)
     wait_until(lambda: "(stolen) is revoked" in (stolen.get_status().last_refusal or ""))
 
-    stolen.submit_update({"a": np.full(2, 1e6)}, update_id="after-revocation")
+    stolen.submit_update(create_model(1e6), update_id="after-revocation")
     round_index = stolen.get_status().round_index
     wait_until(lambda: stolen.get_status().round_index > round_index + 10)
     for peer in peers:
-        np.testing.assert_allclose(peer.get_estimate().tensors["a"], 1, rtol=1e-3)
+        assert is_near(peer.get_estimate().tensors, 0)
     stolen.close()
     with pytest.raises(CredentialsError, match="revoked"):
         open_peer("stolen")
@@ -69,15 +49,15 @@ def test_list_given_to_one_peer_reaches_all_and_isolates_the_device(swarm, open_
 
 def test_new_credentials_carry_the_list_and_a_restart_keeps_it(swarm, open_peer, tmp_path):
     first = open_peer("first")
-    swarm.enroll_device("stolen")
+    open_peer("stolen").close()
     data = revoke_device(swarm, "stolen")
-    with open_peer("new", first):
+    with open_peer("new", seeds=[first.address]):
         wait_for_list(tmp_path / "first", data)
     first.close()
     first = open_peer("first")
-    open_peer("stolen", first)
+    open_peer("stolen", seeds=[first.address])
     wait_for_list(tmp_path / "stolen", data)
-    assert first.get_status().counters.get("shares_received", 0) == 0
+    assert "(stolen) is revoked" in first.get_status().last_refusal
 
 
 def test_list_of_another_swarm_is_refused_and_a_damaged_file_is_ignored(swarm_factory, open_peer, tmp_path, caplog):
