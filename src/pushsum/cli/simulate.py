@@ -4,7 +4,8 @@ import dataclasses
 import os
 import tomllib
 from collections import Counter
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 import click
 import numpy as np
@@ -21,12 +22,13 @@ from pushsum.simulation.fault_search import run_seed, run_seeds
 from pushsum.simulation.swarm import FAULTS
 from pushsum.toml_files import parse_settings
 
+_Function = TypeVar("_Function", bound=Callable[..., Any])
 _SEARCH_PARAMETERS = {"search_seed_count", "first_seed", "job_count", "fault_names", "is_traced"}
 _MAX_LISTED_FAILURE_COUNT = 100
 _DEFAULTS = ConvergenceConfig(peer_count=2)
 
 
-def _add_convergence_option(flag: str, name: str, description: str, **options: Any) -> Any:
+def _add_convergence_option(flag: str, name: str, description: str, **options: Any) -> Callable[[_Function], _Function]:
     return click.option(flag, name, default=getattr(_DEFAULTS, name), help=f"With --peers: {description}", **options)
 
 

@@ -17,6 +17,8 @@ _MAX_RETRY_PERIOD_S = 0.5
 # Admission control for a seed that many peers join through. Those it refuses learn other contacts from it.
 _MAX_COPIES_PER_ROUND = 2
 _MIN_COPIED_VALUES_PER_ROUND = 2_000_000
+# A peer whose only partners are adopting never mixes and so never becomes current. They must not wait for that.
+_CURRENT_ESTIMATE_TIMEOUT_ROUNDS = 4
 _ESTIMATE = "estimate"
 
 
@@ -28,6 +30,7 @@ class Adoption:
         self._standing = standing
         self._is_wanted = context.state.is_joining
         self._retry_at = context.now
+        self._needs_current_until = context.now + _CURRENT_ESTIMATE_TIMEOUT_ROUNDS * context.period_s
         self._copy_count = 0
         self._values: Array | None = None
 
@@ -56,13 +59,15 @@ class Adoption:
             return
         connection = self._membership.choose_partner(())
         if connection is not None:
-            self._connections.ask(connection, EstimateRequest(), _ESTIMATE)
+            needs_current = not context.state.is_joining or context.now < self._needs_current_until
+            self._connections.ask(connection, EstimateRequest(needs_current), _ESTIMATE)
 
-    def handle_request(self, connection: Connection, _: EstimateRequest) -> None:
+    def handle_request(self, connection: Connection, request: EstimateRequest) -> None:
         state = self._context.state
         limit = max(_MAX_COPIES_PER_ROUND, _MIN_COPIED_VALUES_PER_ROUND // state.schema.size)
         values = None
-        if self._standing.is_current and self._copy_count < limit:
+        is_suitable = self._standing.is_current if request.needs_current else self._context.can_move_mass
+        if is_suitable and self._copy_count < limit:
             self._copy_count += 1
             values = mass.round_to_float32(state.holding.estimate)
         self._connections.send(connection, EstimateReply(values))

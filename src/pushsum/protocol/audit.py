@@ -79,12 +79,12 @@ def build_ledger_report(
         committed=tuple(
             OpenShare(share_id, share.receiver.incarnation, share.weight)
             for share_id, share in state.outgoing.items()
-            if share.is_committed
+            if share.is_committed and share.dormant_since is None
         ),
         staged=tuple(
             OpenShare(share_id, share.receiver_incarnation, share.weight)
             for share_id, share in state.incoming.items()
-            if share.mass is not None
+            if share.mass is not None and share.dormant_since is None
         ),
     )
 

@@ -206,8 +206,12 @@ class PeerCore:
             mixed_update_index=standing.mixed_update_index,
             rounds_since_mix=standing.clock.age_rounds,
             rollback_count=state.ledger.rollback_count,
-            staged_share_count=sum(share.mass is not None for share in state.incoming.values()),
-            unacknowledged_share_count=sum(share.is_committed for share in state.outgoing.values()),
+            staged_share_count=sum(
+                each.mass is not None and each.dormant_since is None for each in state.incoming.values()
+            ),
+            unacknowledged_share_count=sum(
+                each.is_committed and each.dormant_since is None for each in state.outgoing.values()
+            ),
             contact_count=node.membership.contact_count,
             connection_count=len(node.connections),
             last_refusal=node.last_refusal,

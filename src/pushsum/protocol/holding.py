@@ -14,6 +14,8 @@ from pushsum.protocol.weights import to_float
 from pushsum.tensors import mass
 from pushsum.tensors.sparse import SparseVector
 
+_DOMINANT_WEIGHT_RATIO = 8
+
 
 @dataclass(slots=True)
 class ShareMass:
@@ -56,6 +58,11 @@ class Holding:
         target, divisor = self._choose_target(keeps_estimate)
         if weight == 0:
             mass.add_scaled(target[share.start : share.start + len(share.values)], share.values, share.scale / divisor)
+        elif target is self.estimate and weight > _DOMINANT_WEIGHT_RATIO * (self.weight - weight):
+            # A tiny weight can have a huge estimate, whose rounding error the new weight must not multiply.
+            mass.interpolate_from(
+                target, share.values, share.scale / to_float(weight), (self.weight - weight) / self.weight
+            )
         else:
             scale = to_float(weight)
             mass.add_difference(target, share.values, share.scale / scale, self.estimate, scale / divisor)

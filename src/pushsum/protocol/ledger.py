@@ -116,7 +116,7 @@ class Ledger:
             self.retired_outflow += account.debited - account.credited
         self.retired_count = count
 
-    def disown(self, fork_depth: int) -> None:
+    def disown(self, fork_depth: int, write_off: Inheritance | None) -> None:
         """Continue as a new peer, with no joined weight, whose chain starts at `fork_depth`."""
         self.retire(fork_depth)
         if self.joined_weight:
@@ -124,9 +124,11 @@ class Ledger:
         self.chain = self.chain[fork_depth:]
         for link in self.chain:
             link.late_credits = [
-                Inheritance(credit.blob_name, credit.weight, credit.source_depth - fork_depth)
+                Inheritance(credit.blob_name, credit.weight, max(0, credit.source_depth - fork_depth))
                 for credit in link.late_credits
-                if credit.source_depth >= fork_depth
             ]
+        if write_off is not None:
+            self.head.late_credits.append(write_off)
+            self.head.is_used = True
         self.joined_weight = self.retired_count = self.retired_outflow = 0
         self.rollback_count += 1

@@ -37,6 +37,8 @@ class Membership:
         saved = context.state.contacts
         self._own_addresses = {context.address}
         self._seeds = [address for address in seeds if address != context.address]
+        # Seeds whose peer has left. They do not keep this peer from being alone, but a new peer may start there.
+        self._vacated_seeds: list[str] = []
         # Address -> age in rounds.
         self._view = dict.fromkeys(saved.view or self._seeds[:VIEW_SIZE], 0)
         self._anchors = list(saved.anchors)
@@ -132,6 +134,9 @@ class Membership:
             self._context.write(JoinCopied(peer_id))
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
+        if connection.address in self._lost:
+            # Another connection to that peer has failed, and no new Hello comes while this one stays open.
+            self.add_partner(connection)
         received = list(shuffle.contacts[:_SHUFFLE_SIZE])
         if shuffle.is_reply:
             if not self._connections.fulfil(connection, _SHUFFLE):
@@ -155,6 +160,8 @@ class Membership:
     def remove_permanently(self, address: str, *, is_own: bool = False) -> None:
         self._remove(address)
         self._lost = [each for each in self._lost if each != address]
+        if address in self._seeds and not is_own:
+            self._vacated_seeds.append(address)
         self._seeds = [each for each in self._seeds if each != address]
         if is_own:
             self._own_addresses.add(address)
@@ -191,8 +198,8 @@ class Membership:
     def _retry_lost(self, count: int) -> None:
         candidates = [
             address
-            for address in dict.fromkeys([*self._lost, *self._seeds])
-            if address not in self._view and self._connections.find(address) is None
+            for address in dict.fromkeys([*self._lost, *self._seeds, *self._vacated_seeds])
+            if address not in self._view and not ((found := self._connections.find(address)) and found.waits)
         ]
         for address in self._context.rng.sample(candidates, min(count, len(candidates))):
             self._context.counters["lost_contacts_retried"] += 1

@@ -175,7 +175,8 @@ class Forgotten:
 
 @dataclass(frozen=True, slots=True)
 class EstimateRequest:
-    pass
+    # False if the sender has found no current peer to adopt from, and takes any thawed peer's estimate.
+    needs_current: bool
 
 
 @dataclass(frozen=True, slots=True)

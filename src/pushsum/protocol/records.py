@@ -90,6 +90,14 @@ class ShareClosed:
 
 
 @dataclass(frozen=True, slots=True)
+class ShareMadeDormant:
+    """A later incarnation of the other end has settled the share, but may turn out to be a clone."""
+
+    share_id: ShareId
+    clock: float
+
+
+@dataclass(frozen=True, slots=True)
 class InstallmentReleased:
     """Moves `weight` of the first held mass, and its part of that mass, into the holding."""
 
@@ -101,6 +109,8 @@ class RolledBack:
     fork_depth: int
     owed_mass: Float64Array
     owed_weight: int
+    # The negated debt, if links after the fork have resumed it and so must not owe it again.
+    write_off: Inheritance | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -159,6 +169,7 @@ Record = (
     | ShareReceived
     | ShareCredited
     | ShareClosed
+    | ShareMadeDormant
     | InstallmentReleased
     | RolledBack
     | PeerSighted

@@ -8,6 +8,9 @@
 Until the commit the sender may abort alone. No timeout refunds a committed share or drops a staged one: each end
 repeats its last message, on any connection to the other, until it is answered. A sender with no record of a share
 has not committed it, because it forgets a commit only after the Ack.
+
+An Abort or Ack from a later incarnation of the other end may come from a clone, while the original goes on to commit
+or to ask. The share then stays dormant for a while: nothing is repeated for it, but a Commit or Query is honored.
 """
 
 from collections.abc import Iterator
@@ -18,7 +21,7 @@ from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.context import Context
 from pushsum.protocol.lineage import Lineage
 from pushsum.protocol.messages import Abort, Ack, Commit, Forgotten, Message, Query
-from pushsum.protocol.records import ShareAborted, ShareClosed, ShareCommitted, ShareCredited
+from pushsum.protocol.records import ShareAborted, ShareClosed, ShareCommitted, ShareCredited, ShareMadeDormant
 from pushsum.protocol.shares import Counterparty, ShareId
 from pushsum.protocol.standing import Standing
 from pushsum.protocol.witness import Witness
@@ -28,6 +31,8 @@ _MAX_RETRY_PERIOD_ROUNDS = 8
 # delays a handover for only a few timeouts, and is dropped once the other end counts as departed.
 _COURTESY_TIMEOUT_COUNT = 2
 _MIN_EXPIRY_ROUNDS = 256
+# Each dormant incoming share keeps its mass in memory.
+_MAX_DORMANT_INCOMING_COUNT = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,8 +85,9 @@ class Settlement:
     def handle_abort(self, connection: Connection, abort: Abort) -> None:
         if self._context.is_frozen:
             return
-        if abort.share_id in self._context.state.incoming:
-            self._context.write(ShareClosed(abort.share_id), sync=True)
+        if (share := self._context.state.incoming.get(abort.share_id)) is not None:
+            is_final = share.mass is None or connection.peer.incarnation == share.sender.incarnation
+            self._close_share(abort.share_id, is_final=is_final, sync=True)
         self._connections.ask(connection, Ack(abort.share_id, self._context.sequence), abort.share_id)
 
     def handle_query(self, connection: Connection, query: Query) -> None:
@@ -101,7 +107,8 @@ class Settlement:
         if share is not None:
             self._witness.observe_sequence(connection, ack.sequence)
             # If this record is lost, the sender asks again. It cannot ask a receiver that accepts no connections.
-            self._context.write(ShareClosed(ack.share_id), sync=connection.peer.address is None)
+            is_final = not share.is_committed or connection.peer.incarnation == share.receiver.incarnation
+            self._close_share(ack.share_id, is_final=is_final, sync=connection.peer.address is None)
         self._connections.send(connection, Forgotten(ack.share_id))
 
     def handle_forgotten(self, connection: Connection, forgotten: Forgotten) -> None:
@@ -123,6 +130,7 @@ class Settlement:
         """Reach the other end of each open share, at intervals that grow with its age unless `is_urgent`."""
         context, now = self._context, self._context.now
         expiry_s = max(context.settings.departure_timeout_s, _MIN_EXPIRY_ROUNDS * context.period_s)
+        self._expire_dormant_shares(expiry_s)
         retries, self._retries = self._retries, {}
         awaited = {key for connection in self._connections for key in connection.waits}
         for share in list(self._iterate_open_shares()):
@@ -143,6 +151,18 @@ class Settlement:
                 return share.counterparty
         return None
 
+    def _close_share(self, share_id: ShareId, *, is_final: bool, sync: bool) -> None:
+        record = ShareClosed(share_id) if is_final else ShareMadeDormant(share_id, self._standing.clock.time)
+        self._context.write(record, sync=sync)
+
+    def _expire_dormant_shares(self, expiry_s: float) -> None:
+        state, cutoff = self._context.state, self._standing.clock.time - expiry_s
+        incoming_ids = [share_id for share_id, share in state.incoming.items() if share.dormant_since is not None]
+        excess_ids = incoming_ids[:-_MAX_DORMANT_INCOMING_COUNT]
+        for share_id, share in (state.incoming | state.outgoing).items():
+            if share.dormant_since is not None and (share.dormant_since < cutoff or share_id in excess_ids):
+                self._context.write(ShareClosed(share_id))
+
     def _reach(self, share: _OpenShare) -> None:
         counterparty = share.counterparty
         connection = next(
@@ -160,14 +180,15 @@ class Settlement:
     def _iterate_open_shares(self) -> Iterator[_OpenShare]:
         context = self._context
         for share_id, outgoing in context.state.outgoing.items():
-            if outgoing.is_committed or (outgoing.mass is None and not context.is_frozen):
+            is_decided = outgoing.is_committed or (outgoing.mass is None and not context.is_frozen)
+            if is_decided and outgoing.dormant_since is None:
                 yield _OpenShare(share_id, outgoing.receiver, self._describe_outcome(share_id), outgoing.is_committed)
         if context.is_frozen:
             return
         for share_id, incoming in context.state.incoming.items():
             if incoming.mass is None:
                 yield _OpenShare(share_id, incoming.sender, Ack(share_id, context.sequence), False)
-            else:
+            elif incoming.dormant_since is None:
                 yield _OpenShare(share_id, incoming.sender, Query(share_id, incoming.sender_sequence), True)
 
     def _describe_outcome(self, share_id: ShareId) -> Commit | Abort:

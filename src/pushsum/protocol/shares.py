@@ -59,6 +59,8 @@ class OutgoingShare:
     is_committed: bool = False
     # The receiver's sequence number once it had staged the share.
     staged_sequence: int = 0
+    # The swarm clock when a later incarnation of the receiver acknowledged the commit.
+    dormant_since: float | None = None
 
 
 @dataclass(slots=True)
@@ -72,6 +74,8 @@ class IncomingShare:
     # The sender's sequence number and time of last mixing when it sent the payload.
     sender_sequence: int
     mixed_at: float
+    # The swarm clock when a later incarnation of the sender aborted the share.
+    dormant_since: float | None = None
 
 
 @dataclass(slots=True)

@@ -28,6 +28,8 @@ def apply_record(state: PeerState, record: records.Record) -> None:
         case records.ShareClosed():
             state.outgoing.pop(record.share_id, None)
             state.incoming.pop(record.share_id, None)
+        case records.ShareMadeDormant():
+            (state.outgoing.get(record.share_id) or state.incoming[record.share_id]).dormant_since = record.clock
         case records.ShareAborted():
             state.outgoing[record.share_id].mass = None
         case records.ProfileSaved():
@@ -140,6 +142,7 @@ def _commit_share(state: PeerState, record: records.ShareCommitted) -> None:
 def _credit_share(state: PeerState, record: records.ShareCredited) -> None:
     share = state.incoming[record.share_id]
     share_mass, share.mass = _require_mass(share.mass), None
+    share.dormant_since = None
     if record.mode == "hold":
         state.held.append(HeldMass(share_mass.expand(state.schema.size), share.weight))
     elif record.mode == "replace":
@@ -166,7 +169,7 @@ def _release_installment(state: PeerState, weight: int) -> None:
 
 
 def _roll_back(state: PeerState, record: records.RolledBack) -> None:
-    state.ledger.disown(record.fork_depth)
+    state.ledger.disown(record.fork_depth, record.write_off)
     state.held.insert(0, HeldMass(-record.owed_mass, -record.owed_weight))
     # The other branch decides the fate of every open share of a disowned incarnation. A commit is history that both
     # branches have in common, so this one can still announce it.

@@ -128,7 +128,10 @@ class Witness:
         # The accounts of retired incarnations are compacted together, so they can only be disowned together.
         fork_depth = max(fork_depth, ledger.retired_count)
         owed_mass, owed_weight = inheritance.compute_debt(context, fork_depth)
-        context.write(RolledBack(fork_depth, owed_mass, owed_weight), sync=True)
+        write_off = None
+        if fork_depth < len(ledger.chain) - 1:
+            write_off = inheritance.archive_inheritance(context, -owed_mass, -owed_weight, 0)
+        context.write(RolledBack(fork_depth, owed_mass, owed_weight, write_off), sync=True)
         if owed_weight <= context.state.compute_free_weight():
             context.write(InstallmentReleased(-owed_weight))
         self._standing.has_caught_up = False

@@ -90,7 +90,7 @@ class Device:
                 raise OSError(error_number, os.strerror(error_number))
             raise SimulatedCrash
 
-    def run_guarded(self, action: Callable[..., None], *arguments: Any) -> None:
+    def run_guarded(self, action: Callable[..., object], *arguments: Any) -> None:
         """Call `action`, and end the process if it crashes or its disk fails."""
         try:
             action(*arguments)
@@ -148,7 +148,7 @@ class CheckedNode(Node):
     def __init__(self, device: Device, config: NodeConfig, store: Store) -> None:
         super().__init__(device.world, config, store)
         self._device = device
-        self._postponed_steps: list[tuple[Callable[..., None], tuple[Any, ...]]] | None = None
+        self._postponed_steps: list[tuple[Callable[..., object], tuple[Any, ...]]] | None = None
         self._unreturned_receipts: list[Receipt] = []
 
     def pause(self) -> None:
@@ -169,13 +169,13 @@ class CheckedNode(Node):
         else:
             self._unreturned_receipts.append(receipt)
 
-    def run_step(self, action: Callable[..., None], *arguments: Any) -> None:
+    def run_step(self, action: Callable[..., object], *arguments: Any) -> None:
         if self._postponed_steps is not None:
             self._postponed_steps.append((action, arguments))
         elif self.is_running:
             self._device.run_guarded(self._run_batched, action, arguments)
 
-    def _run_batched(self, action: Callable[..., None], arguments: tuple[Any, ...]) -> None:
+    def _run_batched(self, action: Callable[..., object], arguments: tuple[Any, ...]) -> None:
         action(*arguments)
         rng = self._world.rng
         if self._device.may_crash and rng.random() < self._device.options.batch_probability:

@@ -66,14 +66,14 @@ class Socket:
 
 @dataclass(frozen=True, slots=True)
 class MessageFaults:
-    """Probabilities for each message. TLS turns the first three into a cut connection; the protocol is held to more."""
+    """Probabilities for each message. TLS rules out loss, duplication and reordering, but safety must not rely on it."""
 
+    max_delay_s: float
     loss: float = 0.0
     duplication: float = 0.0
     reordering: float = 0.0
     delay: float = 0.0
     cut: float = 0.0
-    max_delay_s: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)

@@ -108,7 +108,7 @@ class Node:
             (network.drop if is_power_lost else network.close)(socket)
         self.sockets.clear()
 
-    def run_step(self, action: Callable[..., None], *arguments: Any) -> None:
+    def run_step(self, action: Callable[..., object], *arguments: Any) -> None:
         """Call `action`, which may use the core, and then perform the core's effects."""
         if self.is_running:
             action(*arguments)

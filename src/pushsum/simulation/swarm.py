@@ -150,7 +150,7 @@ class Swarm:
     def inject_message_faults(self) -> None:
         """Draw new rates of message faults."""
         rates = [self.rng.choice((0.0, 0.0, 0.01, 0.08)) for _ in range(5)]
-        self.network.faults = MessageFaults(*rates, 4 * self.settings.round_period_s)
+        self.network.faults = MessageFaults(4 * self.settings.round_period_s, *rates)
         self.scheduler.log_event("swarm", self.network.faults)
 
     def _draw_configs(self) -> dict[str, NodeConfig]:

@@ -40,6 +40,17 @@ def add_difference(target: Float64Array, values: Array, value_scale: float, orig
         target[chunk] += scratch
 
 
+def interpolate_from(target: Float64Array, values: Array, value_scale: float, fraction: float) -> None:
+    """target = origin + fraction * (target - origin), where origin = value_scale * values"""
+    for chunk, scratch in _iterate_chunks(len(target)):
+        scratch[:] = values[chunk]
+        scratch *= value_scale
+        part = target[chunk]
+        part -= scratch
+        part *= fraction
+        part += scratch
+
+
 def round_to_float32(values: Float64Array) -> Float32Array:
     """Round to float32, saturating instead of overflowing."""
     result = np.empty(len(values), np.float32)
