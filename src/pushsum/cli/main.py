@@ -1,6 +1,7 @@
 """The command group. Subcommands are imported on demand, so that a peer does not pay for the tools."""
 
 import importlib
+import os
 
 import click
 
@@ -34,6 +35,8 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in COMMAND_SUMMARIES:
             return None
+        # Before NumPy loads, or OpenBLAS starts one spinning thread per core in every peer process.
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
         command: click.Command = importlib.import_module(f"pushsum.cli.{cmd_name}").command
         return command
 

@@ -37,6 +37,17 @@ _DEVICES_DIRECTORY_NAME = "devices"
 _NO_EXPIRY = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
 # Names are also file names. X.509 limits a common name to 64 characters.
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+_AUTHORITY_KEY_USAGE = x509.KeyUsage(
+    key_cert_sign=True,
+    crl_sign=True,
+    digital_signature=False,
+    content_commitment=False,
+    key_encipherment=False,
+    data_encipherment=False,
+    key_agreement=False,
+    encipher_only=False,
+    decipher_only=False,
+)
 _DER, _PEM = serialization.Encoding.DER, serialization.Encoding.PEM
 
 StrPath = str | os.PathLike[str]
@@ -64,7 +75,7 @@ def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
     certificate = (
         _start_certificate(subject, subject, key, _NO_EXPIRY)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-        .add_extension(x509.KeyUsage(*[False] * 5, True, True, False, False), critical=True)  # keyCertSign, cRLSign
+        .add_extension(_AUTHORITY_KEY_USAGE, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
         .sign(key, hashes.SHA256())
     )

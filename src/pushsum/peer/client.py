@@ -7,17 +7,17 @@ import socket
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 from urllib.parse import urlencode
 
 import h11
+import numpy as np
 
 from pushsum import errors
 from pushsum.arrays import Buffer, Tensors
 from pushsum.errors import PeerUnavailableError
 from pushsum.peer.api_formats import decode_estimate, decode_join_receipt
 from pushsum.peer.config import check_timeout, check_type
-from pushsum.peer.http_server import READ_SIZE_BYTES
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
 from pushsum.peer.unix_socket import connect_unix_socket
 from pushsum.protocol.audit import LEDGER_REPORT_SERIALIZER, LedgerReport
@@ -26,6 +26,7 @@ from pushsum.tensors.safetensors_io import encode_safetensors
 
 # Socket timeouts overflow beyond this; it stands for an infinite `timeout_s`.
 _MAX_SOCKET_TIMEOUT_S = 1e9
+_HEAD_READ_SIZE_BYTES = 4096
 _ERROR_TYPES = {name: value for name, value in vars(errors).items() if isinstance(value, type)}
 
 
@@ -73,12 +74,12 @@ class Client(PeerInterface):
             check_type("checkpoint", checkpoint, bytes)
             parameters["checkpoint_size_bytes"] = str(len(checkpoint))
             parts.append(checkpoint)
-        return Receipt(**json.loads(self._fetch_body("POST /v1/updates", parameters, parts)))
+        return Receipt(**_parse_json(self._fetch_body("POST /v1/updates", parameters, parts)))
 
     def get_receipt(self, update_id: str) -> Receipt | None:
         check_type("update_id", update_id, str)
         body = self._fetch_body("GET /v1/receipt", {"update_id": update_id})
-        return Receipt(**json.loads(body)) if body else None
+        return Receipt(**_parse_json(body)) if body else None
 
     def get_join_receipt(self) -> JoinReceipt:
         return decode_join_receipt(self._fetch_body("GET /v1/join-receipt"))
@@ -100,7 +101,7 @@ class Client(PeerInterface):
         return decode_estimate(self._fetch_body("GET /v1/partner-estimate", timeout_s=timeout_s))
 
     def get_status(self) -> Status:
-        return Status(**json.loads(self._fetch_body("GET /v1/status")))
+        return Status(**_parse_json(self._fetch_body("GET /v1/status")))
 
     def get_ledger_report(self) -> LedgerReport:
         return LEDGER_REPORT_SERIALIZER.decode(self._fetch_body("GET /v1/ledger-report"))
@@ -121,12 +122,12 @@ class Client(PeerInterface):
         parameters: Mapping[str, str] | None = None,
         parts: Sequence[Buffer] = (),
         timeout_s: float | None = None,
-    ) -> bytearray:
+    ) -> memoryview:
         return self._send_request(route, parameters or {}, parts, timeout_s)[1]
 
     def _send_request(
         self, route: str, parameters: Mapping[str, str], parts: Sequence[Buffer], timeout_s: float | None
-    ) -> tuple[int, bytearray]:
+    ) -> tuple[int, memoryview]:
         """Return the status and body of a successful response, or raise the exception that the peer reports."""
         socket_timeout_s = self._response_timeout_s
         if timeout_s is not None:
@@ -146,26 +147,33 @@ class Client(PeerInterface):
             raise PeerUnavailableError(f"no response from a peer at {self.socket_path}: {error}") from error
         if status < HTTPStatus.BAD_REQUEST:
             return status, body
-        content = json.loads(body)
+        content = _parse_json(body)
         raise _ERROR_TYPES.get(content["error_type"], errors.PushsumError)(content["message"])
 
 
 def _exchange_request(
     connection: socket.socket, request: h11.Request, parts: Sequence[Buffer]
-) -> tuple[int, bytearray]:
+) -> tuple[int, memoryview]:
     protocol = h11.Connection(h11.CLIENT)
     # A peer that refuses a request closes without reading its body, and the response still says why.
     with contextlib.suppress(ConnectionError):
         for part in (protocol.send(request), *parts):
             connection.sendall(part)
-    status, body = 0, bytearray()
-    while not isinstance(event := protocol.next_event(), h11.EndOfMessage):
-        if isinstance(event, h11.Response):
-            status = event.status_code
-        elif isinstance(event, h11.Data):
-            body += event.data
-        elif data := connection.recv(READ_SIZE_BYTES):
-            protocol.receive_data(data)
-        else:
+    while not isinstance(response := protocol.next_event(), h11.Response):
+        if not (data := connection.recv(_HEAD_READ_SIZE_BYTES)):
             raise ConnectionResetError("the peer closed the connection")
-    return status, body
+        protocol.receive_data(data)
+    # The body bypasses h11, which would copy it three times. np.empty leaves its pages untouched until they are filled.
+    body = np.empty(int(dict(response.headers).get(b"content-length", 0)), np.uint8).data
+    received_data = protocol.trailing_data[0][: len(body)]
+    offset = len(received_data)
+    body[:offset] = received_data
+    while offset < len(body):
+        if not (byte_count := connection.recv_into(body[offset:])):
+            raise ConnectionResetError("the peer closed the connection during its response")
+        offset += byte_count
+    return response.status_code, body
+
+
+def _parse_json(body: memoryview) -> Any:
+    return json.loads(bytes(body))

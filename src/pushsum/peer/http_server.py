@@ -8,7 +8,6 @@ import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
-from typing import Any
 from urllib.parse import parse_qsl
 
 import h11
@@ -21,7 +20,7 @@ MAX_CONNECTION_COUNT = 128
 MAX_HEAD_SIZE_BYTES = 64 * 2**10
 # How long a client may stall while it sends a request, and how long it has to read each part of a response.
 IO_TIMEOUT_S = 60.0
-READ_SIZE_BYTES = 256 * 2**10
+_READ_SIZE_BYTES = 256 * 2**10
 # How long responses in progress, such as the one to `leave`, may take once the server stops.
 _DRAIN_TIMEOUT_S = 1.0
 _ACCEPT_RETRY_PERIOD_S = 0.1
@@ -140,7 +139,7 @@ class _Connection:
     async def _read_event(self) -> object:
         while (event := self._protocol.next_event()) is h11.NEED_DATA:
             async with asyncio.timeout(IO_TIMEOUT_S):
-                self._protocol.receive_data(await self._loop.sock_recv(self._socket, READ_SIZE_BYTES))
+                self._protocol.receive_data(await self._loop.sock_recv(self._socket, _READ_SIZE_BYTES))
         return event
 
     async def _send_response(self, response: Response) -> None:
@@ -189,5 +188,4 @@ async def _call_route(route: Route, request: Request) -> Response:
 
 
 def _create_error_response(error: errors.PushsumError, status: int) -> Response:
-    content: dict[str, Any] = {"error_type": type(error).__name__, "message": str(error)}
-    return create_json_response(content, status)
+    return create_json_response({"error_type": type(error).__name__, "message": str(error)}, status)

@@ -31,6 +31,8 @@ def check_socket_path(path: Path) -> None:
     try:
         if os.path.lexists(path) and not path.is_socket():
             raise InvalidInputError(f"cannot listen on {path}: it exists and is not a socket")
+        if path.parent.exists() and not os.access(path.parent, os.W_OK):
+            raise InvalidInputError(f"cannot listen on {path}: its directory is not writable")
         connect_unix_socket(path, _PROBE_TIMEOUT_S).close()
     except (FileNotFoundError, ConnectionRefusedError):
         return
