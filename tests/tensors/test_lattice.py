@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 
 from pushsum.errors import ProtocolError
 from pushsum.serialization import Serializer
+from pushsum.tensors import parity_code, repair_table
 from pushsum.tensors.lattice import (
     MAX_REFINEMENT_COUNT,
     Decoding,
@@ -20,10 +21,11 @@ from pushsum.tensors.lattice import (
     encode_refinement,
     quantize,
 )
+from pushsum.tensors.packing import compute_packed_size
 from pushsum.tensors.random_bits import generate_random_words
+from tests.tensors.codec_inputs import SCALES, SIZES, corrupt_bytes
 
 pytestmark = pytest.mark.filterwarnings("error")
-SCALES = st.sampled_from([0.0, 1e-300, 1e-42, 1e-30, 1e-7, 1e-2, 1.0, 300.0, 1e30, 1e38, 1e300])
 
 
 def round_trip(annotation, value):
@@ -53,7 +55,7 @@ def transfer(values, reference, bounds, steps, distances, seed=0):
 @settings(max_examples=300, derandomize=True, deadline=None)
 @given(
     st.lists(
-        st.tuples(st.sampled_from([1, 2, 17, 255, 256, 257, 1500, 33_000]), SCALES, SCALES, SCALES, SCALES),
+        st.tuples(SIZES, SCALES, SCALES, SCALES, SCALES),
         min_size=1,
         max_size=4,
     ),
@@ -72,7 +74,7 @@ def test_any_scales_decode_exactly(segments, seed):
 
 @pytest.mark.parametrize(
     ("size", "spread", "max_bits"),
-    [(300_000, 2, 3.6), (150_000, 5, 4.9), (150_000, 30, 7.5), (150_000, 0.5, 2.0), (10_000, 2, 4.2), (64, 2, 13)],
+    [(300_000, 2, 3.55), (150_000, 5, 4.85), (150_000, 30, 7.45), (150_000, 0.5, 1.9), (10_000, 2, 3.8), (64, 2, 13)],
 )
 def test_normal_differences_need_few_bits_and_no_refinement(size, spread, max_bits):
     rng = np.random.default_rng(1)
@@ -82,7 +84,7 @@ def test_normal_differences_need_few_bits_and_no_refinement(size, spread, max_bi
     assert refinement_count == 0
 
 
-@pytest.mark.parametrize(("kind", "max_bits"), [("heavy", 4.8), ("sparse", 4.4), ("outliers", 3.8)])
+@pytest.mark.parametrize(("kind", "max_bits"), [("heavy", 4.2), ("sparse", 4.2), ("outliers", 3.8)])
 def test_uneven_differences_stay_cheap(kind, max_bits):
     rng = np.random.default_rng(2)
     values, differences = rng.normal(size=(2, 512, 256))
@@ -135,19 +137,6 @@ def test_points_are_identical_on_every_platform():
     assert hashlib.sha256(lattice.points.tobytes()).hexdigest()[:16] == "eb2b6af740feb623"
 
 
-def corrupt_bytes(data, rng):
-    """Return `data` truncated, extended, or with a few bytes replaced, mostly in its headers."""
-    data = bytearray(data)
-    kind = rng.integers(6)
-    if kind == 0:
-        return data[: rng.integers(len(data))]
-    if kind == 1:
-        return data + b"\0"
-    for _ in range(rng.integers(1, 4)):
-        data[rng.integers(len(data) if kind == 2 else min(len(data), 80))] = rng.choice([0, 1, 255, rng.integers(256)])
-    return data
-
-
 @pytest.mark.parametrize("size", [40, 3000, 34_000])
 def test_corrupt_messages_raise_protocol_error_or_decode_correctly(size):
     rng = np.random.default_rng(size)
@@ -180,3 +169,13 @@ def test_refinement_of_a_finished_decoding_is_refused():
     payload = encode_points(quantize(values, (0, 8), np.ones(1), 0), (0, 8), np.ones(1))
     with pytest.raises(ProtocolError):
         apply_refinement(decode_points(payload, values, (0, 8)), b"\1", (0, 8))
+
+
+def test_decoding_is_identical_on_every_platform():
+    """A pseudorandom payload fails its hash, so the decoder's choices all show."""
+    words = generate_random_words("payload", 8000)
+    fields = np.array([9], "<i4").tobytes() + np.array([600, 12], "<u2").tobytes()
+    header = bytes(2) + np.float32(0.5).tobytes() + bytes(16) + fields
+    size = compute_packed_size(9000, 9) + -(-parity_code.count_checks(600) // 8) + 2 * repair_table.count_cells(12)
+    decoding = decode_points(header + words.tobytes()[:size], generate_random_words("y", 9000) / 999.0, (0, 9000))
+    assert hashlib.sha256(decoding.points.tobytes() + decoding.request).hexdigest()[:16] == "f9a63dae1866366e"

@@ -60,9 +60,11 @@ def _encode_indexes(indexes: Array) -> list[bytes]:
     symbols[: len(indexes)] = (quotients + _BIAS).view(np.uint32).clip(0, _ESCAPE)
     outliers = quotients[np.flatnonzero(symbols == _ESCAPE)]
     zigzag = (outliers << 1) ^ (outliers >> 31)
+    # A Huffman code spends at least one bit on a pair of zeros; run lengths do not.
+    is_sparse = sample[len(sample) * 19 // 20] == 0
     return [
         _DIVISOR.pack(divisor),
-        compress_bytes(symbols[:half] * 16 + symbols[half:], zlib.Z_HUFFMAN_ONLY),
+        compress_bytes(symbols[:half] * 16 + symbols[half:], zlib.Z_RLE if is_sparse else zlib.Z_HUFFMAN_ONLY),
         compress_bytes(zigzag.view(np.uint8).reshape(-1, 4).T, zlib.Z_RLE),
         remainders,
     ]

@@ -27,6 +27,7 @@ _INDEX_LIMIT = MAX_INDEX + (1 << 16)
 _MAX_VALUE = 2.0**127
 _MIN_STEP = 2.0**-100
 _MAX_STEP = _MAX_VALUE / MAX_INDEX
+_ROUNDING_BIAS = np.float32(1.5 * 2**23)
 
 
 def count_blocks(size: int) -> int:
@@ -98,7 +99,7 @@ class Grid:
             coordinates[exact] = 0
         nearest = np.rint(coordinates)
         coordinates -= nearest
-        return self._insert_patterns(nearest.astype(np.int32), narrowed), coordinates
+        return self._insert_patterns(_convert_to_integers(nearest), narrowed), coordinates
 
     def compute_indexes(self, values: Float32Array) -> Array:
         """Return the indexes nearest to `values`, which are lattice points or come from `cast_values`."""
@@ -106,7 +107,7 @@ class Grid:
         coordinates += self._offset
         for exact in self._exact_slices:
             coordinates[exact] = 0
-        return self._insert_patterns(np.rint(coordinates, out=coordinates).astype(np.int32), values)
+        return self._insert_patterns(_convert_to_integers(coordinates), values)
 
     def round_values(self, values: Float32Array) -> None:
         """Replace `values`, which come from `cast_values`, by their nearest points."""
@@ -140,6 +141,15 @@ def iterate_grids(bounds: Bounds, steps: Float32Array, offset: float) -> Iterato
     """Yield the range and the grid of each frame."""
     for start, end in split_frames(bounds[-1]):
         yield slice(start, end), Grid(bounds, steps, offset, start, end)
+
+
+def _convert_to_integers(values: Float32Array) -> Array:
+    """Round `values`, whose magnitudes are below 2 ** 22, to int32 in their own memory."""
+    # The sum has no fraction bits left, so the addition rounds like np.rint and leaves the integer in the mantissa.
+    values += _ROUNDING_BIAS
+    integers = values.view(np.int32)
+    integers -= _ROUNDING_BIAS.view(np.int32)
+    return integers
 
 
 def _fold_patterns(values: Array) -> Array:

@@ -22,19 +22,18 @@ from pushsum.errors import ProtocolError
 from pushsum.tensors import grid, lattice_pass
 from pushsum.tensors.grid import BLOCK_SIZE, Grid
 from pushsum.tensors.lattice_pass import RAW, CodedPass, Moduli, PassPlan
-from pushsum.tensors.lattice_plan import MAX_KNOWN_MODULUS, plan_first_pass, plan_refinement
+from pushsum.tensors.lattice_plan import MAX_KNOWN_MODULUS, MAX_REFINEMENT_COUNT, plan_first_pass, plan_refinement
 from pushsum.tensors.packing import Reader
 from pushsum.tensors.random_bits import generate_random_words
 from pushsum.tensors.sketch import count_buckets
 
-MAX_REFINEMENT_COUNT = 4
 _DITHER = struct.Struct("<H")
 _BYTE = struct.Struct("<B")
 _DIGEST_SIZE = 16
 # Buckets a block in a request: enough to find a few errors, or to estimate the variance of many.
-_SPARSE_BUCKET_COUNT, _DENSE_BUCKET_COUNT = 1, 8
+_SPARSE_BUCKET_COUNT, _DENSE_BUCKET_COUNT = 1, 4
 # Standard errors by which the first pass assumes that a distance may be underestimated.
-_DISTANCE_MARGIN = 1.5
+_DISTANCE_MARGIN = 1.0
 
 
 @dataclass(frozen=True)
@@ -130,8 +129,8 @@ def encode_refinement(lattice: Lattice, bounds: Bounds, request: Buffer) -> byte
         plan = PassPlan(RAW)
         if number < MAX_REFINEMENT_COUNT:
             differences = _sketch_blocks(indexes, item.known, item.sketch.shape[1], number) - item.sketch
-            exact_blocks, is_last = frame_grid.find_exact_blocks(), number == MAX_REFINEMENT_COUNT - 1
-            plan = plan_refinement(differences.view(np.int8), item.known, len(indexes), exact_blocks, is_last)
+            exact_blocks = frame_grid.find_exact_blocks()
+            plan = plan_refinement(differences.view(np.int8), item.known, len(indexes), exact_blocks, number)
         parts += lattice_pass.encode_pass(indexes, item.known, plan)
     return b"".join(parts)
 
@@ -177,7 +176,7 @@ class _Decoder:
         if xxhash.xxh3_128_digest(result.indexes.data, self._header.digest_seed) == self._header.digests[frame_index]:
             return
         known = lattice_pass.combine_moduli(known, coded.plan.moduli)
-        bucket_count = _SPARSE_BUCKET_COUNT if result.is_close else _DENSE_BUCKET_COUNT
+        bucket_count = _SPARSE_BUCKET_COUNT if result.is_close and self._request_number < 3 else _DENSE_BUCKET_COUNT
         # The next pass starts from the points, which differ from the decoded indexes where those were out of range.
         indexes = frame_grid.compute_indexes(self.points[start:end])
         sketch = _sketch_blocks(indexes, known, bucket_count, self._request_number)
@@ -249,7 +248,7 @@ def _sketch_blocks(indexes: Array, known: Moduli, bucket_count: int, request_num
     """Return each block's signed sums, modulo 256, of the quotients by `known`. Each request has other signs."""
     quotients = np.zeros((grid.count_blocks(len(indexes)), BLOCK_SIZE), np.uint8)
     blocks = lattice_pass.split_blocks(indexes)
-    quotients[:, : blocks.shape[1]] = blocks // known
+    quotients[:, : blocks.shape[1]] = lattice_pass.divide_blocks(blocks, known)
     quotients *= _generate_signs(request_number)
     while quotients.shape[1] > bucket_count:
         half = quotients.shape[1] // 2

@@ -51,7 +51,7 @@ class CodedPass:
 @dataclass(frozen=True)
 class PassResult:
     indexes: Array
-    # How far the guess is above the chosen candidate. Its sign breaks ties in the next pass.
+    # Positive where the guess is above the chosen candidate, which breaks ties in the next pass.
     residuals: Float32Array
     # Whether the repair table shows that at most a few indexes are wrong.
     is_close: bool
@@ -86,6 +86,16 @@ def split_blocks(values: Array) -> Array:
     return values.reshape(count_blocks(len(values)), -1)
 
 
+def divide_blocks(blocks: Array, divisors: Moduli) -> Array:
+    """Return `blocks // divisors`. NumPy's integer division uses SIMD only for a scalar divisor."""
+    if isinstance(divisors, int):
+        return blocks // divisors
+    quotients = np.empty_like(blocks)
+    for divisor, rows, _ in _group_blocks(divisors, blocks.size):
+        quotients[rows] = blocks[rows] // divisor
+    return quotients
+
+
 def combine_moduli(known: Moduli, moduli: Moduli) -> Moduli:
     """Return the known moduli after a pass. Raw blocks restart at 1, since their indexes are certain."""
     return collapse_moduli(np.maximum(np.multiply(known, moduli, dtype=np.int64), 1).ravel())
@@ -96,10 +106,10 @@ def encode_pass(indexes: Array, known: Moduli, plan: PassPlan) -> list[bytes]:
     size = len(indexes)
     known, divisors = _replace_raw(known, plan.moduli), _replace_raw(plan.moduli, plan.moduli)
     blocks = split_blocks(indexes)
-    quotients = blocks if _is_one(known) else blocks // known
-    wrap_counts = quotients // divisors
-    residues = wrap_counts * divisors
-    np.subtract(quotients, residues, out=residues)
+    quotients = blocks if _is_one(known) else divide_blocks(blocks, known)
+    # Everything that is sent fits 16 bits, and narrow arithmetic is faster.
+    wrap_counts, residues = divide_blocks(quotients, divisors).astype(np.uint16), quotients.astype(np.uint16)
+    residues -= wrap_counts * np.asarray(divisors).astype(np.uint16)
     parts = [write_moduli(plan.moduli), _WIDTHS.pack(plan.parity_width, plan.table_width)]
     for modulus, rows, count in _group_blocks(plan.moduli, size):
         digits = (blocks if modulus == RAW else residues)[rows].ravel()[:count]
@@ -137,20 +147,12 @@ def decode_pass(coded: CodedPass, guesses: Array, fractions: Float32Array, known
     residues = _unpack_residues(coded, quotients, size)
     remainders = None
     if not _is_one(known):
-        quotients, remainders = _divide(quotients, known)
-    # From here on, `quotients` is the guess minus the residue, whose nearest multiple of the modulus is the candidate.
+        remainders, quotients = quotients, divide_blocks(quotients, known)
+        remainders -= quotients * known
     quotients -= residues
-    wrap_counts = quotients + (divisors - 1) // 2
-    if not isinstance(divisors, int):
-        wrap_counts += (residuals > 0) & (divisors % 2 == 0)
-    elif divisors % 2 == 0:
-        wrap_counts += residuals > 0
-    wrap_counts //= divisors
-    multiples = wrap_counts * divisors
-    quotients -= multiples
-    residuals += quotients.astype(np.float32)
-    is_close = _correct_wrap_counts(coded, wrap_counts, residuals, divisors, size)
-    indexes = np.multiply(wrap_counts, divisors, out=multiples)
+    wrap_counts = _round_quotients(quotients, residuals, divisors)
+    is_close = _correct_wrap_counts(coded, wrap_counts.ravel()[:size], residuals.ravel()[:size])
+    indexes = np.multiply(wrap_counts, divisors, out=wrap_counts)
     indexes += residues
     if remainders is not None:
         indexes *= known
@@ -158,20 +160,38 @@ def decode_pass(coded: CodedPass, guesses: Array, fractions: Float32Array, known
     return PassResult(indexes.ravel()[:size], residuals.ravel()[:size], is_close)
 
 
-def _correct_wrap_counts(coded: CodedPass, blocks: Array, residuals: Array, divisors: Moduli, size: int) -> bool:
-    """Correct the wrap counts in `blocks`, and return whether the repair table shows few errors or none."""
-    plan, wrap_counts = coded.plan, blocks.ravel()[:size]
+def _round_quotients(integers: Array, fractions: Float32Array, divisors: Moduli) -> Array:
+    """Overwrite `integers` with the nearest integers to (integers + fractions) / divisors, and return them.
+
+    `fractions` is overwritten with the rounding errors, which are at most 0.5.
+    """
+    # The integer part comes first, because the bit patterns of an exact segment do not fit float32.
+    quotients = divide_blocks(integers, divisors)
+    scratch = quotients * divisors
+    integers -= scratch
+    nearest = scratch.view(np.float32)
+    nearest[:] = integers
+    fractions += nearest
+    fractions /= np.asarray(divisors, np.float32)
+    fractions -= np.rint(fractions, out=nearest)
+    integers[:] = nearest
+    integers += quotients
+    return integers
+
+
+def _correct_wrap_counts(coded: CodedPass, wrap_counts: Array, residuals: Array) -> bool:
+    """Correct `wrap_counts` and scale `residuals`. Return whether the repair table shows few errors or none."""
+    plan, size = coded.plan, len(wrap_counts)
     if plan.parity_width:
         syndrome = parity_code.compute_parities(wrap_counts, plan.parity_width)
         syndrome ^= np.unpackbits(coded.parities, count=len(syndrome))
         # For normal differences, the log-likelihood ratio is proportional to the distance from the wrap boundary.
-        closeness = np.abs(residuals)
-        closeness *= np.float32(-2 * parity_code.MAX_RELIABILITY) / np.asarray(divisors, np.float32)
-        closeness.clip(-parity_code.MAX_RELIABILITY, 0, out=closeness)
-        reliabilities = closeness.astype(np.int8).ravel()[:size]
-        reliabilities += parity_code.MAX_RELIABILITY
+        residuals *= np.float32(2 * parity_code.MAX_RELIABILITY)
+        reliabilities = parity_code.MAX_RELIABILITY - np.abs(residuals.astype(np.int8))
         flips = parity_code.find_flips(reliabilities, syndrome, plan.parity_width, plan.table_width)
-        wrap_counts[flips] += np.sign(residuals.ravel()[flips]).astype(np.int32)
+        moves = np.sign(residuals[flips])
+        wrap_counts[flips] += moves.astype(np.int32)
+        residuals[flips] = -moves
     if not plan.table_width:
         return False
     cells = coded.cells - repair_table.build_table(wrap_counts, plan.table_width)
@@ -179,7 +199,8 @@ def _correct_wrap_counts(coded: CodedPass, blocks: Array, residuals: Array, divi
     # The matches in an overloaded table are mostly false.
     if 2 * np.count_nonzero(cells) > len(cells):
         return False
-    np.add.at(wrap_counts, positions, errors)
+    # Peeling that did not finish leaves false errors, and large ones would be expensive to remove.
+    np.add.at(wrap_counts, positions, errors * (np.abs(errors) <= 2) if cells.any() else errors)
     return bool(np.count_nonzero(cells) <= count_blocks(size))
 
 
@@ -202,14 +223,8 @@ def _group_blocks(moduli: Moduli, size: int) -> Iterator[tuple[int, Any, int]]:
         yield moduli, slice(None), size
         return
     for modulus in sorted(set(moduli.ravel().tolist())):
-        rows = np.flatnonzero(moduli == modulus)
+        rows = (moduli.ravel() == modulus).nonzero()[0]
         yield modulus, rows, len(rows) * BLOCK_SIZE - (-size % BLOCK_SIZE if rows[-1] == len(moduli) - 1 else 0)
-
-
-def _divide(dividends: Array, divisors: Moduli) -> tuple[Array, Array]:
-    # np.divmod has no SIMD loop.
-    quotients = dividends // divisors
-    return quotients, dividends - quotients * divisors
 
 
 def _replace_raw(values: Moduli, moduli: Moduli) -> Moduli:

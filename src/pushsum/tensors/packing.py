@@ -73,10 +73,10 @@ def pack_digits(digits: Array, radix: int) -> bytes:
     if radix == 1:
         return b""
     levels, _, final_dtype, _ = _plan_levels(len(digits), radix)
-    words, parts = digits.view(np.uint32), []
+    words, parts = digits, []
     for count, level_radix, byte_count in levels:
-        half = (count + 1) // 2
-        merged = words[:half] * np.uint32(level_radix)
+        words, half = words.astype(level_radix.dtype, copy=False), (count + 1) // 2
+        merged = words[:half] * level_radix
         merged[: count - half] += words[half:]
         if byte_count:
             parts.append(merged.astype(f"<u{byte_count}").tobytes())
@@ -95,30 +95,31 @@ def unpack_digits(reader: Reader, count: int, radix: int) -> Array:
     if radix == 1:
         return np.zeros(count, np.int32)
     levels, final_count, final_dtype, _ = _plan_levels(count, radix)
-    words = reader.read_array(final_dtype, final_count).astype(np.uint32)
+    words = reader.read_array(final_dtype, final_count)
     for level_count, level_radix, byte_count in reversed(levels):
-        half = len(words)
+        words, half = words.astype(level_radix.dtype, copy=False), len(words)
         if byte_count:
-            words <<= np.uint32(8 * byte_count)
-            words |= reader.read_array(f"<u{byte_count}", half)
-        split = np.empty(2 * half, np.uint32)
+            words = words << np.uint32(8 * byte_count)
+            words |= reader.read_array(f"<u{byte_count}", half).astype(np.uint32)
+        split = np.empty(2 * half, words.dtype)
         high, low = split[:half], split[half:]
-        np.floor_divide(words, np.uint32(level_radix), out=high)
-        np.multiply(high, np.uint32(level_radix), out=low)
+        np.floor_divide(words, level_radix, out=high)
+        np.multiply(high, level_radix, out=low)
         np.subtract(words, low, out=low)
         words = split[:level_count]
-    return words.view(np.int32)
+    return words.astype(np.int32)
 
 
 @lru_cache(maxsize=256)
-def _plan_levels(count: int, radix: int) -> tuple[list[tuple[int, int, int]], int, str, int]:
+def _plan_levels(count: int, radix: int) -> tuple[list[tuple[int, Any, int]], int, str, int]:
     """Return (word count, radix, bytes emitted per merged word) by level, the last words' count and dtype, the size."""
     levels, size = [], 0
     while count > _FINAL_WORD_COUNT:
         merged_radix, byte_count = radix * radix, 0
         while merged_radix > MAX_RADIX:
             merged_radix, byte_count = -(-merged_radix // 256), byte_count + 1
-        levels.append((count, radix, byte_count))
+        # The radix has the narrowest type that holds a merged word, which sets the speed of the level.
+        levels.append((count, np.min_scalar_type(radix * radix - 1).type(radix), byte_count))
         count, radix = (count + 1) // 2, merged_radix
         size += count * byte_count
     word_size = 1 if radix <= 256 else 2

@@ -4,6 +4,8 @@ In a layer of `width` checks, bit `i` belongs to check `i % width`. A layer is t
 flat array, so decoding needs no gather or scatter, and every operation is a dense SIMD pass.
 """
 
+from itertools import accumulate, pairwise
+
 import numpy as np
 
 from pushsum.arrays import Array
@@ -28,7 +30,8 @@ def compute_parities(bits: Array, width: int) -> Array:
     """Return the uint8 parity of every check over the lowest bits of the integers `bits`."""
     padded = np.zeros(len(bits) + width + _WIDTH_OFFSETS[-1], np.uint8)
     padded[: len(bits)] = bits
-    return np.concatenate([np.bitwise_xor.reduce(layer) for layer in _view_layers(padded, len(bits), width)]) & 1
+    parities: Array = np.concatenate([np.bitwise_xor.reduce(layer) for layer in _view_layers(padded, len(bits), width)])
+    return parities & np.uint8(1)
 
 
 def find_flips(reliabilities: Array, syndrome: Array, width: int, tolerance: int) -> Array:
@@ -42,12 +45,13 @@ def find_flips(reliabilities: Array, syndrome: Array, width: int, tolerance: int
     beliefs = np.full(size + width + _WIDTH_OFFSETS[-1], MAX_RELIABILITY, np.int8)
     np.bitwise_or(reliabilities, 1, out=beliefs[:size])
     layers = _view_layers(beliefs, size, width)
-    parities = np.split(-syndrome.view(np.int8), np.cumsum([layer.shape[1] for layer in layers[:-1]]))
+    parity_signs, starts = -syndrome.view(np.int8), accumulate((layer.shape[1] for layer in layers), initial=0)
+    parities = [parity_signs[start:end] for start, end in pairwise(starts)]
     messages = [np.zeros(layer.shape, np.int8) for layer in layers]
     failure_counts: list[int] = []
     for step_index in range(_MAX_ITERATION_COUNT * len(layers)):
         index = step_index % len(layers)
-        failure_counts.append(np.count_nonzero((np.bitwise_xor.reduce(layers[index]) ^ parities[index]) < 0))
+        failure_counts.append(int(np.count_nonzero((np.bitwise_xor.reduce(layers[index]) ^ parities[index]) < 0)))
         if failure_counts[-1] <= tolerance:
             break
         if step_index >= 3 * len(layers) and failure_counts[-1] > 0.97 * failure_counts[-1 - 2 * len(layers)]:
@@ -81,5 +85,6 @@ def _update_layer(beliefs: Array, messages: Array, parities: Array) -> None:
 
 def _scale_message(magnitudes: Array) -> Array:
     """Min-sum overestimates reliability, which a factor of 3/4 offsets. The result is even."""
-    scaled: Array = (magnitudes - magnitudes // 4).clip(np.uint8(0), np.uint8(_MAX_MESSAGE)) & 0xFE
+    # np.minimum has no SIMD loop for a scalar operand.
+    scaled: Array = np.minimum(magnitudes - magnitudes // 4, np.full_like(magnitudes, _MAX_MESSAGE)) & 0xFE
     return scaled.view(np.int8)

@@ -6,7 +6,9 @@ one small error identifies it by its value; removing that error from the other p
 A table corrects up to about 0.7 errors a cell. Its result may be wrong, so the caller checks a hash.
 """
 
-from functools import cache
+from functools import cache, lru_cache
+from itertools import count
+from math import gcd
 
 import numpy as np
 
@@ -17,7 +19,7 @@ PART_COUNT = 3
 MAX_ROW_COUNT = 1024
 # Each part recognizes this many (row, magnitude) pairs in both signs, 6% of the values of a cell.
 _PATTERN_COUNT = 2048
-_MAX_SWEEP_COUNT = 24
+_MAX_SWEEP_COUNT = 40
 
 
 def compute_min_width(size: int) -> int:
@@ -30,12 +32,12 @@ def get_max_magnitude(row_count: int) -> int:
 
 
 def count_cells(width: int) -> int:
-    return sum(_get_part_widths(width))
+    return sum(_choose_part_widths(width))
 
 
 def build_table(values: Array, width: int) -> Array:
     """Return the uint16 cells for int32 `values`. `width` is at least `compute_min_width(len(values))`."""
-    part_widths = _get_part_widths(width)
+    part_widths = _choose_part_widths(width)
     padded = np.zeros(len(values) + part_widths[-1], np.uint16)
     padded[: len(values)] = values
     parts = []
@@ -47,7 +49,7 @@ def build_table(values: Array, width: int) -> Array:
 
 def peel_errors(cells: Array, width: int, size: int) -> tuple[Array, Array]:
     """Return the positions, which may repeat, and values of errors. Subtract them from `cells`, a table difference."""
-    part_widths = np.array(_get_part_widths(width))
+    part_widths = np.array(_choose_part_widths(width))
     part_starts = np.cumsum(part_widths) - part_widths
     row_bits = max(2, (-(-size // width) - 1).bit_length())
     patterns = _build_patterns(row_bits)
@@ -67,13 +69,9 @@ def peel_errors(cells: Array, width: int, size: int) -> tuple[Array, Array]:
         rows, targets = np.divmod(positions, part_widths[:, None])
         targets += part_starts[:, None]
         terms = weights[part_indexes, rows % MAX_ROW_COUNT] * errors.view(np.uint16)
-        contents = cells[targets]
-        is_accepted = (contents == terms).sum(axis=0) >= 2
-        if idle_count < 2 * PART_COUNT:
-            is_plausible = contents.all(axis=0)
-            is_accepted |= is_plausible & (np.abs(errors) == 1) if idle_count < PART_COUNT else is_plausible
-        else:
-            is_accepted |= np.count_nonzero(contents, axis=0) >= 2
+        is_accepted = _screen_matches(
+            cells[targets], terms, np.abs(errors) <= MAX_ROW_COUNT >> row_bits, idle_count // PART_COUNT
+        )
         accepted = (is_accepted & (positions < size)).nonzero()[0]
         idle_count = 0 if len(accepted) else idle_count + 1
         np.subtract.at(cells, targets[:, accepted].ravel(), terms[:, accepted].ravel())
@@ -82,10 +80,29 @@ def peel_errors(cells: Array, width: int, size: int) -> tuple[Array, Array]:
     return np.concatenate(found_positions), np.concatenate(found_errors).astype(np.int32)
 
 
-def _get_part_widths(width: int) -> tuple[int, int, int]:
-    """Return pairwise coprime widths, so that two values rarely share more than one cell."""
-    odd_width = width | 1
-    return odd_width, odd_width + 2, odd_width + 4
+def _screen_matches(contents: Array, terms: Array, is_small: Array, idle_sweep_count: int) -> Array:
+    """Return which matches to accept, given the `contents` of their cells. The test relaxes while peeling stalls.
+
+    A cell with several errors matches by chance, and accepting that adds an error. Two agreeing cells are certain.
+    Small errors have few patterns, so they rarely match by chance. A real error leaves all of its cells nonzero,
+    unless a false match emptied one.
+    """
+    is_accepted: Array = (contents == terms).sum(axis=0) >= 2
+    if idle_sweep_count == 0:
+        is_accepted |= contents.all(axis=0) & is_small
+    else:
+        is_accepted |= np.count_nonzero(contents, axis=0) > PART_COUNT - idle_sweep_count
+    return is_accepted
+
+
+@lru_cache(maxsize=64)
+def _choose_part_widths(width: int) -> tuple[int, int, int]:
+    """Return pairwise coprime widths, so that two values rarely share more than one cell.
+
+    Evenly spaced widths would create many sets of six errors that block each other.
+    """
+    second = next(other for other in count(width + width // 61 + 1) if gcd(other, width) == 1)
+    return width, second, next(other for other in count(second + width // 23 + 1) if gcd(other, width * second) == 1)
 
 
 @cache
@@ -95,13 +112,14 @@ def _generate_weights() -> Array:
     return (2 * ranks[:, :MAX_ROW_COUNT] + 1).astype(np.uint16)
 
 
-@cache
+@lru_cache(maxsize=4)
 def _build_patterns(row_bits: int) -> Array:
     """Map each cell value of each part to `error << row_bits | row` for the smallest error that explains it, or 0."""
     magnitudes = np.arange(1, (_PATTERN_COUNT >> row_bits) + 1)
     errors, rows = np.stack([magnitudes, -magnitudes], axis=1).reshape(-1, 1), np.arange(1 << row_bits)
-    patterns = np.zeros((PART_COUNT, 1 << 16), np.int16)
-    for part_patterns, weights in zip(patterns, _generate_weights(), strict=True):
-        sums, first = np.unique(errors * weights[rows] & 0xFFFF, return_index=True)
-        part_patterns[sums] = (errors << row_bits | rows).ravel()[first]
+    codes = np.append(errors << row_bits | rows, 0).astype(np.int16)
+    code_indexes = np.full((PART_COUNT, 1 << 16), len(codes) - 1, np.int16)
+    for indexes, weights in zip(code_indexes, _generate_weights(), strict=True):
+        np.minimum.at(indexes, (errors * weights[rows] & 0xFFFF).ravel(), np.arange(len(codes) - 1, dtype=np.int16))
+    patterns: Array = codes[code_indexes]
     return patterns

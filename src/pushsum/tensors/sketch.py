@@ -30,10 +30,15 @@ def compute_sketch(values: Array, bounds: Bounds, seed: int) -> Float32Array:
     sketch = np.zeros(sum(bucket_counts))
     for (start, end), bucket_count, first in zip(pairwise(bounds), bucket_counts, bucket_starts.tolist(), strict=True):
         buckets = sketch[first : first + bucket_count]
+        if end - start == bucket_count:
+            buckets[:] = values[start:end]
+            continue
         while start < end:
-            column_count = min(bucket_count, end - start)
+            offset, skipped_count = divmod(xxhash.xxh3_64_intdigest(b"%d:%d" % (seed, start)), 1 << 32)
+            offset %= _SIGN_OFFSET_COUNT
+            # A varying width keeps the buckets from following the columns of a matrix or of the sign table.
+            column_count = min(bucket_count - skipped_count % (bucket_count // 16 + 1), end - start)
             size = min(_CHUNK_SIZE, end - start) // column_count * column_count
-            offset = xxhash.xxh3_64_intdigest(b"%d:%d" % (seed, start)) % _SIGN_OFFSET_COUNT
             signs = _generate_signs()[offset : offset + size].reshape(-1, column_count)
             buckets[:column_count] += np.einsum("ij,ij->j", values[start : start + size].reshape(signs.shape), signs)
             start += size
