@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Callable, Container
 
+import numpy as np
+
 from pushsum.network.events import FrameReceived, NetworkEvent
 from pushsum.network.revocation_gossip import RevocationGossip
 from pushsum.network.shaping import Shaping, create_rate_limiter
@@ -40,6 +42,8 @@ class Link:
         self.piece_size_bytes = PIECE_SIZE_BYTES
         if self.send_limiter:
             self.piece_size_bytes = min(PIECE_SIZE_BYTES, self.send_limiter.piece_size_bytes)
+        # One buffer for all sockets: `recv` would allocate, and possibly map, a whole piece for every small message.
+        self.receive_buffer = np.empty(self.piece_size_bytes, np.uint8).data
         self.blocked_names: Container[str] = frozenset()
         self.revocations = revocations
         self.counters = {"bytes_sent": 0, "bytes_received": 0, "handshakes": 0}

@@ -18,7 +18,8 @@ class PipeOwner(Protocol):
 
     def take_output(self, max_size_bytes: int) -> bytes: ...
 
-    def handle_input(self, data: bytes) -> None: ...
+    def handle_input(self, data: Buffer) -> None:
+        """`data` is valid only during the call."""
 
     def handle_drained(self) -> None:
         """Everything so far has been handed to the kernel."""
@@ -125,18 +126,19 @@ class Pipe:
 
     def _receive_piece(self) -> None:
         try:
-            data = self._socket.recv(self._link.piece_size_bytes)
+            byte_count = self._socket.recv_into(self._link.receive_buffer)
         except BlockingIOError:
             return
         except OSError:
-            data = b""
-        if not data:
+            byte_count = 0
+        if not byte_count:
             self._owner.handle_end()
             return
-        self._link.counters["bytes_received"] += len(data)
+        self._link.counters["bytes_received"] += byte_count
+        data = self._link.receive_buffer[:byte_count]
         if limiter := self._link.receive_limiter:
-            arrival_time = limiter.reserve_bytes(len(data), self._link.loop.time())
-            self._receive_timer = self._link.loop.call_at(arrival_time, self._deliver_limited_piece, data)
+            arrival_time = limiter.reserve_bytes(byte_count, self._link.loop.time())
+            self._receive_timer = self._link.loop.call_at(arrival_time, self._deliver_limited_piece, bytes(data))
             self._update_reader()
         else:
             self._owner.handle_input(data)
