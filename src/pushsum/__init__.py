@@ -29,6 +29,9 @@ if TYPE_CHECKING:
     from pushsum.results import JoinReceipt as JoinReceipt
     from pushsum.results import Receipt as Receipt
     from pushsum.results import Status as Status
+    from pushsum.training.settings import TrainerSettings as TrainerSettings
+    from pushsum.training.torch import TorchTrainer as TorchTrainer
+    from pushsum.training.trainer import Trainer as Trainer
 
 # Imported on first use, so that `pushsum --help` loads no NumPy and a peer loads no HTTP client.
 _LAZY_MODULES = {
@@ -36,6 +39,9 @@ _LAZY_MODULES = {
     "Peer": "pushsum.peer.peer",
     "PeerInterface": "pushsum.peer.interface",
     "Shaping": "pushsum.network.shaping",
+    "TorchTrainer": "pushsum.training.torch",
+    "Trainer": "pushsum.training.trainer",
+    "TrainerSettings": "pushsum.training.settings",
     "read_holdings": "pushsum.peer.holdings",
     **dict.fromkeys(("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Receipt", "Status"), "pushsum.results"),
 }
@@ -53,7 +59,8 @@ __all__ = [
     "StorageError",
     "UpdateConflictError",
 ]
-__all__ += _LAZY_MODULES
+# `from pushsum import *` must work without the torch extra.
+__all__ += [name for name in _LAZY_MODULES if name != "TorchTrainer"]
 
 
 def __getattr__(name: str) -> Any:

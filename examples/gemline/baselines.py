@@ -1,0 +1,77 @@
+"""Central FedAvg and training alone, each with exactly the local steps that every author took in a swarm run."""
+
+import multiprocessing
+from collections import Counter, defaultdict
+
+import numpy as np
+
+# Inherited by forked workers, so that the dataset is not pickled for every call.
+_task = None
+
+
+def train_interval(tensors, author, progress):
+    model = _task.create_model(tensors)
+    for _ in _task.iterate_steps(model, author, progress, np.random.default_rng()):
+        pass
+    return _task.trainer_class.get_shared_tensors(model)
+
+
+def sum_weighted_models(tensors, weights_and_authors, progress):
+    total = {name: np.zeros_like(values) for name, values in tensors.items()}
+    for weight, author in weights_and_authors:
+        for name, values in train_interval(tensors, author, progress).items():
+            total[name] += weight * values
+    return total
+
+
+def train_alone(author, interval_count):
+    tensors = _task.initial_tensors
+    for index in range(interval_count):
+        tensors = train_interval(tensors, author, index / interval_count)
+    return _task.compute_loss(tensors)
+
+
+def create_pool(task, job_count):
+    global _task
+    _task = task
+    return multiprocessing.get_context("fork").Pool(job_count)
+
+
+def group_into_rounds(intervals, duration_s):
+    """Return the authors of each FedAvg round. A round lasts as long as the fast peers' mean update interval."""
+    times_by_author = defaultdict(list)
+    for time_s, author, is_slow in sorted(intervals):
+        if not is_slow:
+            times_by_author[author].append(time_s)
+    gaps_s = np.concatenate([np.diff(times) for times in times_by_author.values()])
+    # Longer gaps are absences.
+    round_count = round(duration_s / gaps_s[gaps_s < 5 * np.median(gaps_s)].mean())
+    rounds = [[] for _ in range(round_count)]
+    for time_s, author, _ in intervals:
+        if time_s <= duration_s:
+            rounds[int(time_s / duration_s * (round_count - 1e-9))].append(author)
+    return rounds
+
+
+def run_fedavg(pool, job_count, rounds, sample_count):
+    """Return (uploaded bytes, loss) samples. The server waits for everyone, and weights by data size."""
+    tensors = _task.initial_tensors
+    model_size_bytes = sum(values.nbytes for values in tensors.values())
+    samples, uploaded_bytes = [], 0
+    sample_indexes = np.linspace(-1, len(rounds) - 1, sample_count + 1).round()
+    for index, authors in enumerate(rounds):
+        if authors:
+            sizes = np.array([len(_task.dataset.training_sets[author]) for author in authors])
+            participants = list(zip((sizes / sizes.sum()).tolist(), authors, strict=True))
+            jobs = [(tensors, participants[job::job_count], index / len(rounds)) for job in range(job_count)]
+            totals = pool.starmap(sum_weighted_models, jobs)
+            tensors = {name: sum(total[name] for total in totals) for name in tensors}
+            uploaded_bytes += len(authors) * model_size_bytes
+        if index in sample_indexes:
+            samples.append((uploaded_bytes, _task.compute_loss(tensors)))
+    return samples
+
+
+def run_alone(pool, rounds, max_author_count=32):
+    interval_counts = Counter(author for authors in rounds for author in authors)
+    return pool.starmap(train_alone, sorted(interval_counts.items())[:max_author_count], chunksize=1)

@@ -1,0 +1,96 @@
+"""Compare held-out perplexity on real peers with central FedAvg and with training alone, at equal local steps."""
+
+import os
+
+# Every phone is one thread. This must be set before NumPy loads.
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+import json
+import logging
+import tempfile
+
+import baselines
+import click
+import numpy as np
+from swarm import SAMPLE_COUNT, SCENARIOS, Swarm
+from tasks import TASKS
+
+import pushsum
+from pushsum.cluster import Cluster
+
+
+def parse_assignments(_context, _parameter, assignments):
+    """Turn NAME=VALUE strings into a dict. Values are JSON, or else strings."""
+    values = {}
+    for name, _, text in (assignment.partition("=") for assignment in assignments):
+        try:
+            values[name] = json.loads(text)
+        except ValueError:
+            values[name] = text
+    return values
+
+
+def summarize_losses(losses):
+    return {"median": round(float(np.exp(np.median(losses))), 2), "worst": round(float(np.exp(max(losses))), 2)}
+
+
+def summarize_sample(round_index, bytes_sent, scores, peer_count):
+    # A peer that has just resumed says that its estimate is not current, and an app keeps its previous model.
+    current_scores = [score for score in scores if score["is_current"]]
+    return {
+        "round": round_index,
+        "bytes_per_peer": bytes_sent // peer_count,
+        "peer_count": len(scores),
+        "current_count": len(current_scores),
+        **summarize_losses([score["loss"] for score in current_scores or scores]),
+        "worst_fast": summarize_losses([score["loss"] for score in scores if not score["is_slow"]])["worst"],
+        "worst_of_all": summarize_losses([score["loss"] for score in scores])["worst"],
+    }
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.option("--task", "task_name", type=click.Choice(list(TASKS)), default="gemline")
+@click.option("--peers", "peer_count", default=32)
+@click.option("--rounds", default=100)
+@click.option("--round-period-s", default=3.0, help="Raise it if the machine cannot keep up.")
+@click.option("--scenario", type=click.Choice(SCENARIOS), default="churn")
+@click.option("--slow-fraction", default=0.1)
+@click.option("--jobs", "job_count", default=12, help="Processes that train.")
+@click.option("--seed", default=0)
+@click.option("--swarm", "swarm_settings", multiple=True, callback=parse_assignments, metavar="NAME=VALUE")
+@click.option("--trainer", "trainer_settings", multiple=True, callback=parse_assignments, metavar="NAME=VALUE")
+@click.option("--alone/--no-alone", default=True, help="Also train every author alone.")
+def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_settings, trainer_settings, alone, **options):
+    logging.getLogger("pushsum.training").setLevel(logging.ERROR)
+    task = TASKS[task_name](peer_count, options["seed"])
+    settings = pushsum.TrainerSettings(steps_per_update=task.steps_per_update, **trainer_settings)
+    with baselines.create_pool(task, job_count) as pool:
+        swarm = Swarm(task, settings, rounds=rounds, worker_count=job_count, **options)
+        with (
+            tempfile.TemporaryDirectory(prefix="gemline-") as directory,
+            Cluster(directory, round_period_s=round_period_s, **swarm_settings) as cluster,
+        ):
+            run = swarm.train(cluster)
+        fedavg_rounds = baselines.group_into_rounds(run.intervals, rounds * round_period_s)
+        fedavg_samples = baselines.run_fedavg(pool, job_count, fedavg_rounds, SAMPLE_COUNT)
+        alone_losses = baselines.run_alone(pool, fedavg_rounds) if alone else None
+    *samples, settled = (summarize_sample(*sample[:2], sample[2].result(), peer_count) for sample in run.samples)
+    fedavg = [
+        {"bytes_per_peer": total_bytes // peer_count, "perplexity": round(float(np.exp(loss)), 2)}
+        for total_bytes, loss in fedavg_samples
+    ]
+    summary = {
+        "median_over_fedavg": round(samples[-1]["median"] / fedavg[-1]["perplexity"], 4),
+        "worst_over_fedavg": round(samples[-1]["worst"] / fedavg[-1]["perplexity"], 4),
+        "bytes_per_peer_round": (samples[-1]["bytes_per_peer"] - samples[0]["bytes_per_peer"]) // rounds,
+        "local_step_count": sum(map(len, fedavg_rounds)) * task.steps_per_update,
+        "fedavg_round_count": len(fedavg_rounds),
+        "weight_error": run.audit.weight_error,
+        "counters": run.counters,
+        "alone": alone_losses and summarize_losses(alone_losses),
+    }
+    click.echo(json.dumps(summary | {"settled": settled, "swarm": samples, "fedavg": fedavg}))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,38 @@
+"""Plot perplexity against bytes sent, from the output of compare.py."""
+
+import json
+
+import click
+from matplotlib.figure import Figure
+
+
+@click.command(help=__doc__)
+@click.argument("result_file", type=click.File())
+@click.argument("image_path")
+def main(result_file, image_path):
+    result = json.load(result_file)
+    # The first sample is the untrained model.
+    samples, fedavg = result["swarm"][1:], result["fedavg"]
+    figure = Figure(figsize=(7, 3.6), layout="constrained")
+    axes = figure.add_subplot()
+    swarm_bytes = [sample["bytes_per_peer"] / 1e6 for sample in samples]
+    axes.plot(swarm_bytes, [sample["median"] for sample in samples], "o-", color="C0", label="pushsum, median peer")
+    axes.plot(swarm_bytes, [sample["worst"] for sample in samples], ".:", color="C0", label="pushsum, worst peer")
+    axes.plot(
+        [sample["bytes_per_peer"] / 1e6 for sample in fedavg],
+        [sample["perplexity"] for sample in fedavg],
+        "s-",
+        color="C1",
+        label="central FedAvg, float32 uploads",
+    )
+    title = f"{result['swarm'][0]['peer_count']} peers, equal local steps"
+    if result["alone"]:
+        title += f"; training alone ends at {result['alone']['median']:.0f}"
+    axes.set(xlabel="MB sent per peer", ylabel="held-out perplexity", title=title, xlim=(0, None))
+    axes.grid(alpha=0.3)
+    axes.legend()
+    figure.savefig(image_path, dpi=100)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,252 @@
+"""Trains on real peer processes under churn, and records the updates and the peers' estimates."""
+
+import math
+import multiprocessing
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+import numpy as np
+
+import pushsum
+from pushsum.cluster import Cluster
+from pushsum.errors import PeerTimeoutError, PeerUnavailableError
+
+SCENARIOS = ("steady", "churn", "suspended", "grown", "outage")
+SLOWDOWN = 10
+# Ten times Gemline's 10% an hour, at 360 rounds an hour.
+CHURN_PER_ROUND = 1 / 360
+CRASH_ROUNDS = 10
+OUTAGE_ROUNDS = 65
+CHARGING_ROUNDS = 30
+WEIGHT_GROWTH = 20
+SAMPLE_COUNT = 8
+SETTLE_ROUNDS = 15
+
+
+@dataclass
+class SwarmRun:
+    # (seconds since the start, author, is_slow) for each interval of local steps, saved or not.
+    intervals: list = field(default_factory=list)
+    # (round, bytes sent by all peers, future of the running peers' losses)
+    samples: list = field(default_factory=list)
+    counters: Counter = field(default_factory=Counter)
+    audit: pushsum.AuditReport | None = None
+
+
+def run_phone(task, settings, phone, stop_event, results):
+    """Train one author's model until `stop_event`, as the app on one phone would."""
+    author, socket_path, is_slow, start_time, duration_s = phone
+    rng = np.random.default_rng()
+    model = task.create_model(task.initial_tensors)
+    with pushsum.Client(socket_path) as client:
+        try:
+            trainer = task.trainer_class(client, model, settings)
+        except PeerUnavailableError:
+            return
+        stop_event.wait(start_time - time.monotonic())
+        while not stop_event.is_set():
+            cpu_start_s = time.thread_time()
+            steps = task.iterate_steps(model, author, (time.monotonic() - start_time) / duration_s, rng)
+            for step_count, _ in enumerate(steps, start=1):
+                if step_count == task.steps_per_update:
+                    if is_slow and stop_event.wait((SLOWDOWN - 1) * (time.thread_time() - cpu_start_s)):
+                        break
+                    results.put((time.monotonic() - start_time, author, is_slow))
+                trainer.step()
+    results.put(trainer.counters)
+
+
+def run_worker(task, settings, commands, results):
+    """Host phones as threads. A command is (author, phone), where phone None stops that author's training."""
+    stop_events = {}
+    while command := commands.get():
+        author, phone = command
+        if author in stop_events:
+            stop_events.pop(author).set()
+        if phone:
+            stop_events[author] = threading.Event()
+            threading.Thread(target=run_phone, args=(task, settings, phone, stop_events[author], results)).start()
+    for stop_event in stop_events.values():
+        stop_event.set()
+
+
+class Swarm:
+    def __init__(self, task, settings, *, scenario, rounds, slow_fraction, worker_count, seed):
+        self.task, self.scenario, self.rounds = task, scenario, rounds
+        self.rng = np.random.default_rng(seed)
+        self.weights = [len(examples) for examples in task.dataset.training_sets]
+        self.authors = range(len(self.weights))
+        self.slow_authors = set(self.rng.permutation(self.authors)[: round(slow_fraction * len(self.authors))].tolist())
+        # A reinstalled app is a new peer with the same author's text.
+        self.peer_indexes = list(self.authors)
+        self.next_peer_index = len(self.authors)
+        self.training_authors = set()
+        self.return_rounds = {}
+        self.bytes_by_process = {}
+        self.run = SwarmRun()
+        # Forked before the cluster starts any thread.
+        context = multiprocessing.get_context("fork")
+        self.results = context.Queue()
+        self.command_queues = [context.Queue() for _ in range(worker_count)]
+        self.workers = [
+            context.Process(target=run_worker, args=(task, settings, commands, self.results), daemon=True)
+            for commands in self.command_queues
+        ]
+        for worker in self.workers:
+            worker.start()
+
+    def train(self, cluster: Cluster) -> SwarmRun:
+        self.cluster, self.period_s = cluster, cluster.settings.round_period_s
+        collector = threading.Thread(target=self.collect_results, daemon=True)
+        collector.start()
+        with ThreadPoolExecutor(64) as self.executor, ThreadPoolExecutor(1) as self.evaluator:
+            self.prepare_peers()
+            self.start_time = time.monotonic() + 2 * self.period_s
+            for author in set(self.authors) - self.return_rounds.keys():
+                self.start_training(author)
+            faults = []
+            sample_rounds = np.linspace(0, self.rounds, SAMPLE_COUNT + 1).round().tolist()
+            for round_index in range(self.rounds + 1):
+                time.sleep(max(0, self.start_time + round_index * self.period_s - time.monotonic()))
+                if round_index in sample_rounds:
+                    self.take_sample(round_index)
+                if round_index < self.rounds:
+                    faults += [self.executor.submit(*fault) for fault in self.draw_faults(round_index)]
+            self.run.counters["fault_count"] = len([fault.result() for fault in faults])
+            for commands in self.command_queues:
+                commands.put(None)
+            time.sleep(SETTLE_ROUNDS * self.period_s)
+            self.take_sample(self.rounds + SETTLE_ROUNDS)
+        self.run.audit = cluster.audit()
+        for worker in self.workers:
+            worker.join()
+        self.results.put(None)
+        collector.join()
+        return self.run
+
+    def collect_results(self):
+        while (result := self.results.get()) is not None:
+            if isinstance(result, Counter):
+                self.run.counters += result
+            else:
+                self.run.intervals.append(result)
+
+    def prepare_peers(self):
+        list(self.executor.map(self.start_peer, self.authors))
+        if self.scenario == "grown":
+            # Peers that have joined and left have passed their weight on to the others.
+            donors = range(self.next_peer_index, self.next_peer_index + math.ceil(len(self.authors) / 4))
+            self.next_peer_index = donors.stop
+            donor_weight = (WEIGHT_GROWTH - 1) * sum(self.weights) / len(donors)
+
+            def donate_weight(index):
+                self.cluster.start_peer(index, model=self.task.initial_tensors, weight=donor_weight)
+                self.cluster.leave_peer(index, timeout_s=100 * self.period_s)
+
+            list(self.executor.map(donate_weight, donors))
+        if self.scenario == "suspended":
+            for author in self.rng.permutation(self.authors)[len(self.authors) // 3 :].tolist():
+                self.return_rounds[author] = self.rng.integers(2 * CHARGING_ROUNDS)
+            list(self.executor.map(self.suspend_phone, list(self.return_rounds)))
+        # Long enough for slow peers to measure that they are slow.
+        time.sleep(SLOWDOWN * self.period_s)
+
+    def draw_faults(self, round_index):
+        """Yield (method, author) for this round's returns and departures."""
+        for author, return_round in list(self.return_rounds.items()):
+            if return_round <= round_index:
+                del self.return_rounds[author]
+                yield self.resume_phone, author
+        for author in sorted(self.training_authors):
+            draw = self.rng.random()
+            if self.scenario == "suspended" and draw < 1 / CHARGING_ROUNDS:
+                self.stop_training(author)
+                yield self.suspend_phone, author, round_index + 2 * CHARGING_ROUNDS
+            elif self.scenario == "outage" and round_index == self.rounds // 5 and draw < 0.3:
+                self.stop_training(author)
+                yield self.crash_phone, author, round_index + OUTAGE_ROUNDS
+            elif self.scenario in ("churn", "grown") and draw < CHURN_PER_ROUND / 2:
+                self.stop_training(author)
+                yield self.crash_phone, author, round_index + CRASH_ROUNDS
+            elif self.scenario in ("churn", "grown") and draw < CHURN_PER_ROUND:
+                self.stop_training(author)
+                self.next_peer_index += 1
+                yield self.reinstall_phone, author, self.next_peer_index - 1
+
+    def start_peer(self, author, adopt=False):
+        self.cluster.start_peer(
+            self.peer_indexes[author],
+            model=self.task.initial_tensors,
+            weight=self.weights[author],
+            slowdown=SLOWDOWN if author in self.slow_authors else 1,
+            adopt=adopt,
+        )
+
+    def start_training(self, author):
+        socket_path = self.cluster.get_client(self.peer_indexes[author]).socket_path
+        phone = (author, socket_path, author in self.slow_authors, self.start_time, self.rounds * self.period_s)
+        self.command_queues[author % len(self.workers)].put((author, phone))
+        self.training_authors.add(author)
+
+    def stop_training(self, author):
+        self.training_authors.remove(author)
+        self.command_queues[author % len(self.workers)].put((author, None))
+
+    def crash_phone(self, author, return_round):
+        self.read_status(author)
+        self.cluster.kill_peer(self.peer_indexes[author])
+        self.return_rounds[author] = return_round
+
+    def suspend_phone(self, author, return_round=None):
+        self.read_status(author)
+        try:
+            self.cluster.suspend_peer(self.peer_indexes[author], timeout_s=30 * self.period_s)
+        except PeerTimeoutError:
+            self.run.counters["suspend_timeouts"] += 1
+            self.cluster.stop_peer(self.peer_indexes[author])
+        if return_round:
+            self.return_rounds[author] = return_round
+
+    def resume_phone(self, author):
+        self.cluster.restart_peer(self.peer_indexes[author])
+        self.start_training(author)
+
+    def reinstall_phone(self, author, new_index):
+        self.read_status(author)
+        self.cluster.leave_peer(self.peer_indexes[author], timeout_s=60 * self.period_s)
+        self.peer_indexes[author] = new_index
+        self.start_peer(author, adopt=True)
+        self.start_training(author)
+
+    def read_status(self, author):
+        index = self.peer_indexes[author]
+        status = self.cluster.get_client(index).get_status()
+        self.bytes_by_process[index, self.cluster.get_pid(index)] = status.counters.get("bytes_sent", 0)
+        return status
+
+    def take_sample(self, round_index):
+        """Copy every training peer's estimate now, and score the copies in the background."""
+
+        def read_estimate(author):
+            self.read_status(author)
+            return self.cluster.get_client(self.peer_indexes[author]).get_estimate()
+
+        authors = sorted(self.training_authors)
+        estimates = list(self.executor.map(read_estimate, authors))
+
+        def score_estimates():
+            return [
+                {
+                    "loss": self.task.compute_loss(estimate.tensors),
+                    "is_slow": author in self.slow_authors,
+                    "is_current": estimate.is_current,
+                }
+                for author, estimate in zip(authors, estimates, strict=True)
+            ]
+
+        self.run.samples.append(
+            (round_index, sum(self.bytes_by_process.values()), self.evaluator.submit(score_estimates))
+        )

@@ -1,0 +1,106 @@
+"""The arithmetic between a model in training and its peer's estimate. No I/O and no clock.
+
+Invariant: `model - origin` is exactly the training progress that has not been taken as a step. The origin is
+recomputed from the values that the model really holds after each write, so rounding an estimate to a 16-bit dtype is
+never mistaken for progress, and progress is never lost to that rounding.
+"""
+
+import numpy as np
+
+from pushsum.arrays import Array, Tensors
+from pushsum.errors import InvalidInputError
+from pushsum.training.adapters import ModelAdapter, TensorRole, copy_shared_tensors
+
+
+class LocalModel:
+    def __init__(self, adapter: ModelAdapter, estimate: Tensors) -> None:
+        """Check that the model matches the peer's `estimate`, then load it."""
+        _check_tensors(adapter, estimate)
+        self._adapter = adapter
+        roles = adapter.get_roles()
+        self._roles = {name: roles[name] for name in estimate if roles[name] is not TensorRole.LOCAL}
+        self._local_shapes = {name: values.shape for name, values in estimate.items() if name not in self._roles}
+        self._origin: Tensors = {}
+        # The estimate that the peer would hold had it not mixed since the last load.
+        self._unmixed: Tensors = {}
+        # Running mean of what mixing removed from this peer's steps: the part that only its own data asks for.
+        self._drift: Tensors = {}
+        self.load_estimate(estimate, keep_progress=False)
+
+    def load_estimate(self, estimate: Tensors, *, keep_progress: bool) -> None:
+        """Set the model to `estimate`, plus the progress since the last step if `keep_progress`."""
+        progress = self._compute_progress() if keep_progress else {}
+        for name, role in self._roles.items():
+            current = self._adapter.read_tensor(name)
+            self._unmixed[name] = np.asarray(estimate[name], dtype=current.dtype)
+            values = self._unmixed[name] + progress[name] if keep_progress else self._unmixed[name]
+            if role is TensorRole.VARIANCE:
+                # Quantization noise can push a small variance below zero. Keep the local value there, and count
+                # the difference as progress, so that the next step repairs the estimate.
+                valid_values = np.where(values > 0, values, np.where(current >= 0, current, 1))
+                progress[name] = valid_values - self._unmixed[name]
+                values = valid_values
+            self._adapter.write_tensor(name, np.asarray(values))
+        # Read back only after every write, because tied names share storage.
+        for name in self._roles:
+            self._origin[name] = self._adapter.read_tensor(name) - progress.get(name, 0)
+
+    def take_step(self, scale: float, drift_decay: float) -> Tensors:
+        """Return the scaled, drift-corrected progress as a delta for the peer, and start a new step.
+
+        Raises InvalidInputError, and changes nothing, if training has produced NaN or infinity.
+        """
+        step = self._compute_progress()
+        for name, values in step.items():
+            if not np.isfinite(values).all():
+                raise InvalidInputError(f"tensor {name!r} contains NaN or infinity after training")
+        for name, role in self._roles.items():
+            step[name] *= scale if role is TensorRole.PARAMETER else min(scale, 1.0)
+            if name in self._drift:
+                step[name] -= self._drift[name]
+                self._drift[name] *= drift_decay
+            self._origin[name] = np.array(self._adapter.read_tensor(name))
+            self._unmixed[name] = self._unmixed[name] + step[name]
+        return self._add_local_zeros(step)
+
+    def compute_difference(self, target: Tensors, estimate: Tensors, scale: float) -> Tensors:
+        """Return `scale * (target - estimate)` as a delta for the peer."""
+        return self._add_local_zeros(
+            {
+                name: np.asarray(scale * np.subtract(target[name], estimate[name], dtype=self._origin[name].dtype))
+                for name in self._roles
+            }
+        )
+
+    def update_drift(self, estimate: Tensors, gain: float) -> None:
+        """Account for the mixing between the last load and `estimate`. Call it before loading `estimate`."""
+        for name, role in self._roles.items():
+            if role is TensorRole.PARAMETER:
+                change = self._unmixed[name] - estimate[name]
+                change *= gain
+                if name in self._drift:
+                    change += self._drift[name]
+                self._drift[name] = change
+
+    def clear_drift(self) -> None:
+        self._drift.clear()
+
+    def _compute_progress(self) -> Tensors:
+        return {name: np.asarray(self._adapter.read_tensor(name) - origin) for name, origin in self._origin.items()}
+
+    def _add_local_zeros(self, delta: Tensors) -> Tensors:
+        zeros: dict[str, Array] = {name: np.zeros(shape, np.float32) for name, shape in self._local_shapes.items()}
+        return delta | zeros
+
+
+def _check_tensors(adapter: ModelAdapter, estimate: Tensors) -> None:
+    roles = adapter.get_roles()
+    if unknown_names := sorted(estimate.keys() - roles.keys()):
+        raise InvalidInputError(f"the peer has tensors that the model lacks: {unknown_names}")
+    joined_keys = {adapter.get_storage_key(name) for name in estimate}
+    missing_names = [name for name in copy_shared_tensors(adapter) if adapter.get_storage_key(name) not in joined_keys]
+    if missing_names:
+        raise InvalidInputError(f"the model has trainable tensors that the peer lacks: {missing_names}")
+    for name, values in estimate.items():
+        if (shape := adapter.read_tensor(name).shape) != values.shape:
+            raise InvalidInputError(f"tensor {name!r} has shape {shape} in the model but {values.shape} in the peer")

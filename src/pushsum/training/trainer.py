@@ -1,0 +1,368 @@
+"""The trainer: turns local training progress into the updates that a peer averages.
+
+It runs on the caller's thread and starts none of its own; the peer gossips in the background meanwhile. Everything it
+does to the swarm is an ordinary, receipted update, so receipts still define the target. Every wait is bounded.
+"""
+
+import abc
+import contextlib
+import logging
+import os
+import secrets
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, MutableMapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Generic, Self, TypeVar
+
+from pushsum.arrays import Array, Tensors
+from pushsum.errors import InvalidInputError, PeerTimeoutError, PeerUnavailableError, StaleUpdateError
+from pushsum.peer.interface import PeerInterface
+from pushsum.peer.peer import Peer
+from pushsum.results import Estimate, Receipt
+from pushsum.training.adapters import ModelAdapter, NumpyAdapter, copy_shared_tensors
+from pushsum.training.checkpoint import decode_checkpoint, encode_checkpoint
+from pushsum.training.local_model import LocalModel
+from pushsum.training.scaling import compute_step_scale
+from pushsum.training.settings import TrainerSettings
+
+logger = logging.getLogger(__name__)
+
+Model = TypeVar("Model")
+UpdateCallback = Callable[[Tensors, Receipt], None]
+
+_POLL_INTERVAL_ROUNDS = 0.1
+_MAX_READ_COUNT = 5
+# Training this many times `steps_per_update` without mixing makes the estimate as harmful as a stale one.
+_MAX_UNMIXED_INTERVAL_COUNT = 8
+
+
+@dataclass(frozen=True, slots=True)
+class _Update:
+    """Kept until the peer answers, because a retry must repeat the same id and the same data."""
+
+    delta: Tensors
+    update_id: str
+    # None for a rebase, which is not a step and cannot be stale.
+    base: Estimate | None
+    checkpoint: bytes
+
+
+class BaseTrainer(abc.ABC, Generic[Model]):
+    """Trains `model` with the swarm of `peer`, a `Peer` or a `Client`. Not thread-safe.
+
+    The constructor loads the peer's estimate into `model`, and restores `step_count` and `user_state` as of the last
+    saved update. `on_update(delta, receipt)` is called once for each update that the peer has saved.
+    """
+
+    def __init__(
+        self,
+        peer: PeerInterface,
+        model: Model,
+        settings: TrainerSettings | None = None,
+        *,
+        on_update: UpdateCallback | None = None,
+    ) -> None:
+        self.peer = peer
+        self.settings = settings or TrainerSettings()
+        # Event totals: updates, stale_updates, rebases, mix_timeouts and peer_unavailable.
+        self.counters: Counter[str] = Counter()
+        # `user_state` is a small JSON-serializable dict for the caller, such as the position in its data.
+        self.step_count, self.user_state = decode_checkpoint(peer.get_checkpoint())
+        self._on_update = on_update
+        self._owns_peer = False
+        self._status = peer.get_status()
+        estimate = peer.get_estimate()
+        self._local_model = LocalModel(self.create_adapter(model), estimate.tensors)
+        self._base = _drop_tensors(estimate)
+        self._unsaved_update: _Update | None = None
+        self._unmixed_receipt: Receipt | None = None
+        self._submitted_step_count = self._mixed_step_count = self.step_count
+        self._needs_rebase = self._status.is_stale
+        self._next_poll_time = self._next_update_time = 0.0
+        if self._status.contact_count and not estimate.is_current:
+            self._catch_up()
+        self._training_start_time = time.monotonic()
+
+    @staticmethod
+    @abc.abstractmethod
+    def create_adapter(model: Model) -> ModelAdapter: ...
+
+    @classmethod
+    def get_shared_tensors(cls, model: Model) -> Tensors:
+        """Return a copy of the tensors that are averaged: the `model` argument for a peer that you open yourself."""
+        return copy_shared_tensors(cls.create_adapter(model))
+
+    @classmethod
+    def join(
+        cls,
+        data_directory: str | os.PathLike[str],
+        model: Model,
+        *,
+        credentials: str | os.PathLike[str],
+        weight: float,
+        seeds: Sequence[str] = (),
+        adopt: bool | None = None,
+        settings: TrainerSettings | None = None,
+        **peer_arguments: Any,
+    ) -> Self:
+        """Open a `Peer`, which `close` closes, and return its trainer. Joining again resumes.
+
+        `weight` is the amount of local data. A new peer with `seeds` adopts the swarm's model unless `adopt` is False.
+        `peer_arguments`, such as `listen`, are passed to `Peer`.
+        """
+        peer = Peer(
+            data_directory,
+            credentials=credentials,
+            model=cls.get_shared_tensors(model),
+            weight=weight,
+            seeds=seeds,
+            adopt=bool(seeds) if adopt is None else adopt,
+            **peer_arguments,
+        )
+        try:
+            trainer = cls(peer, model, settings)
+        except BaseException:
+            peer.close()
+            raise
+        trainer._owns_peer = True
+        return trainer
+
+    def step(self) -> None:
+        """Call after each optimizer step. It may change the model in place, so not between forward and backward."""
+        self.step_count += 1
+        now = time.monotonic()
+        is_due = self.step_count - self._submitted_step_count >= self.settings.steps_per_update
+        if is_due and now >= self._next_update_time:
+            self._run_update_cycle()
+        elif now >= self._next_poll_time:
+            self._poll_peer()
+
+    def synchronize(self) -> bool:
+        """Submit the progress so far, wait for it to mix, and load the estimate. Return whether it was saved.
+
+        False means that the peer is unavailable, and the next call retries, or that the progress was stale.
+        """
+        with self._tolerate_unavailable_peer():
+            self._refresh_status()
+            is_saved = self._submit_progress()
+            self._load_estimate(self._wait_for_mix())
+            self._training_start_time = time.monotonic()
+            return is_saved
+        return False
+
+    def close(self) -> None:
+        """Close the peer if `join` opened it. Progress since the last update is not submitted."""
+        if self._owns_peer:
+            self.peer.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        """Synchronize, unless an exception may have interrupted an optimizer step, then close."""
+        try:
+            if exception_type is None:
+                self.synchronize()
+        finally:
+            self.close()
+
+    def _catch_up(self) -> None:
+        """Give a resumed peer a few rounds to reach the swarm, so that the first steps start from a current model."""
+        deadline = time.monotonic() + self._get_mix_timeout_rounds() * self._status.round_period_s
+        with self._tolerate_unavailable_peer():
+            # A peer learns only from its first partner how long it was away.
+            while not (self._status.is_current or self._needs_rebase) and time.monotonic() < deadline:
+                time.sleep(_POLL_INTERVAL_ROUNDS * self._status.round_period_s)
+                self._refresh_status()
+            if not (self._needs_rebase and self._rebase()):
+                self._reset_model(self.peer.get_estimate())
+
+    def _run_update_cycle(self) -> None:
+        training_duration_s = time.monotonic() - self._training_start_time
+        with self._tolerate_unavailable_peer():
+            self._refresh_status()
+            # At most one update is unmixed, so a fast loop cannot run away from the swarm.
+            self._wait_for_mix()
+            period_s = self._status.round_period_s
+            next_update_time = time.monotonic() + self.settings.min_update_interval_rounds * period_s
+            self._submit_progress()
+            if self._is_isolated():
+                self._next_update_time = next_update_time
+            else:
+                # Idle before the next steps, not after them, so that they start from the freshest estimate.
+                time.sleep(max(0.0, next_update_time - training_duration_s - time.monotonic()))
+            is_overlapped = training_duration_s >= self.settings.overlap_threshold_rounds * period_s
+            self._load_estimate(None if is_overlapped else self._wait_for_mix())
+        self._training_start_time = time.monotonic()
+
+    def _poll_peer(self) -> None:
+        with self._tolerate_unavailable_peer():
+            self._refresh_status()
+            if self._status.round_index - self._base.round_index >= self._status.staleness_limit_rounds / 2:
+                # Submit early, or a loop that takes over K rounds per update would only produce stale updates.
+                self._submit_progress()
+                self._load_estimate()
+            elif self._unmixed_receipt and self._has_mixed():
+                self._load_estimate()
+
+    @contextlib.contextmanager
+    def _tolerate_unavailable_peer(self) -> Iterator[None]:
+        """Let training continue without the peer, and try it again in a round."""
+        try:
+            yield
+        except PeerUnavailableError as error:
+            logger.warning("the peer is unavailable, so training continues locally: %s", error)
+            self.counters["peer_unavailable"] += 1
+            self._next_poll_time = self._next_update_time = time.monotonic() + self._status.round_period_s
+
+    def _refresh_status(self) -> None:
+        """Settle an update whose outcome is unknown, then read the status."""
+        if self._unsaved_update:
+            self._save_update(self._unsaved_update)
+        was_stale, self._status = self._status.is_stale, self.peer.get_status()
+        self._next_poll_time = time.monotonic() + _POLL_INTERVAL_ROUNDS * self._status.round_period_s
+        unmixed_step_count = self._submitted_step_count - self._mixed_step_count
+        has_diverged = unmixed_step_count > _MAX_UNMIXED_INTERVAL_COUNT * self.settings.steps_per_update
+        if has_diverged or (self._status.is_stale and not was_stale):
+            self._needs_rebase = True
+
+    def _has_mixed(self) -> bool:
+        return self._unmixed_receipt is None or self._status.mixed_update_index >= self._unmixed_receipt.update_index
+
+    def _get_mix_timeout_rounds(self) -> float:
+        # A leaf exchanges many times less often than once a round.
+        return self._status.staleness_limit_rounds / 2 if self._status.is_leaf else self.settings.mix_timeout_rounds
+
+    def _is_isolated(self) -> bool:
+        is_alone = not self._status.contact_count and not self._status.connection_count
+        return is_alone or self._status.rounds_since_mix >= self._get_mix_timeout_rounds()
+
+    def _wait_for_mix(self) -> Estimate | None:
+        """Return the estimate if the last update mixes during the call."""
+        if self._has_mixed() or self._is_isolated():
+            return None
+        timeout_s = (self._get_mix_timeout_rounds() - self._status.rounds_since_mix) * self._status.round_period_s
+        try:
+            return self.peer.wait_for_estimate(mixed_after=self._unmixed_receipt, timeout_s=timeout_s)
+        except PeerTimeoutError:
+            self.counters["mix_timeouts"] += 1
+            return None
+        finally:
+            self._refresh_status()
+
+    def _submit_progress(self) -> bool:
+        """Return False if the progress was discarded as outdated."""
+        if self._needs_rebase and self._status.connection_count and self._rebase():
+            return False
+        checkpoint = encode_checkpoint(self.step_count, self.user_state)
+        status, settings = self._status, self.settings
+        scale = 1.0
+        if not self._is_isolated():
+            scale = compute_step_scale(status.joined_weight, status.partner_joined_weights, settings.max_step_scale)
+            # Steps pile up while the peer is unavailable, and should not outweigh the other peers' steps.
+            scale /= max(1.0, (self.step_count - self._submitted_step_count) / settings.steps_per_update / 2)
+        if status.is_leaf or self._is_isolated():
+            self._local_model.clear_drift()
+        self._submitted_step_count = self.step_count
+        try:
+            delta = self._local_model.take_step(scale, settings.drift_decay)
+            is_saved = self._save_update(_Update(delta, _create_update_id(), self._base, checkpoint))
+        except InvalidInputError:
+            # The progress is non-finite or over max_update_norm. Undo it, so that the caller can carry on.
+            self._reset_model(self.peer.get_estimate())
+            raise
+        return is_saved
+
+    def _save_update(self, update: _Update) -> bool:
+        """Return False if the peer refused `update` as stale. After PeerUnavailableError it stays unsaved."""
+        self._unsaved_update = None
+        try:
+            receipt = self.peer.submit_update(
+                update.delta,
+                update_id=update.update_id,
+                base=update.base,
+                as_step=update.base is not None,
+                checkpoint=update.checkpoint,
+            )
+        except PeerUnavailableError:
+            self._unsaved_update = update
+            raise
+        except StaleUpdateError as error:
+            logger.info("discarded the local progress: %s", error)
+            self.counters["stale_updates"] += 1
+            self._reset_model(self.peer.get_estimate())
+            return False
+        self._unmixed_receipt = receipt
+        self.counters["updates"] += 1
+        if self._on_update:
+            self._on_update(update.delta, receipt)
+        return True
+
+    def _load_estimate(self, estimate: Estimate | None = None) -> None:
+        """Move the model by whatever mixing has changed, keeping the progress since the last update."""
+        if estimate is None:
+            self._refresh_status()
+            estimate = self.peer.get_estimate()
+        if self._has_mixed():
+            self._unmixed_receipt = None
+            self._mixed_step_count = self._submitted_step_count
+        # After a gap the estimate has moved mostly by the swarm's progress, which is not this peer's drift.
+        is_consecutive = estimate.round_index - self._base.round_index <= self.settings.mix_timeout_rounds
+        if self.settings.drift_gain and is_consecutive and self._base.is_current and not self._status.is_leaf:
+            self._local_model.update_drift(estimate.tensors, self.settings.drift_gain)
+        self._local_model.load_estimate(estimate.tensors, keep_progress=True)
+        self._base = _drop_tensors(estimate)
+
+    def _reset_model(self, estimate: Estimate) -> None:
+        self._local_model.load_estimate(estimate.tensors, keep_progress=False)
+        self._local_model.clear_drift()
+        self._base = _drop_tensors(estimate)
+        self._submitted_step_count = self._mixed_step_count = self.step_count
+
+    def _rebase(self) -> bool:
+        """Move the peer's estimate to a partner's, so that an outdated model does not drag the swarm back."""
+        self._needs_rebase = False
+        # A leaf, or a peer that handed over its weight, drags nobody, and its next share replaces its estimate.
+        if not self.settings.rebase or self._status.is_leaf or not self._status.weight:
+            return False
+        checkpoint = encode_checkpoint(self.step_count, self.user_state)
+        try:
+            partner = self.peer.fetch_partner_estimate(self._get_mix_timeout_rounds() * self._status.round_period_s)
+            own, weight = self._read_holding()
+            # Loaded first, so that the model and the peer also agree if only a later retry saves the update.
+            self._reset_model(Estimate(partner.tensors, own.round_index, is_current=False))
+            # Scaled here, not by the peer: a share that arrives before the save is current, and needs no correction.
+            scale = weight / self._status.joined_weight
+            delta = self._local_model.compute_difference(partner.tensors, own.tensors, scale)
+            self._save_update(_Update(delta, _create_update_id(), None, checkpoint))
+        except (PeerTimeoutError, InvalidInputError) as error:
+            logger.info("skipped the rebase, so mixing alone updates the estimate: %s", error)
+            return False
+        self.counters["rebases"] += 1
+        return True
+
+    def _read_holding(self) -> tuple[Estimate, float]:
+        """Return the peer's estimate and the weight that it held at the same time."""
+        for _ in range(_MAX_READ_COUNT):
+            weight, estimate = self.peer.get_status().weight, self.peer.get_estimate()
+            if self.peer.get_status().weight == weight:
+                return estimate, weight
+        raise PeerTimeoutError(f"the peer's weight changed during each of {_MAX_READ_COUNT} reads of its estimate")
+
+
+class Trainer(BaseTrainer[MutableMapping[str, Array]]):
+    """Trains a dict of NumPy arrays with the swarm. Call `step()` after each local step."""
+
+    @staticmethod
+    def create_adapter(model: MutableMapping[str, Array]) -> ModelAdapter:
+        return NumpyAdapter(model)
+
+
+def _create_update_id() -> str:
+    # Random, because a request of a crashed trainer may still be saved after its successor has read the checkpoint.
+    return f"trainer-{secrets.token_hex(8)}"
+
+
+def _drop_tensors(estimate: Estimate) -> Estimate:
+    return Estimate({}, estimate.round_index, estimate.is_current)

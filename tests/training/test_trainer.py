@@ -1,0 +1,225 @@
+"""The trainer on real peers. `FaultyPeer` stands between the two where a test needs a fault at an exact point."""
+
+import dataclasses
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from pushsum import InvalidInputError, Peer, PeerUnavailableError, Trainer, TrainerSettings
+
+LISTEN = "127.0.0.1:0"
+UNPACED = TrainerSettings(steps_per_update=5, min_update_interval_rounds=0)
+
+
+def create_model(value=0.0):
+    return {"w": np.full(4, value)}
+
+
+def wait_until(predicate):
+    deadline = time.monotonic() + 60
+    while not predicate():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def take_steps(trainer, model, step_count, step_size=1.0):
+    for _ in range(step_count):
+        model["w"] += step_size
+        trainer.step()
+
+
+class FaultyPeer:
+    def __init__(self, peer):
+        self.peer = peer
+        self.is_down = self.loses_next_receipt = False
+        self.base_age_rounds = 0
+
+    def __getattr__(self, name):
+        if self.is_down:
+            raise PeerUnavailableError("injected outage")
+        return getattr(self.peer, name)
+
+    def submit_update(self, delta, *, base, **arguments):
+        base = dataclasses.replace(base, round_index=base.round_index - self.base_age_rounds)
+        receipt = self.__getattr__("submit_update")(delta, base=base, **arguments)
+        if self.loses_next_receipt:
+            self.loses_next_receipt = False
+            raise PeerUnavailableError("injected loss of the response")
+        return receipt
+
+
+@pytest.fixture
+def lone_peer(tmp_path, swarm_factory):
+    # Rounds are so long that a trainer which waited for a partner would hit the test's timeout.
+    credentials = swarm_factory(round_period_s=3600).enroll_device()
+    with Peer(tmp_path, credentials=credentials, model=create_model(), weight=3.0, listen=LISTEN) as peer:
+        yield peer
+
+
+def test_a_lone_peer_trains_without_waiting_and_loses_no_step(lone_peer):
+    model = create_model()
+    with Trainer(lone_peer, model, TrainerSettings(steps_per_update=5)) as trainer:
+        take_steps(trainer, model, 1003)
+    assert model["w"] == pytest.approx(1003)
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(1003)
+    assert lone_peer.get_status().update_count == 2
+
+
+def test_joining_again_resumes_at_the_last_saved_update(tmp_path, swarm_factory):
+    credentials = swarm_factory(round_period_s=3600).enroll_device()
+    arguments = {"credentials": credentials, "weight": 1.0, "listen": LISTEN, "settings": UNPACED}
+    model = create_model()
+    with pytest.raises(KeyboardInterrupt), Trainer.join(tmp_path, model, **arguments) as trainer:
+        trainer.user_state["epoch"] = 7
+        take_steps(trainer, model, 13)
+        raise KeyboardInterrupt
+    model = create_model(-1.0)
+    trainer = Trainer.join(tmp_path, model, **arguments)
+    trainer.close()
+    assert (trainer.step_count, trainer.user_state) == (10, {"epoch": 7})
+    assert model["w"] == pytest.approx(10)
+
+
+def test_an_update_whose_receipt_was_lost_applies_once(lone_peer):
+    peer, model, receipts = FaultyPeer(lone_peer), create_model(), []
+    trainer = Trainer(peer, model, UNPACED, on_update=lambda _, receipt: receipts.append(receipt))
+    peer.loses_next_receipt = True
+    take_steps(trainer, model, 8)
+    peer.is_down = True
+    assert not trainer.synchronize()
+    take_steps(trainer, model, 20)
+    peer.is_down = False
+    assert trainer.synchronize()
+    assert [receipt.update_index for receipt in receipts] == [1, 2]
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(28)
+
+
+def test_stale_progress_is_discarded_and_training_continues(lone_peer):
+    peer, model = FaultyPeer(lone_peer), create_model()
+    trainer = Trainer(peer, model, UNPACED)
+    peer.base_age_rounds = 41
+    take_steps(trainer, model, 5)
+    assert model["w"] == pytest.approx(0)
+    peer.base_age_rounds = 0
+    take_steps(trainer, model, 5)
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(5)
+    assert trainer.counters == {"stale_updates": 1, "updates": 1}
+
+
+def test_a_slow_loop_submits_before_its_base_is_stale(tmp_path, swarm_factory):
+    credentials = swarm_factory(round_period_s=0.01, staleness_limit_rounds=200).enroll_device()
+    model, settings = create_model(), TrainerSettings(steps_per_update=10**9)
+    with Trainer.join(tmp_path, model, credentials=credentials, weight=1, listen=LISTEN, settings=settings) as trainer:
+        wait_until(lambda: take_steps(trainer, model, 1) or trainer.counters["updates"])
+        assert trainer.peer.get_estimate().tensors["w"] == pytest.approx(model["w"])
+
+
+def test_a_diverged_step_is_refused_and_undone(lone_peer):
+    model = create_model()
+    trainer = Trainer(lone_peer, model, UNPACED)
+    with pytest.raises(InvalidInputError, match="'w' contains NaN"):
+        take_steps(trainer, model, 5, np.nan)
+    assert model["w"].tolist() == [0] * 4
+    take_steps(trainer, model, 5)
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(5)
+
+
+@pytest.mark.parametrize("value", ["x" * 5000, object()])
+def test_invalid_user_state_is_refused_and_keeps_the_progress(lone_peer, value):
+    model = create_model()
+    trainer = Trainer(lone_peer, model, UNPACED)
+    trainer.user_state["value"] = value
+    with pytest.raises(InvalidInputError, match="user_state"):
+        take_steps(trainer, model, 5)
+    trainer.user_state.clear()
+    assert trainer.synchronize()
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(5)
+
+
+def test_a_foreign_checkpoint_is_refused(lone_peer):
+    lone_peer.submit_update(create_model(), update_id="other", checkpoint=b"\xff")
+    with pytest.raises(InvalidInputError, match="checkpoint"):
+        Trainer(lone_peer, create_model())
+
+
+def test_a_new_peer_adopts_the_swarms_model(tmp_path, swarm):
+    arguments = {"weight": 1.0, "listen": LISTEN}
+    model = create_model(-5.0)
+    with (
+        Trainer.join(tmp_path / "a", create_model(2.0), credentials=swarm.enroll_device(), **arguments) as first,
+        Trainer.join(tmp_path / "b", model, credentials=swarm.enroll_device(), seeds=[first.peer.address], **arguments),
+    ):
+        assert model["w"] == pytest.approx(2)
+
+
+def test_training_continues_when_the_only_partner_disappears(tmp_path, swarm):
+    arguments = {"model": create_model(), "weight": 1.0, "listen": LISTEN}
+    with Peer(tmp_path / "a", credentials=swarm.enroll_device(), **arguments) as peer:
+        with Peer(tmp_path / "b", credentials=swarm.enroll_device(), seeds=[peer.address], **arguments) as partner:
+            partner.wait_for_estimate()
+        model = create_model()
+        with Trainer(peer, model, TrainerSettings(steps_per_update=5)) as trainer:
+            take_steps(trainer, model, 20_000)
+        assert model["w"] == pytest.approx(peer.get_estimate().tensors["w"])
+        assert model["w"] == pytest.approx(20_000)
+
+
+def test_a_peer_back_from_a_long_absence_does_not_drag_the_swarm_back(tmp_path, swarm_factory):
+    swarm = swarm_factory(staleness_limit_rounds=10)
+    credentials = [swarm.enroll_device() for _ in range(3)]
+
+    def open_peer(index, seeds):
+        arguments = {"model": create_model(), "weight": 1.0, "listen": LISTEN, "seeds": seeds}
+        return Peer(tmp_path / str(index), credentials=credentials[index], **arguments)
+
+    with open_peer(0, []) as first, open_peer(1, [first.address]) as second:
+        with open_peer(2, [first.address]) as absent:
+            absent.wait_for_estimate()
+            wait_until(lambda: absent.get_status().round_index > 3)
+        first.submit_update(create_model(100.0), update_id="progress", as_step=True)
+        resume_round = first.get_status().round_index + 40
+        wait_until(lambda: first.get_status().round_index > resume_round)
+        wait_until(lambda: np.allclose(first.get_estimate().tensors["w"], second.get_estimate().tensors["w"]))
+        swarm_values = first.get_estimate().tensors["w"]
+        with open_peer(2, [first.address]) as returned:
+            model = create_model()
+            trainer = Trainer(returned, model, TrainerSettings(mix_timeout_rounds=1000))
+            assert trainer.counters["rebases"] == 1
+            assert model["w"] == pytest.approx(swarm_values, rel=1e-3)
+            peers = (first, second, returned)
+            wait_until(lambda: all(np.allclose(p.get_estimate().tensors["w"], swarm_values, rtol=1e-3) for p in peers))
+
+
+def test_peers_with_different_data_reach_the_weighted_optimum_and_their_receipts(tmp_path, swarm):
+    weights, optima = [1.0, 2.0, 3.0], [-30.0, 0.0, 30.0]
+    contributions = [0.0] * 3
+
+    def train_peer(index):
+        def add_contribution(delta, receipt):
+            contributions[index] += receipt.scale * delta["w"]
+
+        model, settings = create_model(), TrainerSettings(steps_per_update=5, mix_timeout_rounds=1000)
+        with Trainer(peers[index], model, settings, on_update=add_contribution) as trainer:
+            barrier.wait()
+            while min(counts) < 300:
+                model["w"] -= 0.01 * (model["w"] - optima[index])
+                trainer.step()
+                counts[index] += 1
+
+    counts, barrier, peers = [0] * 3, threading.Barrier(3), []
+    try:
+        for index, weight in enumerate(weights):
+            arguments = {"model": create_model(), "weight": weight, "seeds": [peer.address for peer in peers]}
+            peers.append(Peer(tmp_path / str(index), credentials=swarm.enroll_device(), listen=LISTEN, **arguments))
+        with ThreadPoolExecutor(3) as executor:
+            list(executor.map(train_peer, range(3)))
+        target = np.average(contributions, axis=0, weights=weights)
+        wait_until(lambda: all(np.allclose(peer.get_estimate().tensors["w"], target, rtol=1e-3) for peer in peers))
+    finally:
+        for peer in peers:
+            peer.close()
+    # The weighted optimum is 10, and the unweighted one is 0.
+    assert target == pytest.approx(10, abs=4)
