@@ -23,6 +23,7 @@ COMMAND_SUMMARIES = {
     "leave": "Hand over everything and remove a peer permanently.",
     "audit": "Check the weight ledger, over the network or on data directories.",
     "run": "Run a fault scenario on real processes and check every promise.",
+    "check": "Check the summaries of a scenario that ran on several machines.",
     "simulate": "Run the protocol in the deterministic fault simulator.",
     "bench": "Measure rounds, bytes, disk writes, CPU and memory.",
 }

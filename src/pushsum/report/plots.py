@@ -44,6 +44,7 @@ PLOTS = (
     PlotSpec("Running peers", {"peer_count": "peers"}),
     PlotSpec("Memory and disk use", {"memory_bytes": "largest process", "disk_bytes": "largest directory"}, unit="B"),
     PlotSpec("Open file descriptors", {"descriptor_count": "largest process"}),
+    PlotSpec("Mass drift", {"mass_drift": "worst tensor"}, is_logarithmic=True, starts_at_zero=False),
 )
 
 
