@@ -27,7 +27,9 @@ _DEFAULT_BASE_PORT = 7400
     type=_DIRECTORY,
     help="Keep the history and the summary here. An interrupted run resumes from it.  [default: temporary]",
 )
-@click.option("--data-directory", type=_DIRECTORY, help="The peers' disks and logs.  [default: in the output directory]")
+@click.option(
+    "--data-directory", type=_DIRECTORY, help="The peers' disks and logs.  [default: in the output directory]"
+)
 @click.option("--dry-run", is_flag=True, help="Validate the scenario and print its schedule; start nothing.")
 @click.option("--machine-count", type=click.IntRange(min=1), default=1, help="The machines that share the peers.")
 @click.option("--machine-index", type=click.IntRange(min=0), default=0, help="This machine, counted from 0.")

@@ -231,7 +231,9 @@ class ReceiptBook:
         if update and receipt and receipt.update_id == update.update_id:
             self.add_receipt(disk.peer, receipt)
         if receipt != (expected := self._last_receipts.get(disk.peer)):
-            self.violations.append(f"the last receipt on the disk of peer {disk.peer} is {receipt}, expected {expected}")
+            self.violations.append(
+                f"the last receipt on the disk of peer {disk.peer} is {receipt}, expected {expected}"
+            )
         for copy in self._list_undetected_copies(disk.peer):
             if disk.rollback_count > copy.disk.rollback_count:
                 self._forget_copy(copy)

@@ -106,7 +106,11 @@ class ActionPerformer:
             self._context.writer.append_record(history.DiskLost(disk=self._read_disk(session.index)))
             session.set_state("destroyed")
         time_s = min(self._context.get_time_s(), self._context.scenario.duration_s)
-        self._context.writer.append_record(history.ActionPerformed(time_s=time_s, event_index=None, action="destroy", states=dict.fromkeys(self._sessions, "destroyed")))
+        self._context.writer.append_record(
+            history.ActionPerformed(
+                time_s=time_s, event_index=None, action="destroy", states=dict.fromkeys(self._sessions, "destroyed")
+            )
+        )
         self._record_inspection("final", time_s, {})
 
     def _perform_peer_action(self, event: Event, session: PeerSession) -> None:

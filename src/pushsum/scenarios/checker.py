@@ -97,11 +97,13 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timel
         round_count=round(points[-1].time_s / round_period_s),
         update_count=sum(summary.update_count for summary in summaries),
         rounds_to_converge=rounds,
-        bytes_per_peer_to_converge=converged and converged.total_bytes_sent // max(peer_count, 1),
+        bytes_per_peer_to_converge=converged.total_bytes_sent // max(peer_count, 1) if converged else None,
         busiest_over_median_bytes=max(bytes_sent) / median_bytes_sent if median_bytes_sent else None,
         error=float(points[-1].errors[0]),
         tensor_error=float(points[-1].errors[1:].max()),
-        error_against_receipts=float(_bound_final_errors(summaries, accounting.compute_average(balance.contributed))[0]),
+        error_against_receipts=float(
+            _bound_final_errors(summaries, accounting.compute_average(balance.contributed))[0]
+        ),
         joined_weight=balance.contributed.weight_units / UNITS_PER_WEIGHT,
         live_weight=result.live.weight_units / UNITS_PER_WEIGHT,
         departed_weight=result.departed.weight_units / UNITS_PER_WEIGHT,

@@ -44,7 +44,7 @@ ACTIONS_WITHOUT_PEERS = frozenset({"heal", "inspect", "expect_convergence"})
 _Fraction = Annotated[float, Field(ge=0, le=1)]
 
 
-class _Table(pydantic.BaseModel, strict=True, frozen=True, allow_inf_nan=False):
+class _Table(pydantic.BaseModel, strict=True, allow_inf_nan=False):
     @model_validator(mode="before")
     @classmethod
     def _check_table_keys(cls, table: Any) -> Any:

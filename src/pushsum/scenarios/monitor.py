@@ -37,5 +37,7 @@ def _measure_resources(cluster: Cluster) -> dict[str, float]:
             process = psutil.Process(cluster.get_pid(index))
             values["memory_bytes"].append(process.memory_info().rss)
             values["descriptor_count"].append(process.num_fds())
-            values["disk_bytes"].append(sum(path.stat().st_size for path in cluster.get_data_directory(index).iterdir()))
+            values["disk_bytes"].append(
+                sum(path.stat().st_size for path in cluster.get_data_directory(index).iterdir())
+            )
     return {name: max(samples) for name, samples in values.items() if samples}

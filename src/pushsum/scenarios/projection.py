@@ -38,4 +38,4 @@ class Projection:
 def compute_norms(vector: Float64Array, bounds: Bounds) -> Float64Array:
     """Return the L2 norm of the whole projected model, followed by that of each tensor."""
     squares = np.add.reduceat(vector * vector, bounds[:-1])
-    return np.sqrt(np.concatenate([[squares.sum()], squares]))
+    return np.asarray(np.sqrt(np.concatenate([[squares.sum()], squares])))

@@ -63,31 +63,33 @@ def run_scenario(
     is_resumed = _check_previous_run(started, history_path, data_directory)
     if abandon and not is_resumed:
         raise InvalidInputError(f"{history_path} holds no run to abandon")
-    with _create_cluster(scenario, data_directory, machine) as cluster:
-        with contextlib.closing(history.HistoryWriter(history_path)) as writer:
-            if not is_resumed:
-                writer.append_record(started)
-            context = RunContext(scenario, workload, projection, writer, lambda index: performer.has_partner(index))
-            indexes = range(machine.index, total_peer_count, machine.count)
-            sessions = {index: PeerSession(index, context, cluster.get_client) for index in indexes}
-            performer: ActionPerformer = ActionPerformer(cluster, context, sessions, options)
-            run = _Run(cluster, context, sessions, performer, machine)
-            if run.replay_history(history_path):
-                return
-            if abandon:
-                performer.abandon_run()
-                return
-            try:
-                run.start_peers()
-                run.perform_events(events)
-                run.wait_for_convergence()
-                run.stop_clients()
-                performer.finish_run()
-            finally:
-                # Killing the peers first unblocks any thread that waits for one.
-                context.stop_event.set()
-                cluster.close()
-                run.stop_clients()
+    with (
+        _create_cluster(scenario, data_directory, machine) as cluster,
+        contextlib.closing(history.HistoryWriter(history_path)) as writer,
+    ):
+        if not is_resumed:
+            writer.append_record(started)
+        context = RunContext(scenario, workload, projection, writer, lambda index: performer.has_partner(index))
+        indexes = range(machine.index, total_peer_count, machine.count)
+        sessions = {index: PeerSession(index, context, cluster.get_client) for index in indexes}
+        performer: ActionPerformer = ActionPerformer(cluster, context, sessions, options)
+        run = _Run(cluster, context, sessions, performer, machine)
+        if run.replay_history(history_path):
+            return
+        if abandon:
+            performer.abandon_run()
+            return
+        try:
+            run.start_peers()
+            run.perform_events(events)
+            run.wait_for_convergence()
+            run.stop_clients()
+            performer.finish_run()
+        finally:
+            # Killing the peers first unblocks any thread that waits for one.
+            context.stop_event.set()
+            cluster.close()
+            run.stop_clients()
 
 
 def _check_previous_run(started: history.RunStarted, history_path: Path, data_directory: Path) -> bool:

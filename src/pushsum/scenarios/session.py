@@ -152,11 +152,12 @@ class PeerSession:
         context = self._context
         with self.update_lock:
             is_due = self._has_updates_left() and context.get_time_s() >= self._next_update_s
-            if version != self._state_version or not (self._must_retry or is_due):
+            is_retry = self._must_retry
+            if version != self._state_version or not (is_retry or is_due):
                 return
-            number = self._sent_count - self._must_retry
+            number = self._sent_count - is_retry
             update_id, delta = f"{self.index}-{number}", context.workload.create_update(self.index, number)
-            if not self._must_retry:
+            if not is_retry:
                 self._record_update(update_id, delta)
             receipt = self._get_client(self.index).submit_update(delta, update_id=update_id)
             context.writer.append_record(
