@@ -14,6 +14,7 @@ from pushsum.tensors.schema import MAX_PARAMETER_COUNT
 from pushsum.toml_files import check_keys, read_toml
 
 MAX_PEER_COUNT = 100_000
+TRAINING_WORKLOAD_NAME = "training"
 
 Action = Literal[
     "kill",
@@ -112,8 +113,8 @@ class Load(_Table):
 
     @model_validator(mode="after")
     def _check_workload(self) -> Self:
-        if self.workload not in WORKLOAD_NAMES:
-            raise ValueError(f"workload must be one of {', '.join(WORKLOAD_NAMES)}, got {self.workload!r}")
+        if self.workload not in (names := (*WORKLOAD_NAMES, TRAINING_WORKLOAD_NAME)):
+            raise ValueError(f"workload must be one of {', '.join(names)}, got {self.workload!r}")
         return self
 
 

@@ -1,6 +1,7 @@
 """Periodic measurements for the report: resource use of the peers, and the running audit."""
 
 import contextlib
+import statistics
 from collections import defaultdict
 
 import psutil
@@ -22,6 +23,8 @@ def monitor_cluster(cluster: Cluster, context: RunContext, *, has_all_peers: boo
     while not context.stop_event.wait(period_s - context.get_time_s() % period_s):
         time_s = round(context.get_time_s() / period_s) * period_s
         series = _measure_resources(cluster)
+        if losses := [context.losses[index] for index in cluster.get_running_indexes() if index in context.losses]:
+            series |= {"loss": statistics.median(losses), "worst_loss": max(losses)}
         if has_all_peers and scenario.peer_count <= _MAX_AUDITED_PEER_COUNT:
             audit = cluster.audit()
             series |= {name: getattr(audit, name) for name in ("joined_weight", "live_weight", "departed_weight")}

@@ -21,11 +21,12 @@ from pushsum.cluster import Cluster
 from pushsum.errors import InvalidInputError
 from pushsum.scenarios import accounting, history
 from pushsum.scenarios.actions import EXCLUSIVE_ACTIONS, ActionPerformer, map_in_threads
-from pushsum.scenarios.definition import Scenario
+from pushsum.scenarios.definition import TRAINING_WORKLOAD_NAME, Scenario
 from pushsum.scenarios.monitor import monitor_cluster
 from pushsum.scenarios.projection import Projection
 from pushsum.scenarios.schedule import Event, assign_device_options, build_schedule
 from pushsum.scenarios.session import PeerSession, RunContext
+from pushsum.scenarios.training_load import TrainingSession, TrainingWorkload
 
 _logger = logging.getLogger(__name__)
 _ACTION_THREAD_COUNT = 256
@@ -55,7 +56,10 @@ def run_scenario(
     total_peer_count = max([scenario.peer_count, *(index + 1 for event in events for index in event.peers)])
     options = assign_device_options(scenario, total_peer_count)
     load = scenario.load
-    workload = create_workload(load.workload, scenario.peer_count, load.parameter_count, scenario.seed)
+    sizes = scenario.peer_count, load.parameter_count, scenario.seed
+    is_training = load.workload == TRAINING_WORKLOAD_NAME
+    workload = TrainingWorkload(*sizes) if is_training else create_workload(load.workload, *sizes)
+    session_class = TrainingSession if is_training else PeerSession
     projection = Projection(workload.get_model(0), scenario.checks.projection_size)
     started = history.RunStarted(
         scenario=scenario, machine_index=machine.index, machine_count=machine.count, bounds=projection.bounds
@@ -71,7 +75,7 @@ def run_scenario(
             writer.append_record(started)
         context = RunContext(scenario, workload, projection, writer, lambda index: performer.has_partner(index))
         indexes = range(machine.index, total_peer_count, machine.count)
-        sessions = {index: PeerSession(index, context, cluster.get_client) for index in indexes}
+        sessions = {index: session_class(index, context, cluster.get_client) for index in indexes}
         performer: ActionPerformer = ActionPerformer(cluster, context, sessions, options)
         run = _Run(cluster, context, sessions, performer, machine)
         if run.replay_history(history_path):
@@ -143,7 +147,7 @@ class _Run:
                 case history.Joined():
                     self._sessions[record.peer].set_state("running")
                 case history.UpdateSent():
-                    self._sessions[record.peer].mark_update_sent()
+                    self._sessions[record.peer].mark_update_sent(record.update_id)
                 case history.DiskLost():
                     self._sessions[record.disk.peer].mark_disk_lost()
                     self._sessions[record.disk.peer].set_state("absent")

@@ -11,7 +11,7 @@ from pushsum.arrays import Float64Array, Tensors
 from pushsum.benchmark.workloads import Workload
 from pushsum.errors import PeerUnavailableError, PushsumError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
-from pushsum.results import Estimate
+from pushsum.results import Estimate, Receipt
 from pushsum.scenarios import history
 from pushsum.scenarios.definition import Scenario
 from pushsum.scenarios.projection import Projection
@@ -31,6 +31,8 @@ class RunContext:
     has_partner: Callable[[int], bool]
     # Wall-clock time, because machines share it and it survives a reboot. Infinite until the run starts.
     start_unix_time: float = math.inf
+    # The latest held-out loss by peer index, if the clients train.
+    losses: dict[int, float] = field(default_factory=dict)
     stop_event: threading.Event = field(default_factory=threading.Event)
 
     def get_time_s(self) -> float:
@@ -52,10 +54,15 @@ class PeerSession:
         self._state_version = 0
         self._counters: Counter[str] = Counter()
         self._sent_count = 0
-        # Whether the last update went to the current disk, and whether it must be sent again.
-        self._has_last_update = self._must_retry = False
+        # The last update that went to the current disk, and whether it must be sent again.
+        self._last_update_id: str | None = None
+        self._must_retry = False
         self._next_sample_s = 0.0
         self._next_update_s = context.scenario.load.start_s
+
+    @property
+    def client(self) -> PeerInterface:
+        return self._get_client(self.index)
 
     def set_state(self, state: PeerState) -> None:
         self.state = state
@@ -64,26 +71,26 @@ class PeerSession:
     def mark_started(self) -> None:
         """Note a new process. The last update is sent again, to check that a retry applies once."""
         self._counters = Counter()
-        self._must_retry = self._has_last_update
+        self._must_retry = self._last_update_id is not None
         self.set_state("running")
 
-    def mark_update_sent(self) -> None:
+    def mark_update_sent(self, update_id: str) -> None:
         self._sent_count += 1
-        self._has_last_update = self._must_retry = True
+        self._last_update_id, self._must_retry = update_id, True
 
     def mark_disk_lost(self) -> None:
-        self._has_last_update = self._must_retry = False
+        self._last_update_id, self._must_retry = None, False
 
     def is_quiet(self) -> bool:
         """Return whether the peer is down, or has acknowledged every update that it will get."""
         return self.state != "running" or not (self._must_retry or self._has_updates_left())
 
     def fetch_estimate(self) -> Float64Array:
-        return self._context.projection.project_tensors(self._get_client(self.index).get_estimate().tensors)
+        return self._context.projection.project_tensors(self.client.get_estimate().tensors)
 
     def probe_staleness(self) -> None:
         """Submit an update whose base is just over the staleness limit, if the peer has run for that long."""
-        client, context = self._get_client(self.index), self._context
+        client, context = self.client, self._context
         round_index = client.get_status().round_index - context.scenario.settings.staleness_limit_rounds - 1
         if round_index < 0:
             return
@@ -127,7 +134,7 @@ class PeerSession:
         self._next_sample_s = (context.get_time_s() // period_s + 1) * period_s
         previous_counters = self._counters
         estimate = self.fetch_estimate()
-        status = self._get_client(self.index).get_status()
+        status = self.client.get_status()
         if version != self._state_version:
             return
         self._counters = Counter(status.counters)
@@ -148,26 +155,30 @@ class PeerSession:
             return self._sent_count == 0
         return max(self._next_update_s, self._context.get_time_s()) <= scenario.load_end_s
 
+    def _is_update_due(self) -> bool:
+        return self._has_updates_left() and self._context.get_time_s() >= self._next_update_s
+
+    def _schedule_update(self) -> None:
+        self._next_update_s = self._context.get_time_s() + (self._context.scenario.load.update_period_s or 0.0)
+
     def _send_update(self, version: int) -> None:
-        context = self._context
         with self.update_lock:
-            is_due = self._has_updates_left() and context.get_time_s() >= self._next_update_s
             is_retry = self._must_retry
-            if version != self._state_version or not (is_retry or is_due):
+            if version != self._state_version or not (is_retry or self._is_update_due()):
                 return
             number = self._sent_count - is_retry
-            update_id, delta = f"{self.index}-{number}", context.workload.create_update(self.index, number)
+            update_id, delta = f"{self.index}-{number}", self._context.workload.create_update(self.index, number)
             if not is_retry:
+                self._schedule_update()
                 self._record_update(update_id, delta)
-            receipt = self._get_client(self.index).submit_update(delta, update_id=update_id)
-            context.writer.append_record(
-                history.UpdateAcknowledged(time_s=context.get_time_s(), peer=self.index, receipt=receipt)
-            )
-            self._must_retry = False
+            self._record_receipt(self.client.submit_update(delta, update_id=update_id))
 
     def _record_update(self, update_id: str, delta: Tensors) -> None:
-        context = self._context
-        projected = context.projection.project_tensors(delta)
-        context.writer.append_record(history.UpdateSent(peer=self.index, update_id=update_id, delta=projected))
-        self.mark_update_sent()
-        self._next_update_s = context.get_time_s() + (context.scenario.load.update_period_s or 0.0)
+        projected = self._context.projection.project_tensors(delta)
+        self._context.writer.append_record(history.UpdateSent(peer=self.index, update_id=update_id, delta=projected))
+        self.mark_update_sent(update_id)
+
+    def _record_receipt(self, receipt: Receipt) -> None:
+        time_s = self._context.get_time_s()
+        self._context.writer.append_record(history.UpdateAcknowledged(time_s=time_s, peer=self.index, receipt=receipt))
+        self._must_retry = False
