@@ -408,9 +408,9 @@ def _format_peer_names(indexes: frozenset[int]) -> frozenset[str]:
     return frozenset(map(format_peer_name, indexes))
 
 
-def map_in_threads(function: Callable[[Any], T], items: Iterable[Any]) -> list[T]:
+def map_in_threads(function: Callable[[Any], T], items: Iterable[Any], thread_count: int = _THREAD_COUNT) -> list[T]:
     """Return `function(item)` for each item, computed concurrently. The first exception cancels the rest."""
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+    with ThreadPoolExecutor(thread_count) as executor:
         return list(executor.map(function, items))
 
 

@@ -3,12 +3,12 @@
 import contextlib
 import shutil
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 from pushsum.arrays import Float64Array
 from pushsum.cluster import Cluster
+from pushsum.cluster.cluster import map_in_threads
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError, PushsumError
 from pushsum.scenarios import history
 from pushsum.scenarios.disks import has_left, read_disk
@@ -20,12 +20,7 @@ T = TypeVar("T")
 EXCLUSIVE_ACTIONS = frozenset({"inspect", "expect_convergence", "restore"})
 _HANDOVER_TIMEOUT_ROUNDS = 40
 # Each thread may hold a few copies of the model.
-_THREAD_COUNT = 4
-
-
-def map_in_threads(function: Callable[[Any], T], items: Iterable[Any]) -> list[T]:
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        return list(executor.map(function, items))
+THREAD_COUNT = 4
 
 
 class ActionPerformer:
@@ -206,7 +201,7 @@ class ActionPerformer:
 
     def _record_inspection(self, purpose: Any, time_s: float, estimates: dict[int, Float64Array]) -> None:
         indexes = [session.index for session in self._list_sessions("running", "paused", "stopped", "left")]
-        disks = map_in_threads(self._read_disk, indexes)
+        disks = map_in_threads(self._read_disk, indexes, THREAD_COUNT)
         if purpose != "final":
             disks = [disk.model_copy(update={"ledger_report": b""}) for disk in disks]
         running = {session.index for session in self._list_sessions("running")}
@@ -233,7 +228,7 @@ class ActionPerformer:
             except PeerUnavailableError as error:
                 session.record_failure(f"did not answer: {error}")
 
-        map_in_threads(call_peer, self._list_sessions("running"))
+        map_in_threads(call_peer, self._list_sessions("running"), THREAD_COUNT)
         return results
 
     def _list_sessions(self, *states: PeerState) -> list[PeerSession]:

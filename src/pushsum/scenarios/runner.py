@@ -18,9 +18,10 @@ import numpy as np
 
 from pushsum.benchmark.workloads import create_workload
 from pushsum.cluster import Cluster
+from pushsum.cluster.cluster import map_in_threads
 from pushsum.errors import InvalidInputError
 from pushsum.scenarios import accounting, history
-from pushsum.scenarios.actions import EXCLUSIVE_ACTIONS, ActionPerformer, map_in_threads
+from pushsum.scenarios.actions import EXCLUSIVE_ACTIONS, THREAD_COUNT, ActionPerformer
 from pushsum.scenarios.definition import TRAINING_WORKLOAD_NAME, Scenario
 from pushsum.scenarios.monitor import monitor_cluster
 from pushsum.scenarios.projection import Projection
@@ -167,12 +168,12 @@ class _Run:
         for session in interrupted:
             session.set_state("stopped")
         restarts = [Event(0.0, "restart", (session.index,)) for session in interrupted]
-        map_in_threads(lambda event: self._performer.perform_event(None, event), restarts)
+        map_in_threads(lambda event: self._performer.perform_event(None, event), restarts, THREAD_COUNT)
         if not is_clock_running:
             joining = [s for s in sessions if s.state == "absent" and s.index < context.scenario.peer_count]
             _logger.info("starting %d peers", len(joining))
             for batch in (joining[:1], joining[1:]):
-                map_in_threads(self._performer.join_peer, batch)
+                map_in_threads(self._performer.join_peer, batch, THREAD_COUNT)
             context.start_unix_time = self._machine.start_unix_time or time.time()
             context.writer.append_record(history.ClockStarted(unix_time=context.start_unix_time))
         _logger.info("peers are running at %.1f s", context.get_time_s())

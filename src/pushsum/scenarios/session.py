@@ -137,7 +137,8 @@ class PeerSession:
         status = self.client.get_status()
         if version != self._state_version:
             return
-        self._counters = Counter(status.counters)
+        # The latency percentiles are not totals.
+        self._counters = Counter({name: count for name, count in status.counters.items() if not name.endswith("_us")})
         self.last_sample = history.Sampled(
             sample_index=int(context.get_time_s() // period_s),
             peer=self.index,
