@@ -6,8 +6,8 @@ follows the schedule by the wall clock. A run that was interrupted resumes from 
 
 import contextlib
 import dataclasses
+import functools
 import logging
-import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -94,7 +94,7 @@ def run_scenario(
             # Killing the peers first unblocks any thread that waits for one.
             context.stop_event.set()
             cluster.close()
-            run.stop_clients()
+            run.join_clients()
 
 
 def _check_previous_run(started: history.RunStarted, history_path: Path, data_directory: Path) -> bool:
@@ -137,7 +137,8 @@ class _Run:
         self._performer = performer
         self._machine = machine
         self._performed_indexes: set[int | None] = set()
-        self._threads: list[threading.Thread] = []
+        self._client_executor = ThreadPoolExecutor(len(sessions) + 1)
+        self._client_futures: list[Future[None]] = []
 
     def replay_history(self, path: Path) -> bool:
         """Restore the state of an interrupted run, and return whether it had finished."""
@@ -177,16 +178,10 @@ class _Run:
             context.start_unix_time = self._machine.start_unix_time or time.time()
             context.writer.append_record(history.ClockStarted(unix_time=context.start_unix_time))
         _logger.info("peers are running at %.1f s", context.get_time_s())
-        monitor = threading.Thread(
-            target=monitor_cluster,
-            args=(self._cluster, context),
-            kwargs={"has_all_peers": self._machine.count == 1},
-            daemon=True,
-        )
         self._sleep_until(0.0)
-        self._threads = [monitor, *(session.thread for session in sessions)]
-        for thread in self._threads:
-            thread.start()
+        monitor = functools.partial(monitor_cluster, self._cluster, context, has_all_peers=self._machine.count == 1)
+        tasks = [monitor, *(session.run_client for session in sessions)]
+        self._client_futures = [self._client_executor.submit(task) for task in tasks]
 
     def perform_events(self, events: Sequence[Event]) -> None:
         """Start each local event at its time, or once the previous event on its peers has ended."""
@@ -234,9 +229,13 @@ class _Run:
             self._sleep_until(min(time_s + round_period_s, deadline_s))
 
     def stop_clients(self) -> None:
+        """Wait for the clients and the monitor to end, and raise what any of them raised."""
         self._context.stop_event.set()
-        for thread in self._threads:
-            thread.join()
+        for future in self._client_futures:
+            future.result()
+
+    def join_clients(self) -> None:
+        self._client_executor.shutdown()
 
     def _peers_agree(self) -> bool:
         """Decide only when to stop. Whether the peers agree on the right value is for the checker to say."""

@@ -1,4 +1,4 @@
-"""The client of one peer: a thread that submits updates and samples estimates, and records both."""
+"""The client of one peer: a loop that submits updates and samples estimates, and records both."""
 
 import math
 import threading
@@ -48,7 +48,6 @@ class PeerSession:
         self.last_sample: history.Sampled | None = None
         # Held from sending an update to recording its receipt. The runner holds it to replace the disk.
         self.update_lock = threading.Lock()
-        self.thread = threading.Thread(target=self._run, name=f"peer-{index}", daemon=True)
         self._context = context
         self._get_client = get_client
         self._state_version = 0
@@ -106,7 +105,8 @@ class PeerSession:
         record = history.PeerFailed(time_s=self._context.get_time_s(), peer=self.index, description=description)
         self._context.writer.append_record(record)
 
-    def _run(self) -> None:
+    def run_client(self) -> None:
+        """Sample and submit until the run stops or the peer is gone for good."""
         context, timeout_s = self._context, 0.0
         while not context.stop_event.wait(timeout_s) and self.state not in ("left", "destroyed"):
             version = self._state_version
