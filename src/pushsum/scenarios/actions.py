@@ -201,7 +201,7 @@ class ActionPerformer:
 
     def _record_inspection(self, purpose: Any, time_s: float, estimates: dict[int, Float64Array]) -> None:
         indexes = [session.index for session in self._list_sessions("running", "paused", "stopped", "left")]
-        disks = map_in_threads(self._read_disk, indexes, THREAD_COUNT)
+        disks = [self._read_disk(index) for index in indexes]
         if purpose != "final":
             disks = [disk.model_copy(update={"ledger_report": b""}) for disk in disks]
         running = {session.index for session in self._list_sessions("running")}
