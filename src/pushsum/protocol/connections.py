@@ -8,6 +8,7 @@ from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 
 from pushsum.protocol.context import Context
+from pushsum.protocol.lineage import Lineage
 from pushsum.protocol.messages import Hello, Message, Progress
 from pushsum.protocol.shares import Counterparty
 
@@ -31,6 +32,7 @@ class Connection:
     remote_host: str | None = None
     # Set by the other end's Hello.
     counterparty: Counterparty | None = None
+    lineage: Lineage | None = None
     # For each awaited reply, the time of its last progress.
     waits: dict[Hashable, float] = field(default_factory=dict)
     progress_sent_at: float = -float("inf")

@@ -67,6 +67,7 @@ class Witness:
             self._on_thawed()
 
     def handle_hello(self, connection: Connection, hello: Hello) -> None:
+        connection.lineage = hello.lineage
         sighting = Sighting(hello.lineage, hello.joined_weight, connection.peer.address, self._standing.clock.time)
         objection = self.add_sighting(sighting)
         if hello.wants_verdict:
@@ -109,10 +110,16 @@ class Witness:
     def observe_sequence(self, connection: Connection, sequence: int) -> None:
         """Note how far the counterparty has come. Call it before the record whose sync should include this."""
         known = self._context.state.ledger.sightings.get(connection.peer.peer_id)
-        if known is None:
+        if known is None or connection.lineage is None:
             return
         head = known.lineage.head
-        if head.incarnation == connection.peer.incarnation and head.sequence < sequence:
+        if head.incarnation != connection.peer.incarnation:
+            # Two copies of the peer may both keep a connection open, and then send no further Hello.
+            lineage, seen_at = connection.lineage.advance(sequence), self._standing.clock.time
+            objection = self.add_sighting(Sighting(lineage, known.joined_weight, connection.peer.address, seen_at))
+            if objection is not None:
+                self._connections.send(connection, Verdict(objection))
+        elif head.sequence < sequence:
             lineage, seen_at = known.lineage.advance(sequence), self._standing.clock.time
             self._context.write(PeerSighted(Sighting(lineage, known.joined_weight, known.address, seen_at)))
 

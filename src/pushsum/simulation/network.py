@@ -66,7 +66,7 @@ class Socket:
 
 @dataclass(frozen=True, slots=True)
 class MessageFaults:
-    """Probabilities for each message. TLS rules out loss, duplication and reordering, but safety must not rely on it."""
+    """Probabilities for each message. Safety must not rely on TLS ruling out loss, duplication and reordering."""
 
     max_delay_s: float
     loss: float = 0.0
