@@ -52,6 +52,14 @@ def test_stopped_peer_is_unreachable_unless_its_directory_is_added(swarm, creden
         assert (report.peer_count, report.live_weight, report.unreachable) == (3, 7.0, ())
 
 
+def test_peer_that_has_left_is_not_unreachable(swarm, credentials_path, tmp_path):
+    with run_peers(swarm, tmp_path) as peers:
+        peers[2].leave()
+        report = audit_swarm(load_credentials(credentials_path), [peers[0].address, peers[1].address])
+        assert report.is_balanced and not report.is_provisional
+        assert (report.peer_count, report.live_weight, report.unreachable) == (2, 7.0, ())
+
+
 def test_silence_past_the_departure_timeout_is_final(swarm_factory, tmp_path):
     swarm = swarm_factory(departure_timeout_s=0.2)
     credentials = load_credentials(swarm.enroll_device())

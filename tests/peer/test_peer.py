@@ -16,7 +16,7 @@ from pushsum import (
     read_holdings,
 )
 from pushsum.peer.driver import MAX_INLINE_PARAMETER_COUNT
-from tests.peer.support import create_model, is_near, wait_for_average, wait_until
+from tests.peer.support import TIMEOUT_S, create_model, is_near, wait_for_average, wait_until
 
 
 def test_one_peer_saves_updates_once_and_resumes_exactly(open_peer, tmp_path):
@@ -202,6 +202,21 @@ def test_another_schema_is_refused_by_name(open_peer):
     stranger = open_peer(model=create_model(9.0, size=8), seeds=[member.address])
     wait_until(lambda: all("schema" in str(peer.get_status().last_refusal) for peer in (member, stranger)))
     assert is_near(member.get_estimate().tensors, 1.0)
+
+
+def test_peer_outlives_the_main_thread_and_does_not_block_exit(credentials_path, tmp_path):
+    program = f"""
+import sys, threading, numpy, pushsum
+model = {{"kernel": numpy.ones({2 * MAX_INLINE_PARAMETER_COUNT})}}
+peer = pushsum.Peer(sys.argv[1], credentials=sys.argv[2], model=model, listen="127.0.0.1:0")
+def train():
+    threading.main_thread().join()
+    print(peer.submit_update(model, update_id="late").update_index)
+threading.Thread(target=train).start()
+"""
+    command = [sys.executable, "-c", program, tmp_path / "data", credentials_path]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S, check=True)
+    assert (result.stdout, result.stderr) == ("1\n", "")
 
 
 def test_every_export_exists():

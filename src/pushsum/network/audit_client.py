@@ -71,11 +71,13 @@ async def _audit_swarm(
 
 
 def _find_absent_contacts(reports: dict[str, LedgerReport], audited_ids: set[str]) -> list[ContactReport]:
-    """Return the most recent record of each known peer that is not part of the audit."""
+    """Return the most recent record of each known peer that is not part of the audit and has not left."""
     contacts = [contact for report in reports.values() for contact in report.contacts]
     contacts += [ContactReport(report.peer_id, address, 0.0) for address, report in reports.items()]
     contacts.sort(key=lambda contact: -contact.silence_s)
-    return list({contact.peer_id: contact for contact in contacts if contact.peer_id not in audited_ids}.values())
+    # Only a leaver's heir knows that it has left; everyone else still lists it.
+    excluded_ids = audited_ids | {contact.peer_id for contact in contacts if contact.has_left}
+    return list({contact.peer_id: contact for contact in contacts if contact.peer_id not in excluded_ids}.values())
 
 
 class _ReportReader:
@@ -113,7 +115,7 @@ class _ReportReader:
                 self.failures[address] = str(error)
                 return
             if follow_contacts:
-                visit(contact.address for contact in reports[address].contacts)
+                visit(contact.address for contact in reports[address].contacts if not contact.has_left)
 
         async with asyncio.TaskGroup() as tasks:
             visit(addresses)

@@ -1,6 +1,7 @@
 """All connections of one peer: dialing, accepting within limits, and closing."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import socket
@@ -104,6 +105,9 @@ class Transport:
             self._accept_timer.cancel()
         if self._listener:
             loop.remove_reader(self._listener)
+            # A forked child, such as a data loader's worker, would otherwise keep the port open.
+            with contextlib.suppress(OSError):
+                self._listener.shutdown(socket.SHUT_RDWR)
             self._listener.close()
             self._listener = None
         connections = list(self._connections.values())

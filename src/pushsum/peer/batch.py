@@ -59,7 +59,7 @@ class BatchProcessor:
 
     def __init__(self, core: PeerCore, store: Store, round_period_s: float, slowdown: float, now: float) -> None:
         self.core = core
-        self.store = store
+        self._store = store
         self._slowdown = slowdown
         self._slow_round_period_s = slowdown * round_period_s
         self._earliest_round_time = now + random.uniform(0, self._slow_round_period_s) if slowdown > 1 else -math.inf
@@ -87,7 +87,7 @@ class BatchProcessor:
             if self._slowdown > 1:
                 self._earliest_round_time = now + self._slow_round_period_s
         effects = self.core.take_effects()
-        self.store.save(effects, self.core.state)
+        self._store.save(effects, self.core.state)
         output.dials = effects.dials
         output.frames = [(connection_id, MESSAGE_SERIALIZER.encode(item)) for connection_id, item in effects.sends]
         output.closes += effects.closes

@@ -1,14 +1,9 @@
-"""The asyncio runtime of one peer.
-
-One coroutine collects network events, timers and application calls, has them processed and saved as a batch, and only
-then dials, sends and answers. Whatever arrives during a disk sync shares the next one.
-"""
+"""`PeerDriver`: opens a peer on the running event loop, and turns the application's calls into batch calls."""
 
 import asyncio
 import contextlib
 import dataclasses
 import logging
-import math
 import random
 import time
 from collections.abc import Callable, Container
@@ -19,9 +14,6 @@ from pushsum.arrays import Tensors
 from pushsum.errors import (
     PeerStateError,
     PeerTimeoutError,
-    PeerUnavailableError,
-    PushsumError,
-    StorageError,
 )
 from pushsum.network.credentials import Identity, load_credentials
 from pushsum.network.revocation_gossip import RevocationGossip
@@ -29,7 +21,8 @@ from pushsum.network.revocations import REVOCATION_FILE_NAME
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
 from pushsum.peer import startup
-from pushsum.peer.batch import PENDING, BatchOutput, BatchProcessor, Call, Pending
+from pushsum.peer.batch import PENDING, BatchProcessor, Pending
+from pushsum.peer.batch_loop import FINAL_PHASES, BatchLoop
 from pushsum.peer.config import PeerConfig, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.worker import Worker
@@ -38,13 +31,13 @@ from pushsum.protocol.core import PeerCore
 from pushsum.protocol.messages import get_max_message_size
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
+from pushsum.storage.store import Store
 from pushsum.tensors.schema import TensorSchema
 
 T = TypeVar("T")
 # Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
 MAX_INLINE_PARAMETER_COUNT = 100_000
 _PROGRESS_PERIOD_ROUNDS = 0.1
-_FINAL_PHASES = ("suspended", "left")
 
 _logger = logging.getLogger(__name__)
 
@@ -62,21 +55,15 @@ class PeerDriver:
     identity: Identity
     revocations: RevocationGossip
     _transport: Transport
-    _processor: BatchProcessor
-    _task: asyncio.Task[None]
+    _store: Store
+    _batches: BatchLoop
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._worker = Worker()
         self._resources = contextlib.ExitStack()
-        self._calls: list[Call] = []
-        self._wakeup = asyncio.Event()
-        self._timer: asyncio.TimerHandle | None = None
         self._partner_estimate_count = 0
         self._is_handing_over = False
-        # Why calls are refused. None while the peer runs.
-        self._stop_reason: str | None = None
-        self._failure: PushsumError | None = None
 
     @classmethod
     async def open(cls, config: PeerConfig) -> Self:
@@ -96,7 +83,7 @@ class PeerDriver:
         return driver
 
     async def get_estimate(self) -> Estimate:
-        return await self._call(PeerCore.get_estimate)
+        return await self._batches.submit_call(PeerCore.get_estimate)
 
     async def submit_update(
         self,
@@ -113,9 +100,9 @@ class PeerDriver:
         check_type("checkpoint", checkpoint, bytes, is_optional=True)
         base_round_index = None if base is None else base.round_index
         check_type("base.round_index", base_round_index, int, is_optional=True)
-        self._check_running()
+        self._batches.check_running()
         flat_delta = await self._worker.run(self.schema.flatten, delta)
-        return await self._call(
+        return await self._batches.submit_call(
             lambda core, now: core.submit_update(
                 flat_delta, update_id, now, base_round_index=base_round_index, as_step=as_step, checkpoint=checkpoint
             )
@@ -123,13 +110,13 @@ class PeerDriver:
 
     async def get_receipt(self, update_id: str) -> Receipt | None:
         check_type("update_id", update_id, str)
-        return await self._call(lambda core, _: core.get_receipt(update_id))
+        return await self._batches.submit_call(lambda core, _: core.get_receipt(update_id))
 
     async def get_join_receipt(self) -> JoinReceipt:
-        return await self._call(lambda core, _: core.get_join_receipt())
+        return await self._batches.submit_call(lambda core, _: core.get_join_receipt())
 
     async def get_checkpoint(self) -> bytes | None:
-        return await self._call(lambda core, _: core.get_checkpoint())
+        return await self._batches.submit_call(lambda core, _: core.get_checkpoint())
 
     async def wait_for_estimate(
         self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
@@ -165,16 +152,16 @@ class PeerDriver:
         )
 
     async def get_status(self) -> Status:
-        status = await self._call(PeerCore.get_status)
-        counters = status.counters | self._transport.counters | self._processor.store.counters
+        status = await self._batches.submit_call(PeerCore.get_status)
+        counters = status.counters | self._transport.counters | self._store.counters
         return dataclasses.replace(status, counters=counters)
 
     async def get_ledger_report(self) -> LedgerReport:
-        return await self._call(PeerCore.get_ledger_report)
+        return await self._batches.submit_call(PeerCore.get_ledger_report)
 
     async def install_revocation_list(self, data: bytes) -> None:
         check_type("data", data, bytes)
-        self._check_running()
+        self._batches.check_running()
         self.revocations.install_list(data)
 
     async def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
@@ -189,14 +176,11 @@ class PeerDriver:
 
     async def close(self) -> None:
         """Stop after the current batch. Transfers in progress are cut, which the protocol treats like a crash."""
-        self._stop("the peer is closed")
-        await asyncio.shield(self._task)
+        await self._batches.close()
 
     async def wait_closed(self) -> None:
         """Return once the peer has stopped and released its directory. Raise the error that stopped it, if any."""
-        await asyncio.shield(self._task)
-        if self._failure:
-            raise self._failure
+        await self._batches.wait_closed()
 
     async def _start(self, config: PeerConfig) -> None:
         run, data_directory = self._worker.run, Path(config.data_directory)
@@ -204,7 +188,7 @@ class PeerDriver:
         self.identity = credentials.identity
         self.revocations = RevocationGossip(credentials, data_directory / REVOCATION_FILE_NAME)
         schema = await run(startup.validate_join, config)
-        store = await run(startup.open_store, config, self._resources)
+        store = self._store = await run(startup.open_store, config, self._resources)
         listener = self.address = None
         if config.listen is not None:
             listener = self._resources.enter_context(await startup.bind_listener(config.listen, data_directory))
@@ -223,11 +207,12 @@ class PeerDriver:
             now=now,
             wall_time=time.time(),
         )
-        self._processor = BatchProcessor(core, store, self.settings.round_period_s, shaping.slowdown, now)
+        processor = BatchProcessor(core, store, self.settings.round_period_s, shaping.slowdown, now)
+        wakeup = asyncio.Event()
         self._transport = Transport(
             credentials,
             max_frame_size_bytes=get_max_message_size(self.schema),
-            on_event=self._wakeup.set,
+            on_event=wakeup.set,
             progress_period_s=_PROGRESS_PERIOD_ROUNDS * self.settings.round_period_s,
             shaping=shaping,
             revocations=self.revocations,
@@ -238,7 +223,7 @@ class PeerDriver:
             self._transport.start_accepting(listener)
         if self.schema.size <= MAX_INLINE_PARAMETER_COUNT:
             self._worker.stop_thread()
-        self._task = self._loop.create_task(self._run())
+        self._batches = BatchLoop(processor, self._transport, self._worker, wakeup, self._release_resources)
         _logger.info("opened %s as %s, address %s", data_directory, credentials.name, self.address or "dial-only")
 
     async def _wait_for_join(self, timeout_s: float) -> None:
@@ -259,7 +244,7 @@ class PeerDriver:
                     raise PeerStateError("another call to suspend or leave is in progress")
                 core.begin_handover(now, is_permanent=is_permanent)
                 has_begun = self._is_handing_over = True
-            return None if core.phase in _FINAL_PHASES else PENDING
+            return None if core.phase in FINAL_PHASES else PENDING
 
         def cancel(core: PeerCore, now: float) -> str:
             blocker = core.describe_handover_blocker()
@@ -287,113 +272,13 @@ class PeerDriver:
                 raise PeerTimeoutError(f"after {timeout_name}={timeout_s:g}, {handle_timeout(core, now)}")
             return result
 
-        return await self._call(poll_until_deadline, deadline)
-
-    def _call(self, poll: Callable[[PeerCore, float], T | Pending], deadline: float = math.inf) -> asyncio.Future[T]:
-        self._check_running()
-        future: asyncio.Future[T] = self._loop.create_future()
-        self._calls.append(Call(poll, future, deadline))
-        self._wakeup.set()
-        return future
-
-    def _check_running(self) -> None:
-        if self._stop_reason is not None:
-            raise self._create_stopped_error()
-
-    def _create_stopped_error(self) -> PushsumError:
-        error_type = type(self._failure) if isinstance(self._failure, StorageError) else PeerUnavailableError
-        return error_type(self._stop_reason)
-
-    def _stop(self, reason: str) -> None:
-        self._stop_reason = self._stop_reason or reason
-        self._wakeup.set()
-
-    async def _run(self) -> None:
-        try:
-            while self._stop_reason is None:
-                await self._run_batch()
-                await self._wakeup.wait()
-        except StorageError as error:
-            self._fail(type(error), f"the peer has stopped, and acknowledged nothing unsaved: {error}")
-        except Exception as error:
-            _logger.exception("unexpected error")
-            self._fail(PeerUnavailableError, f"the peer has stopped after an internal error: {error!r}")
-        finally:
-            self._stop("the peer is closed")
-            await self._shut_down()
-
-    async def _run_batch(self) -> None:
-        self._wakeup.clear()
-        processor, calls = self._processor, self._calls.copy()
-        output = await self._worker.run(
-            processor.process_batch, self._transport.take_events(), calls, self._loop.time()
-        )
-        if output.stall_s and self._stop_reason is None:
-            await asyncio.sleep(output.stall_s)
-        self._perform_output(output)
-        self._answer_calls(calls)
-        if processor.core.phase in _FINAL_PHASES:
-            _logger.info("handover finished: %s", processor.core.phase)
-            self._stop(f"the peer is closed, in phase {processor.core.phase!r}")
-        self._schedule_wakeup(min([processor.get_deadline(), *(call.deadline for call in self._calls)]))
-        if self._wakeup.is_set():
-            # Waiting for a set event does not yield, and the loop must still serve sockets and other tasks.
-            await asyncio.sleep(0)
-
-    def _perform_output(self, output: BatchOutput) -> None:
-        for connection_id, address in output.dials:
-            self._transport.dial(connection_id, address)
-        self._transport.send_frames(output.frames)
-        for connection_id in output.closes:
-            self._transport.close_connection(connection_id)
-
-    def _answer_calls(self, calls: list[Call]) -> None:
-        for call in calls:
-            if call.is_finished and not call.future.cancelled():
-                if call.error:
-                    call.future.set_exception(call.error)
-                else:
-                    call.future.set_result(call.result)
-        if calls:
-            self._calls = [call for call in self._calls if not call.is_finished]
-
-    def _schedule_wakeup(self, deadline: float) -> None:
-        """Keep a timer that fires earlier: an empty batch costs less than replacing the timer after every batch."""
-        if deadline < (self._timer.when() if self._timer else math.inf):
-            if self._timer:
-                self._timer.cancel()
-            self._timer = self._loop.call_at(deadline, self._handle_wakeup_timer)
-
-    def _handle_wakeup_timer(self) -> None:
-        self._timer = None
-        self._wakeup.set()
-
-    def _fail(self, error_type: type[PushsumError], reason: str) -> None:
-        _logger.error("%s", reason)
-        self._failure, self._stop_reason = error_type(reason), reason
-
-    async def _shut_down(self) -> None:
-        if self._timer:
-            self._timer.cancel()
-        try:
-            await self._transport.close()
-        finally:
-            await self._release_resources()
-            # Only now, so that a caller who sees the error can open the directory again at once.
-            for call in self._calls:
-                if not call.future.done():
-                    call.future.set_exception(self._create_stopped_error())
-            self._calls.clear()
+        return await self._batches.submit_call(poll_until_deadline, deadline)
 
     async def _release_resources(self) -> None:
         try:
             await self._worker.run(self._resources.close)
-        except StorageError as error:
-            self._fail(type(error), f"the peer has stopped, and its last sync failed: {error}")
         finally:
             self._worker.stop_thread()
-            # This does nothing unless a cancellation dropped the call above from the worker's queue.
-            self._resources.close()
 
 
 def _describe_connectivity(core: PeerCore, now: float) -> str:

@@ -1,27 +1,52 @@
 """Where a peer's blocking work runs: in one worker thread, or inline on the event loop."""
 
 import asyncio
+import functools
+import queue
+import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from typing import ParamSpec, TypeVar
+from concurrent.futures import Future
+from typing import Any, ParamSpec, TypeVar
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 
 class Worker:
-    """Runs functions one at a time, in order of submission. A cancelled caller does not interrupt its function."""
+    """Runs functions one at a time, in order of submission. A cancelled caller does not interrupt its function.
+
+    ThreadPoolExecutor would refuse work once the main thread has returned, although other threads still use the peer.
+    """
 
     def __init__(self) -> None:
-        self._executor: ThreadPoolExecutor | None = ThreadPoolExecutor(1, thread_name_prefix="pushsum-worker")
+        self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._is_inline = False
+        self._thread = threading.Thread(target=self._run_jobs, name="pushsum-worker", daemon=True)
+        self._thread.start()
 
     async def run(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
-        if self._executor is None:
+        if self._is_inline:
             return function(*args, **kwargs)
-        return await asyncio.wrap_future(self._executor.submit(function, *args, **kwargs))
+        future: Future[T] = Future()
+        future.set_running_or_notify_cancel()
+        self._jobs.put(functools.partial(_run_job, future, functools.partial(function, *args, **kwargs)))
+        return await asyncio.wrap_future(future)
 
     def stop_thread(self) -> None:
         """Wait for the submitted functions, and run later ones inline."""
-        executor, self._executor = self._executor, None
-        if executor:
-            executor.shutdown()
+        self._is_inline = True
+        self._jobs.put(None)
+        self._thread.join()
+
+    def _run_jobs(self) -> None:
+        while job := self._jobs.get():
+            job()
+            # An idle worker must not keep the job's model-sized arguments and result alive.
+            del job
+
+
+def _run_job(future: Future[Any], function: Callable[[], Any]) -> None:
+    try:
+        future.set_result(function())
+    except BaseException as error:
+        future.set_exception(error)

@@ -24,6 +24,7 @@ class ContactReport:
     peer_id: str
     address: str | None
     silence_s: float
+    has_left: bool = False
 
 
 @dataclass(frozen=True, slots=True)

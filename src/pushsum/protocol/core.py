@@ -169,9 +169,10 @@ class PeerCore:
     def get_ledger_report(self, now: float) -> audit.LedgerReport:
         node = self._advance_to(now)
         contacts = [
-            audit.ContactReport(audit.format_peer_id(peer_id), each.address, node.standing.clock.time - each.seen_at)
+            audit.ContactReport(
+                audit.format_peer_id(peer_id), each.address, node.standing.clock.time - each.seen_at, each.has_left
+            )
             for peer_id, each in self.state.ledger.sightings.items()
-            if not each.has_left
         ]
         return audit.build_ledger_report(self.state, self._context.address, tuple(contacts))
 
