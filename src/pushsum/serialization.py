@@ -14,6 +14,7 @@ import types
 import typing
 from collections.abc import Callable
 from functools import cache
+from operator import attrgetter
 from typing import Any, Generic, TypeVar
 
 import numpy as np
@@ -27,6 +28,9 @@ _HEADER_LENGTH = struct.Struct("<I")
 _ARRAY_DTYPES = ("<f4", "<f8", "<u8")
 # Buffers start at multiples of this offset, so that decoded arrays are aligned.
 _ALIGNMENT = 8
+_JSON_ENCODER = json.JSONEncoder(separators=(",", ":"), check_circular=False)
+# JSON holds these as they are, so most fields need no call to an encoder or decoder.
+_PLAIN_TYPES = (int, str, bool)
 
 
 class DecodeError(ValueError):
@@ -43,7 +47,7 @@ class Serializer(Generic[T]):
         """Return the encoding as flat byte buffers, which alias the arrays in `value`."""
         buffers: list[Buffer] = []
         tree = self._encode(value, buffers)
-        header = json.dumps([tree, [len(buffer) for buffer in buffers]], separators=(",", ":")).encode()
+        header = _JSON_ENCODER.encode([tree, [len(buffer) for buffer in buffers]]).encode()
         parts: list[Buffer] = [_HEADER_LENGTH.pack(len(header)) + header]
         for buffer in buffers:
             if padding := -len(parts[-1]) % _ALIGNMENT:
@@ -80,7 +84,7 @@ class Serializer(Generic[T]):
 @cache
 def _compile(annotation: Any) -> tuple[_Encoder, _Decoder]:
     origin, arguments = typing.get_origin(annotation), typing.get_args(annotation)
-    if annotation in (int, str, bool):
+    if annotation in _PLAIN_TYPES:
         return (lambda value, _: value), (lambda tree, _: _check_type(tree, annotation))
     if annotation is float:
         return (lambda value, _: float(value)), _decode_float
@@ -97,12 +101,11 @@ def _compile(annotation: Any) -> tuple[_Encoder, _Decoder]:
     if origin is dict:
         return _compile_collection(dict, types.GenericAlias(tuple, arguments), dict.items)
     if origin is tuple:
-        return _compile_product(arguments, iter, lambda *values: values)
+        return _compile_product(arguments, lambda value: value, lambda *values: values)
     names = [field.name for field in dataclasses.fields(annotation)]
     hints = typing.get_type_hints(annotation)
-    return _compile_product(
-        tuple(hints[name] for name in names), lambda value: [getattr(value, name) for name in names], annotation
-    )
+    get_values = attrgetter(*names) if len(names) > 1 else lambda value: [getattr(value, name) for name in names]
+    return _compile_product(tuple(hints[name] for name in names), get_values, annotation)
 
 
 def _compile_collection(container: Any, item: Any, get_items: Callable[[Any], Any]) -> tuple[_Encoder, _Decoder]:
@@ -116,16 +119,26 @@ def _compile_collection(container: Any, item: Any, get_items: Callable[[Any], An
 def _compile_product(
     annotations: tuple[Any, ...], get_values: Callable[[Any], Any], construct: Callable[..., Any]
 ) -> tuple[_Encoder, _Decoder]:
-    encoders = [_compile(annotation)[0] for annotation in annotations]
-    decoders = [_compile(annotation)[1] for annotation in annotations]
-    return (
-        lambda value, buffers: [
-            encode(element, buffers) for encode, element in zip(encoders, get_values(value), strict=True)
-        ],
-        lambda tree, buffers: construct(
-            *[decode(element, buffers) for decode, element in zip(decoders, _check_type(tree, list), strict=True)]
-        ),
-    )
+    plain = [(index, each) for index, each in enumerate(annotations) if each in _PLAIN_TYPES]
+    nested = [(index, *_compile(each)) for index, each in enumerate(annotations) if each not in _PLAIN_TYPES]
+
+    def encode_product(value: Any, buffers: list[Buffer]) -> Any:
+        tree = list(get_values(value))
+        for index, encode, _ in nested:
+            tree[index] = encode(tree[index], buffers)
+        return tree
+
+    def decode_product(tree: Any, buffers: list[memoryview]) -> Any:
+        if type(tree) is not list or len(tree) != len(annotations):
+            raise TypeError(f"expected a list of {len(annotations)} values")
+        for index, expected_type in plain:
+            if type(tree[index]) is not expected_type:
+                _check_type(tree[index], expected_type)
+        for index, _, decode in nested:
+            tree[index] = decode(tree[index], buffers)
+        return construct(*tree)
+
+    return (encode_product if nested else lambda value, _: get_values(value)), decode_product
 
 
 def _compile_union(members: tuple[Any, ...]) -> tuple[_Encoder, _Decoder]:

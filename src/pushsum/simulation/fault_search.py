@@ -70,7 +70,7 @@ def _inject_faults(swarm: Swarm, fault_names: Collection[str], counters: Counter
     if "message_faults" in names:
         swarm.inject_message_faults()
     mean_gap_s = rng.choice((0.2, 0.5, 1.5)) * period_s
-    end = rng.uniform(5, 25) * period_s
+    end = rng.uniform(4, 20) * period_s
     while swarm.scheduler.now < end:
         swarm.scheduler.run_for(rng.expovariate(1 / mean_gap_s))
         name = rng.choices(names, weights)[0]

@@ -18,10 +18,8 @@ def check_healed_swarm(swarm: Swarm, due_share_ids: set[ShareId]) -> None:
     _check_forks(swarm)
     _check_settlement(swarm, due_share_ids)
     _check_convergence(swarm)
-    reports = _build_reports(swarm)
-    # Clones that have not spent anything yet are rightly reported as a mismatch.
-    if len({report.peer_id for report in reports}) == len(reports):
-        audit = compute_audit(reports)
+    if not _has_undecidable_copies(swarm):
+        audit = compute_audit(_build_reports(swarm))
         require(audit.is_balanced, "audit", f"{audit.mismatches} in {audit}")
 
 
@@ -51,6 +49,22 @@ def check_departed_weight(swarm: Swarm) -> None:
     require(is_correct, "audit", f"expected live and departed weights of {expected}, got {audit}")
 
 
+def _has_undecidable_copies(swarm: Swarm) -> bool:
+    """Return whether two disks share an incarnation for good, which the audit rightly reports as a mismatch.
+
+    Either no witness saw one of two live copies spend, or a copy of a copy has continued as a new peer while its
+    source was lost before rolling back, and so the evidence against it is filed under another peer id.
+    """
+    live = _get_live_histories(swarm)
+    if len({history.current.peer_id for history in live}) < len(live):
+        return True
+    return any(
+        start.incarnation in copy.current.rollbacks - other.current.rollbacks
+        for copy, other in itertools.product(live, swarm.checker.histories)
+        for start in other.current.starts
+    )
+
+
 def _build_reports(swarm: Swarm) -> list[LedgerReport]:
     return [build_ledger_report(device.state) for device in swarm.devices.values() if device.state]
 
@@ -65,8 +79,9 @@ def _sum_amounts(swarm: Swarm, amounts: list[Amount]) -> Amount:
 
 def _check_convergence(swarm: Swarm) -> None:
     total = _sum_amounts(swarm, [history.current.held for history in _get_live_histories(swarm)])
-    if total.weight <= 0:
-        # All the weight was on lost disks, so there is no target.
+    peer_ids = [history.current.peer_id for history in _get_live_histories(swarm)]
+    if total.weight <= 0 or (len(peer_ids) > 1 and len(set(peer_ids)) == 1):
+        # All the weight was on lost disks, or only copies of one peer remain, and those never mix with each other.
         return
     weight = total.weight / _UNITS_PER_WEIGHT
     target = total.mass / weight

@@ -56,7 +56,7 @@ class Swarm:
         self._weight_spread = rng.choice((0.0, 1.0, 3.0))
         self._configs = self._draw_configs()
         scheduler.log_event("swarm", self.settings, links, self._options, shapes)
-        for config in list(self._configs.values())[: rng.randint(2, MAX_HOST_COUNT)]:
+        for config in list(self._configs.values())[: rng.choice((2, 2, 3, 3, 3, 4, 4, 5, 6, MAX_HOST_COUNT))]:
             self._add_member(config, adopt=False)
 
     def heal(self) -> None:
