@@ -61,16 +61,20 @@ def run_phone(task, settings, phone, stop_event, results):
 
 def run_worker(task, settings, commands, results):
     """Host phones as threads. A command is (author, phone), where phone None stops that author's training."""
-    stop_events = {}
+    stop_events, threads = {}, []
     while command := commands.get():
         author, phone = command
         if author in stop_events:
             stop_events.pop(author).set()
         if phone:
             stop_events[author] = threading.Event()
-            threading.Thread(target=run_phone, args=(task, settings, phone, stop_events[author], results)).start()
+            arguments = (task, settings, phone, stop_events[author], results)
+            threads.append(threading.Thread(target=run_phone, args=arguments))
+            threads[-1].start()
     for stop_event in stop_events.values():
         stop_event.set()
+    for thread in threads:
+        thread.join()
 
 
 class Swarm:

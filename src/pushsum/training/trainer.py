@@ -77,7 +77,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._base = _drop_tensors(estimate)
         self._unsaved_update: _Update | None = None
         self._unmixed_receipt: Receipt | None = None
-        self._submitted_step_count = self._mixed_step_count = self.step_count
+        self._cycle_step_count = self._submitted_step_count = self._mixed_step_count = self.step_count
         self._needs_rebase = self._status.is_stale
         self._next_poll_time = self._next_update_time = 0.0
         if self._status.contact_count and not estimate.is_current:
@@ -131,11 +131,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     def step(self) -> None:
         """Call after each optimizer step. It may change the model in place, so not between forward and backward."""
         self.step_count += 1
-        now = time.monotonic()
-        is_due = self.step_count - self._submitted_step_count >= self.settings.steps_per_update
-        if is_due and now >= self._next_update_time:
+        if self.step_count - self._cycle_step_count >= self.settings.steps_per_update:
             self._run_update_cycle()
-        elif now >= self._next_poll_time:
+        elif time.monotonic() >= self._next_poll_time:
             self._poll_peer()
 
     def synchronize(self) -> bool:
@@ -179,19 +177,22 @@ class BaseTrainer(abc.ABC, Generic[Model]):
                 self._reset_model(self.peer.get_estimate())
 
     def _run_update_cycle(self) -> None:
+        self._cycle_step_count = self.step_count
+        if self._is_alone() and time.monotonic() < self._next_update_time:
+            return
         training_duration_s = time.monotonic() - self._training_start_time
+        period_s = self._status.round_period_s
+        self._next_update_time = time.monotonic() + self.settings.min_update_interval_rounds * period_s
         with self._tolerate_unavailable_peer():
             self._refresh_status()
             # At most one update is unmixed, so a fast loop cannot run away from the swarm.
             self._wait_for_mix()
-            period_s = self._status.round_period_s
-            next_update_time = time.monotonic() + self.settings.min_update_interval_rounds * period_s
             self._submit_progress()
-            if self._is_isolated():
-                self._next_update_time = next_update_time
-            else:
-                # Idle before the next steps, not after them, so that they start from the freshest estimate.
-                time.sleep(max(0.0, next_update_time - training_duration_s - time.monotonic()))
+        if not self._is_alone():
+            # Idle before the next steps, not after them, so that they start from the freshest estimate.
+            time.sleep(max(0.0, self._next_update_time - training_duration_s - time.monotonic()))
+        with self._tolerate_unavailable_peer():
+            self._refresh_status()
             is_overlapped = training_duration_s >= self.settings.overlap_threshold_rounds * period_s
             self._load_estimate(None if is_overlapped else self._wait_for_mix())
         self._training_start_time = time.monotonic()
@@ -214,7 +215,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         except PeerUnavailableError as error:
             logger.warning("the peer is unavailable, so training continues locally: %s", error)
             self.counters["peer_unavailable"] += 1
-            self._next_poll_time = self._next_update_time = time.monotonic() + self._status.round_period_s
+            self._next_poll_time = time.monotonic() + self._status.round_period_s
 
     def _refresh_status(self) -> None:
         """Settle an update whose outcome is unknown, then read the status."""
@@ -234,13 +235,15 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         # A leaf exchanges many times less often than once a round.
         return self._status.staleness_limit_rounds / 2 if self._status.is_leaf else self.settings.mix_timeout_rounds
 
-    def _is_isolated(self) -> bool:
-        is_alone = not self._status.contact_count and not self._status.connection_count
-        return is_alone or self._status.rounds_since_mix >= self._get_mix_timeout_rounds()
+    def _is_alone(self) -> bool:
+        return not self._status.contact_count and not self._status.connection_count
+
+    def _is_cut_off(self) -> bool:
+        return self._is_alone() or self._status.rounds_since_mix >= self._get_mix_timeout_rounds()
 
     def _wait_for_mix(self) -> Estimate | None:
         """Return the estimate if the last update mixes during the call."""
-        if self._has_mixed() or self._is_isolated():
+        if self._has_mixed() or self._is_cut_off():
             return None
         timeout_s = (self._get_mix_timeout_rounds() - self._status.rounds_since_mix) * self._status.round_period_s
         try:
@@ -258,13 +261,13 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         checkpoint = encode_checkpoint(self.step_count, self.user_state)
         status, settings = self._status, self.settings
         scale = 1.0
-        if not self._is_isolated():
+        if not self._is_alone():
             scale = compute_step_scale(status.joined_weight, status.partner_joined_weights, settings.max_step_scale)
             # Steps pile up while the peer is unavailable, and should not outweigh the other peers' steps.
             scale /= max(1.0, (self.step_count - self._submitted_step_count) / settings.steps_per_update / 2)
-        if status.is_leaf or self._is_isolated():
+        if status.is_leaf or self._is_cut_off():
             self._local_model.clear_drift()
-        self._submitted_step_count = self.step_count
+        self._cycle_step_count = self._submitted_step_count = self.step_count
         try:
             delta = self._local_model.take_step(scale, settings.drift_decay)
             is_saved = self._save_update(_Update(delta, _create_update_id(), self._base, checkpoint))
