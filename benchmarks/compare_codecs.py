@@ -15,13 +15,13 @@ from collections.abc import Callable
 from functools import partial
 
 import numpy as np
-from pushsum.training.corpus import encode_documents, tokenize_text
 
 from pushsum.arrays import Array, Bounds, Tensors
 from pushsum.benchmark.workloads import WORKLOAD_NAMES, create_workload
 from pushsum.tensors import lattice
 from pushsum.tensors.schema import TensorSchema
 from pushsum.tensors.sketch import compute_sketch, estimate_rms
+from pushsum.training.corpus import encode_documents, tokenize_text
 
 TRAINING_WORKLOADS = ("training-sgd", "training-adam")
 MAX_ROUND_COUNT = 40

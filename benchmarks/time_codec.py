@@ -61,9 +61,8 @@ def main() -> None:
     bits, delta_bits = (8 * count / size / options.repeats for count in (byte_count, delta_byte_count))
     print(f"bits a value: lattice {bits:.3f}, deltas {delta_bits:.3f}; refinements: {refinement_count}")
     for name, samples in times_ms.items():
-        print(
-            f"{name:30} best {min(samples):7.3f}  median {statistics.median(samples):7.3f}  worst {max(samples):7.3f} ms"
-        )
+        best, median, worst = min(samples), statistics.median(samples), max(samples)
+        print(f"{name:30} best {best:7.3f}  median {median:7.3f}  worst {worst:7.3f} ms")
 
 
 if __name__ == "__main__":

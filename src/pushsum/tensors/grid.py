@@ -18,7 +18,8 @@ from pushsum.errors import ProtocolError
 from pushsum.tensors.packing import Reader
 
 BLOCK_SIZE = 256
-MAX_FRAME_SIZE = 1 << 17
+# Smaller frames fit the cache better, but NumPy's cost for each call outweighs that.
+MAX_FRAME_SIZE = 1 << 18
 # Below this index, the float32 rounding errors of a point add up to less than half a step, so it keeps its index.
 MAX_INDEX = 1 << 21
 # The headroom is for the wrong candidates of an unfinished decoding.
