@@ -9,7 +9,7 @@ import dataclasses
 import functools
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -180,7 +180,7 @@ class _Run:
         _logger.info("peers are running at %.1f s", context.get_time_s())
         self._sleep_until(0.0)
         monitor = functools.partial(monitor_cluster, self._cluster, context, has_all_peers=self._machine.count == 1)
-        tasks = [monitor, *(session.run_client for session in sessions)]
+        tasks: list[Callable[[], None]] = [monitor, *(session.run_client for session in sessions)]
         self._client_futures = [self._client_executor.submit(task) for task in tasks]
 
     def perform_events(self, events: Sequence[Event]) -> None:
