@@ -59,6 +59,18 @@ def test_split_groups_converge_alone_and_reconcile():
     assert verdict["error_against_receipts"] <= 1e-3
 
 
+def test_training_under_faults_is_fully_receipted(tmp_path):
+    path = tmp_path / "training.toml"
+    path.write_text(
+        "peer_count = 4\nduration_s = 5\nadopt = true\n[swarm]\nround_period_s = 0.2\n"
+        '[load]\nworkload = "training"\nupdate_period_s = 0.2\n'
+        '[[faults]]\naction = "kill"\ninterval_s = 1.5\nduration_s = 0.3\n[[faults]]\naction = "join"\nat_s = 2'
+    )
+    verdict = read_result(start_command("run", path))
+    assert verdict["update_count"] > 0
+    assert verdict["error_against_receipts"] <= 1e-3
+
+
 def test_broken_promise_gives_exit_code_1(tmp_path):
     path = tmp_path / "impossible.toml"
     path.write_text(

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import signal
 import socket
 import tempfile
 from pathlib import Path
@@ -84,6 +85,9 @@ def command(
     machine = Machine(machine_index, machine_count, swarm_directory, host, base_port, seeds, start_time)
     logging.basicConfig(format="%(message)s")
     logging.getLogger("pushsum.scenarios").setLevel(logging.INFO)
+    # The trainer warns about every injected kill.
+    logging.getLogger("pushsum.training").setLevel(logging.ERROR)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
         directory = output_directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="pushsum-run-")))
         history_path, summary_path = directory / "history.jsonl", directory / "summary.json.gz"
