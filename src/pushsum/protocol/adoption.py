@@ -57,7 +57,10 @@ class Adoption:
         context.schedule(self._retry_at)
         if any(_ESTIMATE in each.waits and not self._connections.is_unresponsive(each) for each in self._connections):
             return
-        connection = self._membership.choose_partner(())
+        # Dial-only peers are in no view, but they may be the only ones that have joined.
+        dialers = [each for each in self._connections if each.counterparty and not each.address and not each.waits]
+        use_dialer = dialers and context.rng.random() < len(dialers) / (len(dialers) + self._membership.contact_count)
+        connection = context.rng.choice(dialers) if use_dialer else self._membership.choose_partner(())
         if connection is not None:
             needs_current = not context.state.is_joining or context.now < self._needs_current_until
             self._connections.ask(connection, EstimateRequest(needs_current), _ESTIMATE)

@@ -206,9 +206,9 @@ class Checker:
         match record:
             case records.Started():
                 start = Start(record.incarnation, record.started_at, version.held, version.staged_ids)
-                # Until it has joined, every start of a disk is a new peer.
-                earlier_starts = version.starts if version.has_joined else ()
-                version.starts = (*earlier_starts, start)
+                # The peer drops starts at which it did nothing.
+                chain = {link.incarnation for link in state.ledger.chain}
+                version.starts = (*(each for each in version.starts if each.incarnation in chain), start)
             case records.Adopted():
                 require(not version.has_joined, "weight", f"{history.name} joined twice")
                 version.held += member.compute_contribution(member.model if record.values is None else record.values)

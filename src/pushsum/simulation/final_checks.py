@@ -7,7 +7,7 @@ import numpy as np
 from pushsum.protocol.audit import LedgerReport, build_ledger_report, compute_audit
 from pushsum.protocol.shares import ShareId
 from pushsum.simulation.checker import MASS_TOLERANCE, Amount, History, require
-from pushsum.simulation.swarm import Swarm
+from pushsum.simulation.swarm import FIRST_SEED_NAME, Swarm
 
 TARGET_ERROR = 1e-3
 _UNITS_PER_WEIGHT = 2**64
@@ -15,9 +15,10 @@ _UNITS_PER_WEIGHT = 2**64
 
 def check_healed_swarm(swarm: Swarm, due_share_ids: set[ShareId]) -> None:
     """Raise PromiseViolationError unless the swarm has reached its final state and `due_share_ids` have settled."""
-    _check_forks(swarm)
     _check_settlement(swarm, due_share_ids)
-    _check_convergence(swarm)
+    if _is_connected(swarm):
+        _check_forks(swarm)
+        _check_convergence(swarm)
     if not _has_undecidable_copies(swarm):
         audit = compute_audit(_build_reports(swarm))
         require(audit.is_balanced, "audit", f"{audit.mismatches} in {audit}")
@@ -47,6 +48,12 @@ def check_departed_weight(swarm: Swarm) -> None:
     audit, expected = compute_audit(reports), (live_weight / _UNITS_PER_WEIGHT, lost_weight / _UNITS_PER_WEIGHT)
     is_correct = audit.is_balanced and (audit.live_weight, audit.departed_weight) == expected
     require(is_correct, "audit", f"expected live and departed weights of {expected}, got {audit}")
+
+
+def _is_connected(swarm: Swarm) -> bool:
+    """Copies of one peer do not talk to each other, so a copy of the common seed may know nobody else."""
+    seed_id = swarm.devices[FIRST_SEED_NAME].history.current.peer_id
+    return sum(history.current.peer_id == seed_id for history in _get_live_histories(swarm)) == 1
 
 
 def _has_undecidable_copies(swarm: Swarm) -> bool:
@@ -79,9 +86,8 @@ def _sum_amounts(swarm: Swarm, amounts: list[Amount]) -> Amount:
 
 def _check_convergence(swarm: Swarm) -> None:
     total = _sum_amounts(swarm, [history.current.held for history in _get_live_histories(swarm)])
-    peer_ids = [history.current.peer_id for history in _get_live_histories(swarm)]
-    if total.weight <= 0 or (len(peer_ids) > 1 and len(set(peer_ids)) == 1):
-        # All the weight was on lost disks, or only copies of one peer remain, and those never mix with each other.
+    if total.weight <= 0:
+        # All the weight was on lost disks, so there is no target.
         return
     weight = total.weight / _UNITS_PER_WEIGHT
     target = total.mass / weight

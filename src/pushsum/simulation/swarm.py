@@ -19,6 +19,7 @@ from pushsum.storage.store import SnapshotPolicy
 from pushsum.tensors.schema import TensorSchema
 
 MAX_HOST_COUNT = 8
+FIRST_SEED_NAME = "host0"
 SLOWDOWN = 10.0
 _LINK_BYTES_PER_ROUND = 25e6
 
@@ -73,9 +74,8 @@ class Swarm:
 
     def replace_first_seed(self) -> None:
         """Start a new peer on host 0 if it is vacant, so that all peers can find each other."""
-        config = next(iter(self._configs.values()))
-        if config.host.name not in self.devices:
-            self._add_member(config, adopt=False)
+        if FIRST_SEED_NAME not in self.devices:
+            self._add_member(self._configs[FIRST_SEED_NAME], adopt=False)
 
     def inject_update(self) -> None:
         """Submit a new update, or retry an earlier one."""
