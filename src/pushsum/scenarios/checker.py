@@ -77,7 +77,7 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timel
     rounds = None if converged is None else round((converged.time_s - quiet_time_s) / round_period_s, 1)
 
     violations = [violation for summary in summaries for violation in summary.violations]
-    for text in [*result.list_violations(), *_check_audit(summaries, result)]:
+    for text in [*result.list_violations(), *(_check_audit(summaries, result) if scenario.checks.audit else [])]:
         violations.append(("conservation", text))
     if rounds is None or rounds > scenario.checks.convergence_rounds:
         outcome = f"it ended at {points[-1].errors.max():.3g}" if rounds is None else f"it took {rounds:g}"

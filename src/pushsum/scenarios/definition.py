@@ -133,6 +133,8 @@ class Checks(_Table):
     sample_period_rounds: PositiveFloat = 1.0
     # Larger tensors are recorded as this many random signed sums; see `projection`.
     projection_size: PositiveInt = 256
+    # Whether to check the audit too. Its input adds several kB per peer to a summary.
+    audit: bool = True
 
 
 class Scenario(_Table):

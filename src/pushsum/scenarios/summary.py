@@ -140,7 +140,7 @@ class _Summarizer:
             balance=balance,
             running=self._running,
             running_peer_count=len(final.running_peers),
-            ledger_reports=[disk.ledger_report for disk in final.disks],
+            ledger_reports=[disk.ledger_report for disk in final.disks if self._scenario.checks.audit],
             reference=self._reference,
             final_distances=accounting.compute_worst_distances(final.estimates.values(), self._reference, self._bounds),
             samples=self._samples,

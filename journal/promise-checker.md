@@ -1,0 +1,58 @@
+# The promise checker
+
+## Problem
+
+The audit is computed by the peers' own ledger code, so a bug there can balance itself. The simulator runs the real
+protocol but no real process, socket or disk. We needed a verdict on real processes that rests only on what clients
+sent, what they got back and what is on the disks, and that works for 1,000 peers with 5M parameters on machines that
+share no file system.
+
+## Summing the disks is not enough
+
+A share that its sender has debited and its receiver has not yet credited is in nobody's holdings. Any run that is
+stopped with SIGKILL can have some, and a destroyed disk leaves them open for good.
+
+| Option | Outcome |
+|---|---|
+| Drain the swarm before reading it | Not built. It needs a mode that no user has, and cannot drain a share whose other end is destroyed. |
+| Take the in-flight weight from the audit | Not built. It is the code under test, and it knows no mass. |
+| Match share ids across disks | Chosen. A share counts if one disk has it staged and another has it committed. |
+
+A disk is read just before it is destroyed, so the departed weight is known independently, and the audit's figure must
+equal it to the last bit.
+
+A restored backup can answer for shares that its overwritten disk had open. Both ends then forget them, and no disk
+says whether they were committed. The checker reads every disk at the moment of the restore to learn these shares'
+values, and accepts a residual only if it is exactly the sum of up to three of them, in weight and in mass.
+
+## Keeping the record small
+
+1,000 updates of 5M parameters are 20 GB, and one estimate per peer and round is another 20 GB a round.
+
+| Option | Outcome |
+|---|---|
+| Regenerate updates from seeds | Works for synthetic updates only, not for a trainer's, and says nothing about estimates. |
+| A fixed sample of coordinates | Blind to an error in one block, which is how a codec fails. |
+| A count sketch per tensor | Chosen. It is linear, so conservation holds on the sketches (drift of 7e-16 at 5M parameters), and every value contributes. 8 kB per model. |
+
+Sketches of every sample would still be about 800 MB for 1,000 peers and 100 samples. Each machine therefore reduces a
+sample to its distance from the machine's own final average, and the checker adds that average's distance from the
+target. The error is then an upper bound, which is tight when the run ends well below the threshold. A summary of 8
+peers with 5M parameters took 37 kB.
+
+## Can it fail?
+
+`tests/scenarios/test_checker.py` falsifies a real history in eleven ways: one extra unit (2^-64) of weight, 1e-9 of
+mass, an update applied twice, a lost receipt, agreement on a wrong value, and others. Each breaks the expected promise.
+With `fdatasync` removed from the store, the first real power cut failed the run: a peer's state file came back empty.
+
+## Wrong guesses
+
+- Reading disks in four threads made an inspection of 8 small peers take 5.4 s on a busy machine, with every peer
+  paused. One replay takes 0.05 s, but it makes thousands of small reads, and the threads fought over the GIL. Disks are
+  now read on one thread.
+- The first scenario for broken exchanges cut 40 peers in two 8 times a second, and fell far behind its schedule: each
+  cut is one request to every peer, from one Python process. At 24 peers and 4 cuts a second, 25 s of schedule still
+  took 78 s. Fewer cuts with a longer link delay break as many exchanges.
+- An exception in a client thread was only printed. A training run then had no updates at all and almost passed. Client
+  errors now end the run.
