@@ -7,7 +7,7 @@ import socket
 import pytest
 
 from pushsum.network import framing, transport
-from pushsum.network.addresses import format_address, open_listener, parse_address
+from pushsum.network.addresses import connect_socket, format_address, open_listener, parse_address
 from pushsum.network.credentials import load_credentials
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
 from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
@@ -171,6 +171,13 @@ async def test_failed_dials_are_reported_without_a_refusal(open_endpoint):
         for connection_id, address in enumerate([format_address(*unlistening_socket.getsockname()), "no port"], 1):
             client.send_to(address, b"lost", connection_id=connection_id)
             assert await client.take_event(Disconnected) == Disconnected(connection_id, None)
+
+
+@run_async
+async def test_source_port_of_a_dial_can_be_listened_on(open_endpoint):
+    tcp_socket, _ = await connect_socket((await open_endpoint()).address)
+    with tcp_socket, await open_listener(*tcp_socket.getsockname()) as listener:
+        assert listener.getsockname() == tcp_socket.getsockname()
 
 
 @run_async

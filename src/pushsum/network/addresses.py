@@ -70,6 +70,8 @@ async def _connect_candidate(family: int, socket_address: Any) -> tuple[socket.s
     tcp_socket = socket.socket(family, socket.SOCK_STREAM)
     try:
         configure_socket(tcp_socket)
+        # Without this, the source port of a dial could keep a restarted peer on this machine from listening on it.
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         await asyncio.get_running_loop().sock_connect(tcp_socket, socket_address)
     except BaseException:
         tcp_socket.close()

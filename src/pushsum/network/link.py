@@ -42,7 +42,7 @@ class Link:
         self.piece_size_bytes = PIECE_SIZE_BYTES
         if self.send_limiter:
             self.piece_size_bytes = min(PIECE_SIZE_BYTES, self.send_limiter.piece_size_bytes)
-        # One buffer for all sockets: `recv` would allocate, and possibly map, a whole piece for every small message.
+        # One buffer for all sockets: `recv` would allocate a whole piece for every small message.
         self.receive_buffer = np.empty(self.piece_size_bytes, np.uint8).data
         self.blocked_names: Container[str] = frozenset()
         self.revocations = revocations
