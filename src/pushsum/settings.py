@@ -9,8 +9,8 @@ from pushsum.errors import InvalidInputError
 T = TypeVar("T")
 
 
-def _declare(default: T, description: str) -> T:
-    return field(default=default, metadata={"description": description})
+def _declare(default: T, description: str, choices: tuple[str, ...] = ()) -> T:
+    return field(default=default, metadata={"description": description, "choices": choices})
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,10 +27,27 @@ class SwarmSettings:
         3600.0, "Seconds of silence after which an audit counts a peer as departed. It never moves weight."
     )
     max_update_norm: float | None = _declare(None, "Largest L2 norm of one update. Unset, any finite one is accepted.")
+    agreement_tolerance: float = _declare(
+        1e-5, "Relative distance, in every tensor, below which two peers agree and send no payload."
+    )
+    budget_bytes_per_parameter: float = _declare(
+        1.0, "Payload bytes per parameter that a peer may send each round, on average. float32 shares get 8 times this."
+    )
+    # "float32" saves the codec's CPU and sends 9 times the bytes. Choose it only where bandwidth is free; see
+    # journal/share-codec.md.
+    share_encoding: str = _declare("lattice", "How shares are encoded.", ("lattice", "float32"))
+    mixing: str = _declare(
+        "auto", "Mix in pairs or in groups; auto uses groups from 1,000,000 parameters.", ("auto", "pairs", "groups")
+    )
+    group_size: int = _declare(32, "Most members of a group. Larger groups send fewer bytes over more connections.")
 
     def __post_init__(self) -> None:
         for setting in fields(self):
             value = getattr(self, setting.name)
+            if choices := setting.metadata["choices"]:
+                if value not in choices:
+                    raise InvalidInputError(f"{setting.name} must be one of {', '.join(choices)}, got {value!r}")
+                continue
             if value is None and setting.default is None:
                 continue
             expected_types = int if setting.type is int else (int, float)

@@ -28,6 +28,8 @@ class Context:
     is_frozen: bool = False
     # A peer that is handing over takes no more mass.
     is_handing_over: bool = False
+    # True from a group's roster until the peer's stripes have been returned.
+    is_in_group: bool = False
 
     @property
     def period_s(self) -> float:

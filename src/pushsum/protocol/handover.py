@@ -89,7 +89,7 @@ class Handover:
             return "the peer has a debt to pay"
         if self._has_mass() and not self._membership.is_alone:
             return "no reachable peer has taken the mass"
-        if self._transfers.count_inbound()[0] or self._transfers.count_outbound()[0]:
+        if self._transfers.is_receiving or self._transfers.is_sending:
             return "a transfer is still open"
         if (counterparty := self._settlement.find_unsettled()) is not None:
             return f"a share is unsettled with peer {format_peer_id(counterparty.peer_id)} at {counterparty.address}"
@@ -106,7 +106,7 @@ class Handover:
         policy.release_installment(self._context)
         if self._context.state.compute_owed_weight():
             self._pairs.start(Purpose.PULL)
-        elif self._has_mass() and not self._context.state.held and self._transfers.count_outbound()[0] == 0:
+        elif self._has_mass() and not self._context.state.held and not self._transfers.is_sending:
             self._pairs.start(Purpose.HANDOVER)
 
     def _deposit_records(self) -> None:

@@ -22,6 +22,7 @@ _MAX_LOST_COUNT = 32
 _LOST_RETRY_PROBABILITY = 1 / 64
 _REUNION_RETRY_COUNT = 2
 _SAVE_PERIOD_ROUNDS = 4
+_LEAF_MEMORY_ROUNDS = 20
 # A handshake costs milliseconds of CPU. When rounds are short, peers mostly reuse their open connections.
 _DIALS_PER_S = 0.5
 _MAX_DIAL_BURST = 32
@@ -44,6 +45,8 @@ class Membership:
         self._anchors = list(saved.anchors)
         self._lost = list(saved.lost)
         self._sent_addresses: list[str] = []
+        # Address -> the round in which that peer last said that it was a leaf.
+        self._leaves: dict[str | None, int] = {}
         self._round_count = 0
         self._dial_credit = float(_MAX_DIAL_BURST)
         self._dial_credit_at = context.now
@@ -64,6 +67,15 @@ class Membership:
 
     def get_lost_addresses(self) -> list[str]:
         return list(self._lost)
+
+    def get_leaf_addresses(self) -> set[str | None]:
+        return set(self._leaves)
+
+    def mark_leaf(self, address: str | None, *, is_leaf: bool) -> None:
+        if is_leaf:
+            self._leaves[address] = self._round_count
+        else:
+            self._leaves.pop(address, None)
 
     def choose_partner(self, excluded: Collection[str | None]) -> Connection | None:
         """Return a connection to a random responsive peer whose address is not in `excluded`."""
@@ -87,6 +99,8 @@ class Membership:
         """Shuffle with the oldest contact, and return the connection so that an exchange can share it."""
         self._round_count += 1
         self._view = {address: age + 1 for address, age in self._view.items()}
+        oldest_round = self._round_count - _LEAF_MEMORY_ROUNDS
+        self._leaves = {address: marked for address, marked in self._leaves.items() if marked > oldest_round}
         is_full = len(self._view) > VIEW_SIZE * 3 // 4
         if not is_full or self._context.rng.random() < _LOST_RETRY_PROBABILITY:
             self._retry_lost(1 if self._view else _REUNION_RETRY_COUNT)

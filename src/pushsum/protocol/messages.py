@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from pushsum.arrays import Array
+from pushsum.arrays import Array, Buffer, Float32Array
 from pushsum.protocol.audit import LedgerReport
 from pushsum.protocol.ledger import Sighting
 from pushsum.protocol.lineage import Lineage
@@ -23,6 +23,9 @@ class Profile:
     # Seconds on the swarm clock, now and when the sender last mixed.
     clock: float
     mixed_at: float
+    # Rounds that the sender takes for one exchange; at least 1.
+    pace: float
+    is_leaf: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,12 +104,17 @@ class Offer:
     is_forced: bool
     is_handover: bool
     answers_request: bool
+    sketch_seed: int
 
 
 @dataclass(frozen=True, slots=True)
 class Accept:
     number: int
     profile: Profile
+    # Of the receiver's estimate; None for a handover.
+    sketch: Float32Array | None
+    # The receiver has no weight, or a debt, so it wants the share even if the estimates agree.
+    needs_weight: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -120,6 +128,8 @@ class Withdraw:
     """No payload follows the accepted offer."""
 
     number: int
+    # If the reason is that the estimates agree, when the sender last mixed.
+    agreed_mixed_at: float | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -129,6 +139,18 @@ class Payload:
     sequence: int
     mixed_at: float
     content: Content
+
+
+@dataclass(frozen=True, slots=True)
+class RefinementRequest:
+    number: int
+    content: Buffer
+
+
+@dataclass(frozen=True, slots=True)
+class Refinement:
+    number: int
+    content: Buffer
 
 
 @dataclass(frozen=True, slots=True)
@@ -209,6 +231,8 @@ Message = (
     | Decline
     | Withdraw
     | Payload
+    | RefinementRequest
+    | Refinement
     | Staged
     | Commit
     | Abort

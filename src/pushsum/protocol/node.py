@@ -56,6 +56,8 @@ class Node:
             messages.Decline: pairs.handle_decline,
             messages.Withdraw: pairs.handle_withdraw,
             messages.Payload: transfers.handle_payload,
+            messages.RefinementRequest: transfers.handle_refinement_request,
+            messages.Refinement: transfers.handle_refinement,
             messages.Staged: transfers.handle_staged,
             messages.Commit: settlement.handle_commit,
             messages.Abort: self._handle_abort,
@@ -90,6 +92,7 @@ class Node:
         self._context.deadline = math.inf
         self.connections.handle_timer()
         self._witness.handle_timer()
+        self._pairs.handle_timer()
         self.adoption.handle_timer()
         self.handover.advance()
 
@@ -176,6 +179,7 @@ class Node:
         self.standing.observe(hello.profile)
         self._witness.handle_hello(connection, hello)
         self.membership.add_partner(connection)
+        self.membership.mark_leaf(connection.address, is_leaf=hello.profile.is_leaf)
         self._settlement.resume_with(connection, lineage)
 
     def _handle_shuffle(self, connection: Connection, shuffle: messages.Shuffle) -> None:

@@ -7,19 +7,21 @@ failed attempt moves on to another candidate at once, and nothing is ever queued
 from dataclasses import dataclass, field
 from enum import Enum
 
+from pushsum.errors import ProtocolError
 from pushsum.protocol import policy
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.context import Context
 from pushsum.protocol.membership import Membership
-from pushsum.protocol.messages import Accept, Decline, Offer, Request, Withdraw
-from pushsum.protocol.shares import Float32Plan, HandoverPlan
+from pushsum.protocol.messages import Accept, Decline, Offer, Profile, Request, Withdraw
+from pushsum.protocol.shares import Float32Plan, HandoverPlan, LatticePlan
 from pushsum.protocol.standing import Standing
 from pushsum.protocol.transfers import Transfers
+from pushsum.tensors import sketch
 
 _MAX_CANDIDATE_COUNT = 4
-# Each open transfer holds a share in memory. Transfers that have stalled count only toward the larger limit.
-_MAX_PROGRESSING_COUNT = 2
-_MAX_OPEN_COUNT = 4
+# A peer that nobody has pushed to for this long pulls. Such peers are what keeps the worst error high.
+_PULL_AGE_ROUNDS = 3
+_LIGHT_WEIGHT_RATIO = 0.02
 _REQUEST = "request"
 
 
@@ -35,6 +37,8 @@ class Purpose(Enum):
 class _Attempt:
     purpose: Purpose
     started_at: float
+    sketch_seed: int
+    may_retry: bool
     tried: set[str | None] = field(default_factory=set)
 
 
@@ -54,86 +58,143 @@ class Pairs:
         self._standing = standing
         # Keyed by (connection, offer number); number 0 is a Request.
         self._attempts: dict[tuple[Connection, int], _Attempt] = {}
+        self._has_donated = False
+        # Attempts that every candidate declined, each with the time of its one further try.
+        self._retries: dict[Purpose, float] = {}
 
     def start_round(self, preferred: Connection | None) -> None:
         context, standing = self._context, self._standing
         if not context.can_move_mass or context.is_handing_over:
             return
-        if context.address is None or standing.weight == 0 or standing.clock.is_stale or not standing.has_caught_up:
+        is_behind = standing.clock.age_rounds > _PULL_AGE_ROUNDS * standing.pace.rounds or not standing.has_caught_up
+        is_light = standing.weight < _LIGHT_WEIGHT_RATIO * standing.mean_partner_weight
+        if is_behind or is_light or standing.is_leaf or standing.clock.is_stale or context.address is None or self._needs_weight():
             self.start(Purpose.PULL)
-        if standing.weight > 0:
+        # A donation was this round's push.
+        if standing.weight > 0 and not self._has_donated and self._transfers.budget.has_room:
             self.start(Purpose.PUSH, preferred)
+        self._has_donated = False
 
     def start(self, purpose: Purpose, preferred: Connection | None = None) -> None:
         """Start an attempt, unless one with the same purpose is making progress."""
         for (connection, _), attempt in self._attempts.items():
             if attempt.purpose is purpose and not self._connections.is_unresponsive(connection):
                 return
-        self._try_next(_Attempt(purpose, self._context.now), preferred)
+        self._try_next(self._create_attempt(purpose), preferred)
+
+    def handle_timer(self) -> None:
+        for purpose in [purpose for purpose, retry_at in self._retries.items() if self._context.is_due(retry_at)]:
+            del self._retries[purpose]
+            if not self._context.is_handing_over:
+                self._try_next(self._create_attempt(purpose, is_retry=True))
 
     def handle_request(self, connection: Connection, request: Request) -> None:
-        self._standing.observe(request.profile)
-        if self._can_send() and self._standing.weight > 0 and not self._context.is_handing_over:
-            self._send_offer(connection, _Attempt(Purpose.DONATION, self._context.now), is_forced=True)
+        self._observe(connection, request.profile)
+        can_donate = self._can_send(request.profile) and not self._context.is_handing_over
+        if can_donate and policy.wants_to_donate(self._standing, request):
+            self._send_offer(connection, self._create_attempt(Purpose.DONATION), is_forced=True)
         else:
             self._decline(connection, 0)
 
     def handle_offer(self, connection: Connection, offer: Offer) -> None:
-        self._standing.observe(offer.profile)
+        state, standing, transfers = self._context.state, self._standing, self._transfers
+        self._observe(connection, offer.profile)
         if offer.answers_request:
             self._end_attempt(connection, 0)
-        if self._can_receive() and self._transfers.is_new(connection, offer.number) and self._wants(offer):
-            self._transfers.expect(connection, offer.number)
-            self._connections.send(connection, Accept(offer.number, self._standing.build_profile()))
-        else:
+        is_possible = self._can_receive() and transfers.is_new(connection, offer.number)
+        if not is_possible or not policy.wants_share(standing, offer, transfers.is_receiving):
             self._decline(connection, offer.number)
+            return
+        own_sketch = None
+        if not offer.is_handover:
+            own_sketch = sketch.compute_sketch(state.holding.estimate, state.schema.bounds, offer.sketch_seed)
+        transfers.expect(connection, offer.number)
+        accept = Accept(offer.number, standing.build_profile(), own_sketch, self._needs_weight())
+        self._connections.send(connection, accept)
 
     def handle_accept(self, connection: Connection, accept: Accept) -> None:
         context = self._context
-        self._standing.observe(accept.profile)
+        self._observe(connection, accept.profile)
         attempt = self._end_attempt(connection, accept.number)
         if attempt is None:
             return
-        is_handover = attempt.purpose is Purpose.HANDOVER
-        if self._can_send() and is_handover == context.is_handing_over:
-            if is_handover and self._transfers.count_outbound()[0] == 0:
-                weight = context.state.holding.weight
-                self._transfers.send(connection, accept.number, weight, HandoverPlan(), attempt.started_at)
-                return
-            if not is_handover and (weight := policy.choose_share_weight(context, self._standing, accept.profile)):
-                self._transfers.send(connection, accept.number, weight, Float32Plan(), attempt.started_at)
-                return
-        self._connections.send(connection, Withdraw(accept.number))
+        if attempt.purpose is not Purpose.HANDOVER:
+            self._send_share(connection, accept, attempt)
+        elif context.is_handing_over and context.can_move_mass and not self._transfers.is_sending:
+            self._transfers.send(connection, accept.number, context.state.holding.weight, HandoverPlan())
+        else:
+            self._connections.send(connection, Withdraw(accept.number))
 
     def handle_decline(self, connection: Connection, decline: Decline) -> None:
-        self._standing.observe(decline.profile)
+        self._observe(connection, decline.profile)
         attempt = self._end_attempt(connection, decline.number)
-        if attempt is not None:
-            self._try_next(attempt)
+        if attempt is not None and not self._try_next(attempt) and attempt.may_retry:
+            # Rounds keep their phase, so the same partner may be busy at this moment of every round.
+            retry_at = self._context.now + self._context.rng.uniform(0.1, 0.6) * self._context.period_s
+            self._retries[attempt.purpose] = retry_at
+            self._context.schedule(retry_at)
 
     def handle_withdraw(self, connection: Connection, withdraw: Withdraw) -> None:
-        self._transfers.cancel((connection.peer.incarnation, withdraw.number))
+        was_expected = self._transfers.cancel((connection.peer.incarnation, withdraw.number))
+        if was_expected and withdraw.agreed_mixed_at is not None:
+            self._standing.record_mix(withdraw.agreed_mixed_at, replaces_estimate=True)
 
     def handle_closed(self, connection: Connection) -> None:
         for key in [key for key in self._attempts if key[0] is connection]:
             attempt = self._attempts.pop(key)
-            # After a timeout, later rounds have already started their own attempts.
-            if self._context.now - attempt.started_at < self._context.period_s:
+            # After a timeout, a fast peer's later rounds have already started their own attempts.
+            if self._context.now - attempt.started_at < self._context.period_s * self._standing.pace.rounds:
                 self._try_next(attempt)
 
-    def _try_next(self, attempt: _Attempt, connection: Connection | None = None) -> None:
+    def _send_share(self, connection: Connection, accept: Accept, attempt: _Attempt) -> None:
+        context, standing, receiver = self._context, self._standing, accept.profile
+        can_send = self._can_send(receiver) and not context.is_handing_over
+        weight = policy.choose_share_weight(context, standing, receiver) if can_send else 0
+        if weight == 0:
+            self._connections.send(connection, Withdraw(accept.number))
+            return
+        if accept.sketch is None:
+            raise ProtocolError(f"the acceptance of offer {accept.number} has no sketch")
+        distances = policy.measure_distances(context, weight, accept.sketch, attempt.sketch_seed)
+        influence = policy.compute_influence(standing, weight, receiver)
+        if not accept.needs_weight and policy.is_agreement(context, influence * distances, accept.sketch):
+            context.counters["agreements"] += 1
+            self._connections.send(connection, Withdraw(accept.number, standing.clock.mixed_at))
+            if not standing.is_leaf:
+                standing.record_mix(receiver.mixed_at, replaces_estimate=True)
+            return
+        self._has_donated |= attempt.purpose is Purpose.DONATION and not receiver.is_leaf
+        if context.settings.share_encoding == "float32":
+            self._transfers.send(connection, accept.number, weight, Float32Plan())
+        else:
+            plan = LatticePlan(policy.choose_step_ratio(standing, receiver) * distances, attempt.sketch_seed)
+            self._transfers.send(connection, accept.number, weight, plan, distances)
+
+    def _create_attempt(self, purpose: Purpose, *, is_retry: bool = False) -> _Attempt:
+        may_retry = not is_retry and purpose in (Purpose.PUSH, Purpose.PULL)
+        return _Attempt(purpose, self._context.now, self._context.rng.getrandbits(32), may_retry)
+
+    def _try_next(self, attempt: _Attempt, connection: Connection | None = None) -> bool:
+        """Ask the next candidate. Return False if there is none."""
         if attempt.purpose is Purpose.DONATION or len(attempt.tried) >= _MAX_CANDIDATE_COUNT:
-            return
-        connection = connection or self._membership.choose_partner(attempt.tried)
+            return False
+        leaves = self._membership.get_leaf_addresses()
+        if connection is None or connection.address in leaves:
+            connection = self._membership.choose_partner(attempt.tried | leaves)
+        # Only for a push is a leaf worse than no partner.
+        if connection is None and attempt.purpose is not Purpose.PUSH:
+            connection = self._membership.choose_partner(attempt.tried)
         if connection is None:
-            return
+            return False
         attempt.tried.add(connection.address)
-        is_forced = len(attempt.tried) == _MAX_CANDIDATE_COUNT or not self._membership.count_partners(attempt.tried)
+        remaining_count = self._membership.count_partners(attempt.tried | leaves)
+        is_forced = len(attempt.tried) == _MAX_CANDIDATE_COUNT or remaining_count == 0
         if attempt.purpose is Purpose.PULL:
             self._attempts[connection, 0] = attempt
             self._connections.ask(connection, Request(self._standing.build_profile(), is_forced), _REQUEST)
         else:
             self._send_offer(connection, attempt, is_forced=is_forced)
+        return True
 
     def _send_offer(self, connection: Connection, attempt: _Attempt, *, is_forced: bool) -> None:
         number = self._transfers.allocate_number()
@@ -144,6 +205,7 @@ class Pairs:
             is_forced,
             is_handover=attempt.purpose is Purpose.HANDOVER,
             answers_request=attempt.purpose is Purpose.DONATION,
+            sketch_seed=attempt.sketch_seed,
         )
         self._connections.ask(connection, offer, number)
 
@@ -155,21 +217,23 @@ class Pairs:
         self._context.counters["offers_declined"] += 1
         self._connections.send(connection, Decline(number, self._standing.build_profile()))
 
-    def _wants(self, offer: Offer) -> bool:
-        standing = self._standing
-        if offer.is_handover and not offer.is_forced:
-            return standing.weight <= policy.HEIR_WEIGHT_CAP * standing.mean_partner_weight
-        return True
+    def _observe(self, connection: Connection, profile: Profile) -> None:
+        self._standing.observe(profile)
+        self._membership.mark_leaf(connection.address, is_leaf=profile.is_leaf)
 
-    def _can_send(self) -> bool:
-        return self._context.can_move_mass and _has_room(*self._transfers.count_outbound())
+    def _needs_weight(self) -> bool:
+        state = self._context.state
+        return state.holding.weight == 0 or state.compute_owed_weight() > 0
+
+    def _can_send(self, receiver: Profile) -> bool:
+        # A stripe's correction is sized for the weight that its member had at the upload. A leaf takes too little
+        # of that weight to matter.
+        is_weight_free = not self._context.is_in_group or receiver.is_leaf
+        transfers = self._transfers
+        return self._context.can_move_mass and is_weight_free and transfers.can_send and transfers.budget.has_room
 
     def _can_receive(self) -> bool:
         context = self._context
         # A leaver that is in debt needs weight to pay with.
         is_refusing = context.is_handing_over and not context.state.compute_owed_weight()
-        return context.can_move_mass and not is_refusing and _has_room(*self._transfers.count_inbound())
-
-
-def _has_room(open_count: int, progressing_count: int) -> bool:
-    return open_count < _MAX_OPEN_COUNT and progressing_count < _MAX_PROGRESSING_COUNT
+        return context.can_move_mass and not is_refusing and self._transfers.can_receive

@@ -3,22 +3,63 @@
 Nothing here affects conservation, only how fast peers converge.
 """
 
+import numpy as np
+
+from pushsum.arrays import Float32Array, Float64Array
 from pushsum.protocol.context import Context
 from pushsum.protocol.holding import Holding
-from pushsum.protocol.messages import Profile
+from pushsum.protocol.messages import Offer, Profile, Request
 from pushsum.protocol.records import InstallmentReleased, PendingMerged
 from pushsum.protocol.shares import IncomingShare
 from pushsum.protocol.standing import Standing
-from pushsum.protocol.weights import UNITS_PER_WEIGHT
+from pushsum.protocol.weights import UNITS_PER_WEIGHT, to_float
+from pushsum.tensors import sketch
 
 # Stale mass enters an estimate at no more than 1/8 of the receiver's weight at a time.
 _STALE_WEIGHT_DIVISOR = 8
 # An heir refuses, unless it is the last candidate, above this multiple of its partners' weight.
-HEIR_WEIGHT_CAP = 4
+_HEIR_WEIGHT_CAP = 4
+# A peer takes a push only if it is this light relative to the sender, so weight flows to where it is missing.
+_MAX_RECEIVER_WEIGHT_RATIO = 0.7
+# What a leaf keeps and pulls, as a fraction of a fast peer's weight.
+_LEAF_WEIGHT_RATIO = 0.01
+# Lattice steps as fractions of the distance between two estimates. The fine step is for a share whose rounding error
+# no later exchange would soon average away, or whose receiver is far from the rest of the swarm.
+_STEP_RATIO = 0.5
+_FINE_STEP_RATIO = 1 / 32
+
+
+def wants_share(standing: Standing, offer: Offer, is_receiving: bool) -> bool:
+    sender = offer.profile
+    if offer.answers_request:
+        return True
+    if offer.is_handover:
+        is_light = standing.weight <= _HEIR_WEIGHT_CAP * standing.mean_partner_weight
+        return offer.is_forced or (is_light and not standing.is_leaf)
+    if standing.is_leaf:
+        return False
+    if offer.is_forced or sender.is_leaf:
+        return True
+    return not is_receiving and standing.weight <= _MAX_RECEIVER_WEIGHT_RATIO * sender.weight
+
+
+def wants_to_donate(standing: Standing, request: Request) -> bool:
+    if standing.weight == 0:
+        return False
+    # A leaf has little weight and an old estimate, but a peer with no weight at all may have no other donor.
+    if standing.is_leaf or standing.clock.is_stale:
+        return request.is_forced and (request.profile.weight == 0 or not standing.is_leaf)
+    return request.is_forced or request.profile.is_leaf or standing.weight >= request.profile.weight
 
 
 def choose_share_weight(context: Context, standing: Standing, receiver: Profile) -> int:
-    weight = context.state.compute_free_weight() // 2
+    free_weight = context.state.compute_free_weight()
+    leaf_weight = min(free_weight // 2, int(_LEAF_WEIGHT_RATIO * standing.mean_partner_weight * UNITS_PER_WEIGHT))
+    weight = free_weight // 2
+    if receiver.is_leaf:
+        weight = leaf_weight
+    elif standing.is_leaf:
+        weight = free_weight - leaf_weight
     # The stale limit has a margin, so that the receiver's own push during the transfer does not breach it.
     limit = int(receiver.weight * UNITS_PER_WEIGHT) // (2 * _STALE_WEIGHT_DIVISOR)
     if standing.clock.is_too_old(standing.clock.mixed_at, receiver.mixed_at) and 0 < limit < weight:
@@ -27,18 +68,46 @@ def choose_share_weight(context: Context, standing: Standing, receiver: Profile)
     return weight
 
 
+def measure_distances(context: Context, weight: int, receiver_sketch: Float32Array, seed: int) -> Float64Array:
+    """Return each tensor's RMS distance between a share of `weight` and the receiver's estimate."""
+    holding, bounds = context.state.holding, context.state.schema.bounds
+    # This validates the receiver's sketch before any arithmetic on it.
+    sketch.estimate_rms(receiver_sketch, bounds)
+    difference = sketch.compute_sketch(holding.estimate, bounds, seed).astype(np.float64) - receiver_sketch
+    if holding.pending is not None:
+        difference += sketch.compute_sketch(holding.pending, bounds, seed).astype(np.float64) / to_float(weight)
+    return sketch.estimate_rms(difference, bounds)
+
+
+def is_agreement(context: Context, distances: Float64Array, reference_sketch: Float32Array | Float64Array) -> bool:
+    magnitudes = sketch.estimate_rms(reference_sketch, context.state.schema.bounds)
+    return bool((distances <= context.settings.agreement_tolerance * magnitudes).all())
+
+
+def compute_influence(standing: Standing, weight: int, receiver: Profile) -> float:
+    """Return the fraction of a share's distance that matters. A leaf's own estimate is refreshed by its pulls."""
+    share_weight = to_float(weight)
+    return min(1.0, 2 * share_weight / (share_weight + receiver.weight)) if standing.is_leaf else 1.0
+
+
+def choose_step_ratio(standing: Standing, receiver: Profile) -> float:
+    is_far = receiver.weight == 0 or standing.clock.is_too_old(receiver.mixed_at, standing.clock.mixed_at)
+    return _FINE_STEP_RATIO if is_far or standing.is_leaf or receiver.is_leaf else _STEP_RATIO
+
+
 def choose_credit_mode(holding: Holding, standing: Standing, share: IncomingShare) -> str:
-    if holding.weight == 0:
-        return "replace" if share.weight else "defer"
+    if share.weight == 0 and (holding.weight == 0 or standing.is_leaf):
+        return "defer"
     is_stale = standing.clock.is_too_old(share.mixed_at, standing.clock.mixed_at)
-    if is_stale and share.weight > holding.weight // _STALE_WEIGHT_DIVISOR:
+    if is_stale and holding.weight and share.weight > holding.weight // _STALE_WEIGHT_DIVISOR:
         return "hold"
-    return "mix"
+    return "replace" if holding.weight == 0 or (standing.is_leaf and not is_stale) else "mix"
 
 
 def merge_pending_if_safe(context: Context, standing: Standing) -> None:
+    """A leaf's small weight would magnify its pending mass, which instead leaves with its next push."""
     holding = context.state.holding
-    if holding.pending is not None and holding.weight and not context.is_handing_over:
+    if holding.pending is not None and holding.weight and not standing.is_leaf and not context.is_handing_over:
         context.write(PendingMerged())
 
 

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from pushsum.arrays import Array, Float64Array
+from pushsum.arrays import Array, Buffer, Float64Array
 from pushsum.protocol.ledger import Inheritance, Sighting
 from pushsum.protocol.shares import Content, Counterparty, Plan, ShareId
 from pushsum.results import Receipt
@@ -71,6 +71,12 @@ class ShareReceived:
     sender_sequence: int
     mixed_at: float
     content: Content
+
+
+@dataclass(frozen=True, slots=True)
+class ShareRefined:
+    share_id: ShareId
+    data: Buffer
 
 
 @dataclass(frozen=True, slots=True)
@@ -167,6 +173,7 @@ Record = (
     | ShareCommitted
     | ShareAborted
     | ShareReceived
+    | ShareRefined
     | ShareCredited
     | ShareClosed
     | ShareMadeDormant

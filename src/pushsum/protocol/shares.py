@@ -1,16 +1,16 @@
 """Open shares as both ends keep them, and how a share's mass is made, sent and read back.
 
-`build_share` and `read_content` run again when the log is replayed, against the same state, and so must be
+`build_share` and the decoders run again when the log is replayed, against the same state, and so must be
 bit-exact. The sender debits exactly the values that the receiver credits.
 """
 
 from dataclasses import dataclass
 
-from pushsum.arrays import Array, Bounds, Float64Array
+from pushsum.arrays import Array, Bounds, Buffer, Float32Array, Float64Array
 from pushsum.errors import ProtocolError
 from pushsum.protocol.holding import Holding, ShareMass
 from pushsum.protocol.weights import to_float
-from pushsum.tensors import mass
+from pushsum.tensors import delta_codec, grid, lattice, mass
 
 # (sender incarnation, number)
 ShareId = tuple[int, int]
@@ -35,7 +35,25 @@ class HandoverPlan:
     """All the mass, in float64."""
 
 
-Plan = Float32Plan | HandoverPlan
+@dataclass(frozen=True, slots=True)
+class LatticePlan:
+    """The estimate, rounded to a lattice with one step a tensor."""
+
+    steps: Float64Array
+    seed: int
+
+
+@dataclass(frozen=True, slots=True)
+class StripeContent:
+    """Entropy-coded mass on the range [start, stop) of the model. It is both the plan and the payload of its share."""
+
+    start: int
+    stop: int
+    scale: float
+    data: Buffer
+
+
+Plan = Float32Plan | HandoverPlan | LatticePlan | StripeContent
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,7 +62,14 @@ class RawContent:
     scale: float
 
 
-Content = RawContent
+@dataclass(frozen=True, slots=True)
+class LatticeContent:
+    """Decoded against the receiver's estimate, as of the record that logs it."""
+
+    data: Buffer
+
+
+Content = RawContent | LatticeContent | StripeContent
 
 
 @dataclass(slots=True)
@@ -56,6 +81,8 @@ class OutgoingShare:
     mass: ShareMass | None
     # For a handover, the state's `mass_version` when it was reserved.
     handover_version: int | None
+    # The effective steps of a lattice share, which refinements need.
+    steps: Float32Array | None
     is_committed: bool = False
     # The receiver's sequence number once it had staged the share.
     staged_sequence: int = 0
@@ -79,6 +106,14 @@ class IncomingShare:
 
 
 @dataclass(slots=True)
+class PartialShare:
+    """A lattice share whose hash does not match yet. It is not staged, so either end may drop it."""
+
+    share: IncomingShare
+    decoding: lattice.Decoding
+
+
+@dataclass(slots=True)
 class HeldMass:
     """Mass that enters the holding in installments: a stale share, or a debt if `weight` is negative."""
 
@@ -86,15 +121,27 @@ class HeldMass:
     weight: int
 
 
-def build_share(holding: Holding, weight: int, plan: Plan) -> ShareMass:
+def build_share(holding: Holding, bounds: Bounds, weight: int, plan: Plan) -> tuple[ShareMass, Float32Array | None]:
+    """Return the share's mass and, for a lattice share, its effective steps."""
     if isinstance(plan, HandoverPlan):
-        return ShareMass(holding.compute_mass(), 1.0)
-    return ShareMass(mass.round_to_float32(holding.compute_share_values(weight)), to_float(weight))
+        return ShareMass(holding.compute_mass(), 1.0), None
+    if isinstance(plan, StripeContent):
+        return read_content(plan, bounds, weight), None
+    values = holding.compute_share_values(weight)
+    if isinstance(plan, Float32Plan):
+        return ShareMass(mass.round_to_float32(values), to_float(weight)), None
+    rounded = lattice.quantize(values, bounds, plan.steps, plan.seed)
+    return ShareMass(rounded.points, to_float(weight)), rounded.steps
 
 
-def read_content(content: Content, bounds: Bounds) -> ShareMass:
-    check_values(content.values, bounds[-1], content.scale)
-    return ShareMass(content.values, content.scale)
+def read_content(content: RawContent | StripeContent, bounds: Bounds, weight: int) -> ShareMass:
+    if isinstance(content, RawContent):
+        check_values(content.values, bounds[-1], content.scale)
+        return ShareMass(content.values, content.scale)
+    if weight or not 0 <= content.start < content.stop <= bounds[-1] or abs(content.scale) > MAX_SHARE_MAGNITUDE:
+        raise ProtocolError(f"invalid stripe [{content.start}, {content.stop}) with weight {weight}")
+    _, stripe_bounds = grid.clip_segments(bounds, content.start, content.stop)
+    return ShareMass(delta_codec.decode_deltas(content.data, tuple(stripe_bounds)), content.scale, content.start)
 
 
 def check_values(values: Array, size: int, scale: float = 1.0) -> None:

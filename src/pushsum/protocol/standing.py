@@ -3,6 +3,7 @@
 from pushsum.protocol.clock import SwarmClock
 from pushsum.protocol.context import Context
 from pushsum.protocol.messages import Profile
+from pushsum.protocol.pace import Pace
 from pushsum.protocol.records import ProfileSaved
 from pushsum.protocol.weights import to_float
 
@@ -20,7 +21,11 @@ class Standing:
         self._mean_partner_weight = context.state.profile.mean_partner_weight
         self.has_caught_up = False
         self.mixed_update_index = 0
-        self.is_leaf = False
+        self.pace = Pace(context)
+
+    @property
+    def is_leaf(self) -> bool:
+        return self.pace.is_slow
 
     @property
     def weight(self) -> float:
@@ -36,11 +41,17 @@ class Standing:
         return self.has_caught_up and is_recent and not self._context.is_frozen
 
     def build_profile(self) -> Profile:
-        return Profile(self.weight, self.mean_joined_weight, self.clock.time, self.clock.mixed_at)
+        return Profile(
+            self.weight, self.mean_joined_weight, self.clock.time, self.clock.mixed_at, self.pace.rounds, self.is_leaf
+        )
 
     def observe(self, profile: Profile) -> None:
+        is_first_partner = self.clock.origin is None
         self.clock.observe(profile.clock, profile.mixed_at)
-        if profile.weight > 0:
+        self.pace.observe_partner(profile.pace)
+        if is_first_partner:
+            self.save()
+        if profile.weight > 0 and not profile.is_leaf:
             gain = _PARTNER_WEIGHT_GAIN if self._mean_partner_weight else 1.0
             self._mean_partner_weight += gain * (profile.weight - self._mean_partner_weight)
         self.mean_joined_weight += _CONSENSUS_GAIN * (profile.mean_joined_weight - self.mean_joined_weight)
@@ -51,6 +62,7 @@ class Standing:
         self.mixed_update_index = self._context.state.receipts.count
 
     def start_round(self) -> None:
+        self.pace.start_round()
         joined_weight = to_float(self._context.state.joined_weight)
         self.mean_joined_weight += _LEAK_PER_ROUND * (joined_weight - self.mean_joined_weight)
         self.save()

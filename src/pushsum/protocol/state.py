@@ -11,7 +11,7 @@ from pushsum.protocol.holding import Holding
 from pushsum.protocol.ledger import Ledger
 from pushsum.protocol.receipts import Receipts
 from pushsum.protocol.records import ContactsSaved, ProfileSaved
-from pushsum.protocol.shares import HeldMass, IncomingShare, OutgoingShare, ShareId
+from pushsum.protocol.shares import HeldMass, IncomingShare, OutgoingShare, PartialShare, ShareId
 from pushsum.protocol.weights import to_float, to_units
 from pushsum.serialization import Serializer
 from pushsum.tensors import mass
@@ -33,6 +33,7 @@ class PeerState:
     held: list[HeldMass] = field(default_factory=list)
     outgoing: dict[ShareId, OutgoingShare] = field(default_factory=dict)
     incoming: dict[ShareId, IncomingShare] = field(default_factory=dict)
+    partial: dict[ShareId, PartialShare] = field(default_factory=dict)
     receipts: Receipts = field(default_factory=Receipts)
     checkpoint: bytes | None = None
     contacts: ContactsSaved = field(default_factory=ContactsSaved)

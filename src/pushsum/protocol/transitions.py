@@ -8,9 +8,19 @@ from typing import assert_never
 from pushsum.protocol import records, shares
 from pushsum.protocol.holding import ShareMass
 from pushsum.protocol.ledger import Incarnation
-from pushsum.protocol.shares import HandoverPlan, HeldMass, IncomingShare, OutgoingShare
+from pushsum.protocol.shares import (
+    HandoverPlan,
+    HeldMass,
+    IncomingShare,
+    LatticeContent,
+    OutgoingShare,
+    PartialShare,
+    ShareId,
+    StripeContent,
+)
 from pushsum.protocol.state import PeerState
 from pushsum.protocol.weights import to_float
+from pushsum.tensors import lattice
 
 
 def apply_record(state: PeerState, record: records.Record) -> None:
@@ -21,6 +31,9 @@ def apply_record(state: PeerState, record: records.Record) -> None:
             _reserve_share(state, record)
         case records.ShareReceived():
             _receive_share(state, record)
+        case records.ShareRefined():
+            lattice.apply_refinement(state.partial[record.share_id].decoding, record.data, state.schema.bounds)
+            _stage_if_decoded(state, record.share_id)
         case records.ShareCommitted():
             _commit_share(state, record)
         case records.ShareCredited():
@@ -28,6 +41,7 @@ def apply_record(state: PeerState, record: records.Record) -> None:
         case records.ShareClosed():
             state.outgoing.pop(record.share_id, None)
             state.incoming.pop(record.share_id, None)
+            state.partial.pop(record.share_id, None)
         case records.ShareMadeDormant():
             (state.outgoing.get(record.share_id) or state.incoming[record.share_id]).dormant_since = record.clock
         case records.ShareAborted():
@@ -63,15 +77,18 @@ def apply_record(state: PeerState, record: records.Record) -> None:
 
 
 def estimate_replay_cost(state: PeerState, record: records.Record) -> float:
-    """Return about how many passes over the model it takes to apply `record`."""
+    """Return about how many passes over the model it takes to apply `record`, and a share's later commit or credit."""
     match record:
+        case (
+            records.ShareReserved(plan=StripeContent() as stripe)
+            | records.ShareReceived(content=StripeContent() as stripe)
+        ):
+            return 4.0 * (stripe.stop - stripe.start) / state.schema.size
         case records.ShareReserved() | records.ShareReceived():
-            return 2.0
+            return 4.0
         case records.UpdateSaved():
             return len(record.delta.values) / state.schema.size
-        case records.ShareCommitted() | records.ShareCredited() | records.PendingMerged():
-            return 1.0
-        case records.InstallmentReleased():
+        case records.InstallmentReleased() | records.PendingMerged() | records.ShareRefined():
             return 2.0
         case _:
             return 0.0
@@ -87,6 +104,7 @@ def _start_incarnation(state: PeerState, record: records.Started) -> None:
     chain.append(Incarnation(record.incarnation, record.started_at, record.resumed))
     for share in state.outgoing.values():
         share.mass = None
+    state.partial.clear()
 
 
 def _adopt(state: PeerState, record: records.Adopted) -> None:
@@ -108,21 +126,39 @@ def _save_update(state: PeerState, record: records.UpdateSaved) -> None:
 
 
 def _reserve_share(state: PeerState, record: records.ShareReserved) -> None:
-    share_mass = shares.build_share(state.holding, record.weight, record.plan)
+    share_mass, steps = shares.build_share(state.holding, state.schema.bounds, record.weight, record.plan)
     handover_version = state.mass_version if isinstance(record.plan, HandoverPlan) else None
-    share = OutgoingShare(record.receiver, record.weight, share_mass, handover_version)
+    share = OutgoingShare(record.receiver, record.weight, share_mass, handover_version, steps)
     state.outgoing[state.ledger.head.incarnation, record.number] = share
 
 
 def _receive_share(state: PeerState, record: records.ShareReceived) -> None:
-    head = state.ledger.head
-    share_mass = shares.read_content(record.content, state.schema.bounds)
+    share_id, bounds = (record.sender.incarnation, record.number), state.schema.bounds
     share = IncomingShare(
-        record.sender, head.incarnation, record.weight, share_mass, record.sender_sequence, record.mixed_at
+        record.sender, state.ledger.head.incarnation, record.weight, None, record.sender_sequence, record.mixed_at
     )
-    state.incoming[record.sender.incarnation, record.number] = share
-    state.ledger.get_account(head.incarnation, record.sender.incarnation).last_staged_number = record.number
-    head.sequence += 1
+    if isinstance(record.content, LatticeContent):
+        decoding = lattice.decode_points(record.content.data, state.holding.estimate, bounds)
+        state.partial[share_id] = PartialShare(share, decoding)
+        _stage_if_decoded(state, share_id)
+    else:
+        _stage_share(state, share_id, share, shares.read_content(record.content, bounds, record.weight))
+
+
+def _stage_if_decoded(state: PeerState, share_id: ShareId) -> None:
+    partial = state.partial[share_id]
+    if not partial.decoding.request:
+        del state.partial[share_id]
+        share_mass = ShareMass(partial.decoding.points, to_float(partial.share.weight))
+        _stage_share(state, share_id, partial.share, share_mass)
+
+
+def _stage_share(state: PeerState, share_id: ShareId, share: IncomingShare, share_mass: ShareMass) -> None:
+    share.mass = share_mass
+    state.incoming[share_id] = share
+    account = state.ledger.get_account(share.receiver_incarnation, share_id[0])
+    account.last_staged_number = max(account.last_staged_number, share_id[1])
+    state.ledger.head.sequence += 1
 
 
 def _commit_share(state: PeerState, record: records.ShareCommitted) -> None:

@@ -222,6 +222,8 @@ class Checker:
                 )
             case records.ShareReceived():
                 self._stage_share(version, (record.sender.incarnation, record.number), state)
+            case records.ShareRefined():
+                self._stage_share(version, record.share_id, state)
             case records.ShareCommitted():
                 self._debit_share(history, record.share_id)
             case records.ShareCredited():
