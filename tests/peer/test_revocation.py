@@ -26,7 +26,7 @@ def test_list_given_to_one_peer_reaches_all_and_isolates_the_device(swarm, open_
     ]
     stolen, offline = open_peer("stolen", seeds=[first.address]), open_peer("offline", seeds=[first.address])
     for peer in (*peers, stolen, offline):
-        wait_until(lambda peer=peer: peer.get_status().counters.get("shares_received"))
+        wait_until(lambda peer=peer: peer.get_status().is_current and peer.get_status().contact_count)
     offline.close()
     empty_list = (swarm.directory / "revocations.crl").read_bytes()
     data = revoke_device(swarm, "stolen")

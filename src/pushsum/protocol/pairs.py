@@ -68,7 +68,14 @@ class Pairs:
             return
         is_behind = standing.clock.age_rounds > _PULL_AGE_ROUNDS * standing.pace.rounds or not standing.has_caught_up
         is_light = standing.weight < _LIGHT_WEIGHT_RATIO * standing.mean_partner_weight
-        if is_behind or is_light or standing.is_leaf or standing.clock.is_stale or context.address is None or self._needs_weight():
+        if (
+            is_behind
+            or is_light
+            or standing.is_leaf
+            or standing.clock.is_stale
+            or context.address is None
+            or self._needs_weight()
+        ):
             self.start(Purpose.PULL)
         # A donation was this round's push.
         if standing.weight > 0 and not self._has_donated and self._transfers.budget.has_room:
