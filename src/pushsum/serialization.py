@@ -18,6 +18,7 @@ from operator import attrgetter
 from typing import Any, Generic, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from pushsum.arrays import Buffer
 
@@ -92,7 +93,8 @@ def _compile(annotation: Any) -> tuple[_Encoder, _Decoder]:
         return _add_buffer, lambda tree, buffers: bytes(buffers[tree])
     if annotation == Buffer:
         return _add_buffer, lambda tree, buffers: buffers[tree]
-    if origin is np.ndarray:
+    # Recent NumPy releases define NDArray with a `type` statement, which makes it its own origin.
+    if origin in (np.ndarray, NDArray):
         return _encode_array, _decode_array
     if origin in (types.UnionType, typing.Union):
         return _compile_union(arguments)

@@ -58,10 +58,11 @@ def test_errors_are_one_line_and_change_nothing(run_command, tmp_path, arguments
 
 def test_output_is_valid_json_and_printable_text():
     assert convert_to_json({"error": float("nan"), "items": (1, 2.5)}) == {"error": None, "items": [1, 2.5]}
-    assert format_fields({"a": True, "group": {"b": "\x1b[2J"}, "c": [1, 2]}).splitlines() == [
+    assert format_fields({"a": True, "group": {"b": "\x1b[2J"}, "c": ["x", "y"], "d": [1] * 9}).splitlines() == [
         "a      yes",
         "group",
         "  b    \\x1b[2J",
-        "c      1",
-        "       2",
+        "c      x",
+        "       y",
+        "d      1 1 1 1 1 ... (9 values)",
     ]

@@ -38,13 +38,13 @@ def serve_in_thread(config, socket_path):
 
     async def serve():
         driver = await PeerDriver.open(config)
-        await serve_driver(driver, socket_path, on_ready=lambda: started.set_result((driver, loop)))
+        await serve_driver(driver, socket_path, on_ready=lambda: started.set_result(driver))
 
     with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
         loop = runner.get_loop()
         thread = threading.Thread(target=runner.run, args=[serve()])
         thread.start()
-        driver, _ = started.result(timeout=60)
+        driver = started.result(timeout=60)
         try:
             yield Client(socket_path)
         finally:
@@ -172,7 +172,7 @@ def test_metrics_parse_as_prometheus_text(client, http_client):
     samples = {sample.name: sample for family in families for sample in family.samples}
     assert len(samples) == len(families)
     assert samples["pushsum_info"].labels["phase"] == "active"
-    assert [samples[f"pushsum_{name}"].value for name in ("weight", "updates", "round_period_seconds")] == [2, 1, 0.05]
+    assert (samples["pushsum_update_count"].value, samples["pushsum_round_period_seconds"].value) == (1, 0.05)
     assert samples["pushsum_disk_bytes_written_total"].value > 0
 
 

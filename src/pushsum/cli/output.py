@@ -12,6 +12,7 @@ from typing import Any, NoReturn
 import click
 
 _JSON_MODE_KEY = "pushsum.is_json"
+_MAX_LISTED_NUMBER_COUNT = 5
 
 
 def _store_json_mode(context: click.Context, _parameter: click.Parameter, value: bool) -> None:
@@ -76,6 +77,9 @@ def _list_rows(fields: dict[str, Any], indent: str) -> list[tuple[str, str]]:
             rows += [(indent + name, ""), *_list_rows(value, indent + "  ")]
         else:
             items = (value or [None]) if isinstance(value, list) else [value]
+            if len(items) > 1 and all(isinstance(item, int | float) for item in items):
+                omission = f" ... ({len(items)} values)" if len(items) > _MAX_LISTED_NUMBER_COUNT else ""
+                items = [" ".join(f"{item:g}" for item in items[:_MAX_LISTED_NUMBER_COUNT]) + omission]
             rows += [("" if index else indent + name, _format_value(item)) for index, item in enumerate(items)]
     return rows
 
