@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from pushsum.arrays import Array, Buffer, Float32Array
+from pushsum.arrays import Array, Buffer, Float32Array, Float64Array
 from pushsum.protocol.audit import LedgerReport
 from pushsum.protocol.ledger import Sighting
 from pushsum.protocol.lineage import Lineage
@@ -196,6 +196,74 @@ class Forgotten:
 
 
 @dataclass(frozen=True, slots=True)
+class GroupJoin:
+    epoch: int
+    # The address for whose rank the receiver was chosen, and those that have turned the sender away.
+    address: str
+    excluded: tuple[str, ...]
+    profile: Profile
+    previous_group_id: int
+    sketch: Float32Array
+
+
+@dataclass(frozen=True, slots=True)
+class GroupRedirect:
+    epoch: int
+    # None if the sender must look for itself.
+    address: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class GroupAdmitted:
+    epoch: int
+
+
+@dataclass(frozen=True, slots=True)
+class GroupRoster:
+    epoch: int
+    group_id: int
+    # One for each stripe; None is the matchmaker. Empty if there is nothing to exchange or nobody to do it with.
+    owner_addresses: tuple[str | None, ...]
+    # The stripe that the receiver owns.
+    stripe_index: int | None
+    member_count: int
+    mean_weight: float
+    # For each tensor, the typical RMS distance of a member from the group's mean.
+    spreads: Float64Array
+    has_agreed: bool
+
+
+@dataclass(frozen=True, slots=True)
+class StripeRequest:
+    group_id: int
+    # The stripe that the sender owns.
+    stripe_index: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class StripeInvite:
+    """The owner's sketch of its stripe, or None to refuse, and the number of the share that it will return."""
+
+    group_id: int
+    number: int
+    sketch: Float32Array | None
+
+
+@dataclass(frozen=True, slots=True)
+class StripeUpload:
+    group_id: int
+    weight: int
+    is_refinement: bool
+    content: Buffer
+
+
+@dataclass(frozen=True, slots=True)
+class StripeRefinementRequest:
+    group_id: int
+    content: Buffer
+
+
+@dataclass(frozen=True, slots=True)
 class EstimateRequest:
     # False if the sender has found no current peer to adopt from, and takes any thawed peer's estimate.
     needs_current: bool
@@ -239,6 +307,14 @@ Message = (
     | Query
     | Ack
     | Forgotten
+    | GroupJoin
+    | GroupRedirect
+    | GroupAdmitted
+    | GroupRoster
+    | StripeRequest
+    | StripeInvite
+    | StripeUpload
+    | StripeRefinementRequest
     | EstimateRequest
     | EstimateReply
     | AuditRequest

@@ -11,6 +11,7 @@ from pushsum.protocol import inheritance, messages, policy
 from pushsum.protocol.adoption import Adoption
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.context import Context
+from pushsum.protocol.groups import Groups
 from pushsum.protocol.handover import Handover
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.pairs import Pairs, Purpose
@@ -41,6 +42,7 @@ class Node:
         self._settlement = settlement = Settlement(context, connections, witness, standing)
         self.transfers = transfers = Transfers(context, connections, settlement, witness, standing)
         self._pairs = pairs = Pairs(context, connections, membership, transfers, standing)
+        self._groups = groups = Groups(context, connections, membership, transfers, pairs, standing)
         self.handover = Handover(context, connections, membership, pairs, transfers, settlement)
         self.adoption = Adoption(context, connections, membership, standing)
         self._handlers: dict[type, Callable[[Connection, Any], None]] = {
@@ -64,6 +66,14 @@ class Node:
             messages.Query: settlement.handle_query,
             messages.Ack: settlement.handle_ack,
             messages.Forgotten: settlement.handle_forgotten,
+            messages.GroupJoin: groups.matchmaking.handle_join,
+            messages.GroupRedirect: groups.matchmaking.handle_reply,
+            messages.GroupAdmitted: groups.matchmaking.handle_reply,
+            messages.GroupRoster: groups.matchmaking.handle_reply,
+            messages.StripeRequest: groups.handle_request,
+            messages.StripeInvite: groups.handle_stripe_message,
+            messages.StripeUpload: groups.handle_stripe_message,
+            messages.StripeRefinementRequest: groups.handle_stripe_message,
             messages.EstimateRequest: self.adoption.handle_request,
             messages.EstimateReply: self.adoption.handle_reply,
         }
@@ -86,6 +96,7 @@ class Node:
         except ProtocolError as error:
             self.record_refusal(connection, str(error))
             self.connections.close(connection, has_failed=True)
+        self._groups.handle_activity(connection)
         self.handover.advance()
 
     def handle_timer(self) -> None:
@@ -93,6 +104,7 @@ class Node:
         self.connections.handle_timer()
         self._witness.handle_timer()
         self._pairs.handle_timer()
+        self._groups.handle_timer()
         self.adoption.handle_timer()
         self.handover.advance()
 
@@ -110,7 +122,9 @@ class Node:
         if context.can_move_mass:
             policy.release_installment(context)
             policy.merge_pending_if_safe(context, self.standing)
-        self._pairs.start_round(partner)
+        self._groups.start_round()
+        if not self._groups.is_mixing:
+            self._pairs.start_round(partner)
 
     def refresh_if_alone(self) -> None:
         """The only member of a swarm holds the target, with nobody to mix with."""
@@ -220,6 +234,7 @@ class Node:
             self.membership.remove_failed(connection.address)
         self.transfers.handle_closed(connection)
         self._pairs.handle_closed(connection)
+        self._groups.handle_closed(connection)
         # The thaw or a handover may have been waiting for this connection.
         if self._context.is_frozen or self._context.is_handing_over:
             self._context.schedule(self._context.now)

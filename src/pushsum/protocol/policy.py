@@ -95,6 +95,13 @@ def choose_step_ratio(standing: Standing, receiver: Profile) -> float:
     return _FINE_STEP_RATIO if is_far or standing.is_leaf or receiver.is_leaf else _STEP_RATIO
 
 
+def estimate_spreads(distances: Float64Array, weights: Float64Array) -> Float64Array:
+    """Return each tensor's spread in a group, from each member's distances to the mean."""
+    mean_squares = np.average(np.square(distances), axis=0, weights=weights if weights.sum() > 0 else None)
+    spreads: Float64Array = np.sqrt(mean_squares)
+    return spreads
+
+
 def choose_credit_mode(holding: Holding, standing: Standing, share: IncomingShare) -> str:
     if share.weight == 0 and (holding.weight == 0 or standing.is_leaf):
         return "defer"

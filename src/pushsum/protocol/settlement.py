@@ -212,6 +212,7 @@ class Settlement:
             context.counters["stale_shares_received"] += 1
         if mode == "hold":
             context.counters["stale_shares_limited"] += 1
-        elif mode != "defer":
+        # A stripe, which has no weight, counts as a mix only together with the rest of its group's.
+        elif share.weight:
             standing.record_mix(share.mixed_at, replaces_estimate=mode == "replace")
         policy.merge_pending_if_safe(context, standing)

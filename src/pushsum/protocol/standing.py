@@ -56,10 +56,14 @@ class Standing:
             self._mean_partner_weight += gain * (profile.weight - self._mean_partner_weight)
         self.mean_joined_weight += _CONSENSUS_GAIN * (profile.mean_joined_weight - self.mean_joined_weight)
 
-    def record_mix(self, partner_mixed_at: float, *, replaces_estimate: bool = False) -> None:
+    def record_mix(
+        self, partner_mixed_at: float, *, replaces_estimate: bool = False, update_count: int | None = None
+    ) -> None:
+        """Note a mix that included the first `update_count` updates, by default all of them."""
         self.clock.record_mix(partner_mixed_at, replaces_estimate=replaces_estimate)
         self.has_caught_up = True
-        self.mixed_update_index = self._context.state.receipts.count
+        mixed_count = self._context.state.receipts.count if update_count is None else update_count
+        self.mixed_update_index = max(self.mixed_update_index, mixed_count)
 
     def start_round(self) -> None:
         self.pace.start_round()

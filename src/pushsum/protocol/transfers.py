@@ -56,6 +56,10 @@ class Transfers:
         return bool(self._outbound)
 
     @property
+    def is_sending_stripe(self) -> bool:
+        return any(transfer.is_stripe for transfer in self._outbound.values())
+
+    @property
     def is_receiving(self) -> bool:
         return bool(self._inbound)
 
