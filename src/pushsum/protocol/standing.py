@@ -41,14 +41,14 @@ class Standing:
         return self.has_caught_up and is_recent and not self._context.is_frozen
 
     def build_profile(self) -> Profile:
-        return Profile(
-            self.weight, self.mean_joined_weight, self.clock.time, self.clock.mixed_at, self.pace.rounds, self.is_leaf
-        )
+        pace = None if self._context.address is None else self.pace.rounds
+        return Profile(self.weight, self.mean_joined_weight, self.clock.time, self.clock.mixed_at, pace, self.is_leaf)
 
     def observe(self, profile: Profile) -> None:
         is_first_partner = self.clock.origin is None
         self.clock.observe(profile.clock, profile.mixed_at)
-        self.pace.observe_partner(profile.pace)
+        if profile.pace is not None:
+            self.pace.observe_partner(profile.pace)
         if is_first_partner:
             self.save()
         if profile.weight > 0 and not profile.is_leaf:

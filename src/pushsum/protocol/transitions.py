@@ -179,7 +179,11 @@ def _credit_share(state: PeerState, record: records.ShareCredited) -> None:
     share = state.incoming[record.share_id]
     share_mass, share.mass = _require_mass(share.mass), None
     share.dormant_since = None
-    if record.mode == "hold":
+    if record.mode == "hold" and state.held and state.held[-1].weight > 0:
+        # One vector holds all stale shares, however many arrive before it is released.
+        state.held[-1].mass += share_mass.expand(state.schema.size)
+        state.held[-1].weight += share.weight
+    elif record.mode == "hold":
         state.held.append(HeldMass(share_mass.expand(state.schema.size), share.weight))
     elif record.mode == "replace":
         state.holding.add_as_estimate(share_mass, share.weight)

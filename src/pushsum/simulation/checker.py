@@ -243,6 +243,7 @@ class Checker:
         version = history.current
         require(share_id in self.shares, "exactly-once", f"{history.name} committed {share_id}, which nobody staged")
         require(share_id not in version.committed_ids, "exactly-once", f"{history.name} debited {share_id} twice")
+        self.record_counts["weightless_commits"] += self.shares[share_id].weight == 0
         version.committed_ids |= {share_id}
         version.held -= self.shares[share_id]
 

@@ -44,7 +44,10 @@ class Swarm:
         self.departed_devices: list[Device] = []
         self.is_healed = False
         self._values_rng = np.random.default_rng(seed)
-        shapes = {f"tensor{index}": rng.choice((1, 3, 16, 70, 300)) for index in range(rng.randint(1, 3))}
+        shapes = {f"tensor{index}": rng.choice((1, 3, 16, 70, 300, 300, 1100)) for index in range(rng.randint(1, 3))}
+        if rng.random() < 0.03:
+            # Large enough for the codec's parity coding.
+            shapes["large"] = 9000
         self.schema = TensorSchema.from_tensors({name: np.zeros(size) for name, size in shapes.items()})
         period_s = self.settings.round_period_s
         # An uncompressed share takes this many rounds on a fast link.
@@ -57,7 +60,7 @@ class Swarm:
         self._weight_spread = rng.choice((0.0, 1.0, 3.0))
         self._configs = self._draw_configs()
         scheduler.log_event("swarm", self.settings, links, self._options, shapes)
-        for config in list(self._configs.values())[: rng.choice((2, 2, 3, 3, 3, 4, 4, 5, 6, MAX_HOST_COUNT))]:
+        for config in list(self._configs.values())[: rng.choice((2, 2, 3, 3, 4, 4, 5, 6, MAX_HOST_COUNT))]:
             self._add_member(config, adopt=False)
 
     def heal(self) -> None:
@@ -258,4 +261,12 @@ FAULTS: dict[str, Callable[[Swarm], None]] = {
 def _draw_settings(rng: random.Random, *, has_slow_peers: bool) -> SwarmSettings:
     # The staleness limit must span several periods of the slowest peer.
     staleness_limit_rounds = 40 if has_slow_peers else rng.choice((6, 12, 40))
-    return SwarmSettings(round_period_s=rng.choice((0.5, 10.0)), staleness_limit_rounds=staleness_limit_rounds)
+    return SwarmSettings(
+        round_period_s=rng.choice((0.5, 10.0)),
+        staleness_limit_rounds=staleness_limit_rounds,
+        agreement_tolerance=rng.choice((1e-5, 1e-5, 1e-9)),
+        budget_bytes_per_parameter=rng.choice((1.0, 100.0)),
+        share_encoding=rng.choice(("lattice", "lattice", "lattice", "float32")),
+        mixing=rng.choice(("pairs", "groups")),
+        group_size=rng.randint(3, MAX_HOST_COUNT),
+    )
