@@ -68,7 +68,9 @@ def format_settings(settings: SwarmSettings) -> str:
     paragraphs = []
     for field in fields(settings):
         value = getattr(settings, field.name)
-        comment = f"# {field.metadata['description']}\n" if "description" in field.metadata else ""
+        comment = f"# {field.metadata['description']}\n"
+        if choices := field.metadata["choices"]:
+            comment += f"# One of {', '.join(map(json.dumps, choices))}.\n"
         assignment = f"# {field.name} =" if value is None else f"{field.name} = {json.dumps(value)}"
         paragraphs.append(f"{comment}{assignment}\n")
     return "\n".join(paragraphs)

@@ -32,7 +32,8 @@ def test_bom_and_crlf_are_accepted(tmp_path):
     ("text", "message"),
     [
         ("peer_cuont = 4", "unknown key 'peer_cuont'; did you mean 'peer_count'"),
-        ("", "peer_count: Field required"),
+        ("", "is empty"),
+        ("# no keys", "peer_count: Field required"),
         ('peer_count = "4"', "peer_count: .*integer, got '4'"),
         ("peer_count = true", "peer_count: .*got True"),
         ("peer_count = 1_000_000_000", "peer_count: .*100000"),

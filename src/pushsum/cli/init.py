@@ -1,6 +1,6 @@
 """`pushsum init`."""
 
-from dataclasses import fields
+from dataclasses import Field, fields
 from pathlib import Path
 from typing import Any, get_args
 
@@ -11,13 +11,20 @@ from pushsum.cli.output import json_option, print_result
 from pushsum.network.authority import SETTINGS_FILE_NAME, create_swarm
 from pushsum.settings import SwarmSettings
 
+
+def _get_option_type(field: Field[Any]) -> Any:
+    if choices := field.metadata["choices"]:
+        return click.Choice(choices)
+    # The first member of an optional type, or else the type itself.
+    return (*get_args(field.type), field.type)[0]
+
+
 _SETTING_OPTIONS: list[click.Parameter] = [
     click.Option(
         [f"--{field.name.replace('_', '-')}"],
-        # The first member of an optional type, or else the type itself.
-        type=(*get_args(field.type), field.type)[0],
+        type=_get_option_type(field),
         default=field.default,
-        help=field.metadata.get("description"),
+        help=field.metadata["description"],
     )
     for field in fields(SwarmSettings)
 ]
