@@ -51,7 +51,7 @@ class SmallTask:
     steps_per_update = 30
     _VOCABULARY_SIZE = 256
     _BATCH_SIZE = 32
-    _LEARNING_RATE = 1.0
+    _LEARNING_RATE = 4.0
 
     def __init__(self, peer_count, seed):
         sequences = corpus.generate_sequences(peer_count, self._VOCABULARY_SIZE, seed)

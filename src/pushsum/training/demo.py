@@ -29,7 +29,7 @@ ERROR_THRESHOLD = 1e-3
 CONVERGENCE_TIMEOUT_ROUNDS = 120
 _BATCH_SIZE = 32
 _STEPS_PER_UPDATE = 30
-_LEARNING_RATE = 0.7
+_LEARNING_RATE = 2.0
 _SAMPLE_INTERVAL_ROUNDS = 2
 # Fractions of the training time at which a quarter of the peers is killed, and restarted.
 _OUTAGES = ((0.25, 0.35), (0.55, 0.7))
@@ -190,13 +190,15 @@ class Demo:
         self._sample_until(cluster, 1.0, futures)
 
     def _sample_until(self, cluster: Cluster, progress: float, futures: list[Future[None]]) -> None:
-        while (remaining_s := (progress - self._get_progress()) * self._training_duration_s) > 0:
-            time.sleep(min(remaining_s, _SAMPLE_INTERVAL_ROUNDS * self._round_period_s))
+        while True:
+            time.sleep(_SAMPLE_INTERVAL_ROUNDS * self._round_period_s)
             for future in futures:
                 if future.done():
                     future.result()
             if cluster.get_running_indexes():
                 self._take_sample(cluster, "training", self._get_progress())
+            if self._get_progress() >= progress:
+                return
 
     def _wait_for_convergence(self, cluster: Cluster) -> tuple[Sample, int]:
         start_s = self._get_elapsed_s()

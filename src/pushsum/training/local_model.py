@@ -27,13 +27,18 @@ class LocalModel:
         self._drift: Tensors = {}
         self.load_estimate(estimate, keep_progress=False)
 
-    def load_estimate(self, estimate: Tensors, *, keep_progress: bool) -> None:
-        """Set the model to `estimate`, plus the progress since the last step if `keep_progress`."""
+    def load_estimate(self, estimate: Tensors, *, keep_progress: bool, offset: Tensors | None = None) -> None:
+        """Set the model to `estimate`, plus the progress since the last step if `keep_progress`.
+
+        `offset` moves the parameters until the next load, and is not progress.
+        """
         progress = self._compute_progress() if keep_progress else {}
         for name, role in self._roles.items():
             current = self._adapter.read_tensor(name)
             self._unmixed[name] = np.asarray(estimate[name], dtype=current.dtype)
             values = self._unmixed[name] + progress[name] if keep_progress else self._unmixed[name]
+            if offset and role is TensorRole.PARAMETER:
+                values = values + offset[name]
             if role is TensorRole.VARIANCE:
                 # Quantization noise can push a small variance below zero. Keep the local value there, and count
                 # the difference as progress, so that the next step repairs the estimate.

@@ -33,6 +33,7 @@ UpdateCallback = Callable[[Tensors, Receipt], None]
 
 _POLL_INTERVAL_ROUNDS = 0.1
 _MAX_READ_COUNT = 5
+_UNMIXED_STEP_FRACTION = 0.5
 # Training this many times `steps_per_update` without mixing makes the estimate as harmful as a stale one.
 _MAX_UNMIXED_INTERVAL_COUNT = 8
 
@@ -77,6 +78,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._base = _drop_tensors(estimate)
         self._unsaved_update: _Update | None = None
         self._unmixed_receipt: Receipt | None = None
+        # The delta and the scale of the last step, from its submission until the next load.
+        self._last_step: tuple[Tensors, float] | None = None
         self._cycle_step_count = self._submitted_step_count = self._mixed_step_count = self.step_count
         self._needs_rebase = self._status.is_stale
         self._next_poll_time = self._next_update_time = 0.0
@@ -144,6 +147,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         with self._tolerate_unavailable_peer():
             self._refresh_status()
             is_saved = self._submit_progress()
+            self._last_step = None
             self._load_estimate(self._wait_for_mix())
             self._training_start_time = time.monotonic()
             return is_saved
@@ -270,12 +274,12 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._cycle_step_count = self._submitted_step_count = self.step_count
         try:
             delta = self._local_model.take_step(scale, settings.drift_decay)
-            is_saved = self._save_update(_Update(delta, _create_update_id(), self._base, checkpoint))
+            self._last_step = delta, scale
+            return self._save_update(_Update(delta, _create_update_id(), self._base, checkpoint))
         except InvalidInputError:
             # The progress is non-finite or over max_update_norm. Undo it, so that the caller can carry on.
             self._reset_model(self.peer.get_estimate())
             raise
-        return is_saved
 
     def _save_update(self, update: _Update) -> bool:
         """Return False if the peer refused `update` as stale. After PeerUnavailableError it stays unsaved."""
@@ -314,12 +318,20 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         is_consecutive = estimate.round_index - self._base.round_index <= self.settings.mix_timeout_rounds
         if self.settings.drift_gain and is_consecutive and self._base.is_current and not self._status.is_leaf:
             self._local_model.update_drift(estimate.tensors, self.settings.drift_gain)
-        self._local_model.load_estimate(estimate.tensors, keep_progress=True)
+        offset = None
+        if self._unmixed_receipt and self._last_step and not (self._status.is_leaf or self._is_cut_off()):
+            # Mixing is about to dilute this peer's last step. Steps that start from all of it would undo what is no
+            # longer there, and oscillate; steps that start from none of it would repeat it.
+            step, scale = self._last_step
+            offset = {name: (_UNMIXED_STEP_FRACTION / max(scale, 1.0) - 1) * values for name, values in step.items()}
+        self._last_step = None
+        self._local_model.load_estimate(estimate.tensors, keep_progress=True, offset=offset)
         self._base = _drop_tensors(estimate)
 
     def _reset_model(self, estimate: Estimate) -> None:
         self._local_model.load_estimate(estimate.tensors, keep_progress=False)
         self._local_model.clear_drift()
+        self._last_step = None
         self._base = _drop_tensors(estimate)
         self._submitted_step_count = self._mixed_step_count = self.step_count
 
