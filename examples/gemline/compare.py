@@ -74,7 +74,10 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
         fedavg_rounds = baselines.group_into_rounds(run.intervals, rounds * round_period_s)
         fedavg_samples = baselines.run_fedavg(pool, job_count, fedavg_rounds, SAMPLE_COUNT)
         alone_losses = baselines.run_alone(pool, fedavg_rounds) if alone else None
-    *samples, settled = (summarize_sample(*sample[:2], sample[2].result(), peer_count) for sample in run.samples)
+    samples = [
+        summarize_sample(index, run.bytes_sent[index], run.scores[index], peer_count) for index in sorted(run.scores)
+    ]
+    settled = summarize_losses(run.settled_losses)
     fedavg = [
         {"bytes_per_peer": total_bytes // peer_count, "perplexity": round(float(np.exp(loss)), 2)}
         for total_bytes, loss in fedavg_samples

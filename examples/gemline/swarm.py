@@ -1,10 +1,11 @@
 """Trains on real peer processes under churn, and records the updates and the peers' estimates."""
 
+import contextlib
 import math
 import multiprocessing
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
@@ -12,7 +13,7 @@ import numpy as np
 
 import pushsum
 from pushsum.cluster import Cluster
-from pushsum.errors import PeerTimeoutError, PeerUnavailableError
+from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableError
 
 SCENARIOS = ("steady", "churn", "suspended", "grown", "outage")
 SLOWDOWN = 10
@@ -23,58 +24,84 @@ OUTAGE_ROUNDS = 65
 CHARGING_ROUNDS = 30
 WEIGHT_GROWTH = 20
 SAMPLE_COUNT = 8
-SETTLE_ROUNDS = 15
+SETTLE_ROUNDS = 10
+MAX_SETTLED_COUNT = 32
 
 
 @dataclass
 class SwarmRun:
     # (seconds since the start, author, is_slow) for each interval of local steps, saved or not.
     intervals: list = field(default_factory=list)
-    # (round, bytes sent by all peers, future of the running peers' losses)
-    samples: list = field(default_factory=list)
+    # By round: the bytes sent by all peers, and the scores of the phones that were training.
+    bytes_sent: dict = field(default_factory=dict)
+    scores: dict = field(default_factory=lambda: defaultdict(list))
+    settled_losses: list = field(default_factory=list)
     counters: Counter = field(default_factory=Counter)
     audit: pushsum.AuditReport | None = None
 
 
-def run_phone(task, settings, phone, stop_event, results):
-    """Train one author's model until `stop_event`, as the app on one phone would."""
-    author, socket_path, is_slow, start_time, duration_s = phone
-    rng = np.random.default_rng()
-    model = task.create_model(task.initial_tensors)
-    with pushsum.Client(socket_path) as client:
-        try:
-            trainer = task.trainer_class(client, model, settings)
-        except PeerUnavailableError:
-            return
-        stop_event.wait(start_time - time.monotonic())
-        while not stop_event.is_set():
-            cpu_start_s = time.thread_time()
-            steps = task.iterate_steps(model, author, (time.monotonic() - start_time) / duration_s, rng)
-            for step_count, _ in enumerate(steps, start=1):
-                if step_count == task.steps_per_update:
-                    if is_slow and stop_event.wait((SLOWDOWN - 1) * (time.thread_time() - cpu_start_s)):
-                        break
-                    results.put((time.monotonic() - start_time, author, is_slow))
-                trainer.step()
-    results.put(trainer.counters)
+class Phone(threading.Thread):
+    """Trains one author's model until `stop_event` is set, as the app would."""
+
+    def __init__(self, task, settings, results, author, socket_path, is_slow, start_time, duration_s):
+        super().__init__()
+        self.task, self.settings, self.results = task, settings, results
+        self.author, self.socket_path, self.is_slow = author, socket_path, is_slow
+        self.start_time, self.duration_s = start_time, duration_s
+        self.stop_event = threading.Event()
+        self.trainer = None
+
+    def run(self):
+        rng = np.random.default_rng()
+        model = self.task.create_model(self.task.initial_tensors)
+        with pushsum.Client(self.socket_path) as client, contextlib.suppress(PeerUnavailableError, PeerStateError):
+            self.trainer = self.task.trainer_class(client, model, self.settings)
+            self.stop_event.wait(self.start_time - time.monotonic())
+            while not self.stop_event.is_set():
+                self.train_interval(model, rng)
+        if self.trainer:
+            self.results.put(("counters", self.trainer.counters))
+        self.trainer = None
+
+    def train_interval(self, model, rng):
+        cpu_start_s = time.thread_time()
+        steps = self.task.iterate_steps(model, self.author, (time.monotonic() - self.start_time) / self.duration_s, rng)
+        for step_count, _ in enumerate(steps, start=1):
+            if step_count == self.task.steps_per_update:
+                if self.stop_event.wait(self.is_slow * (SLOWDOWN - 1) * (time.thread_time() - cpu_start_s)):
+                    return
+                self.results.put(("interval", (time.monotonic() - self.start_time, self.author, self.is_slow)))
+            self.trainer.step()
+
+
+def score_estimate(task, estimate, is_slow):
+    return {"loss": task.compute_loss(estimate.tensors), "is_slow": is_slow, "is_current": estimate.is_current}
 
 
 def run_worker(task, settings, commands, results):
-    """Host phones as threads. A command is (author, phone), where phone None stops that author's training."""
-    stop_events, threads = {}, []
-    while command := commands.get():
-        author, phone = command
-        if author in stop_events:
-            stop_events.pop(author).set()
-        if phone:
-            stop_events[author] = threading.Event()
-            arguments = (task, settings, phone, stop_events[author], results)
-            threads.append(threading.Thread(target=run_phone, args=arguments))
-            threads[-1].start()
-    for stop_event in stop_events.values():
-        stop_event.set()
-    for thread in threads:
-        thread.join()
+    """Host phones as threads, and score their models on request."""
+    phones, stopped_phones = {}, []
+
+    def report_score(round_index, estimate, is_slow):
+        results.put(("score", (round_index, score_estimate(task, estimate, is_slow))))
+
+    with ThreadPoolExecutor(1) as evaluator:
+        while command := commands.get():
+            match command:
+                case "start", author, *arguments:
+                    phones[author] = Phone(task, settings, results, author, *arguments)
+                    phones[author].start()
+                case "stop", author:
+                    stopped_phones.append(phones.pop(author))
+                    stopped_phones[-1].stop_event.set()
+                case "score", round_index:
+                    for phone in phones.values():
+                        if trainer := phone.trainer:
+                            evaluator.submit(report_score, round_index, trainer.mixed_estimate, phone.is_slow)
+        for phone in phones.values():
+            phone.stop_event.set()
+    for phone in [*phones.values(), *stopped_phones]:
+        phone.join()
 
 
 class Swarm:
@@ -106,7 +133,7 @@ class Swarm:
         self.cluster, self.period_s = cluster, cluster.settings.round_period_s
         collector = threading.Thread(target=self.collect_results, daemon=True)
         collector.start()
-        with ThreadPoolExecutor(64) as self.executor, ThreadPoolExecutor(1) as self.evaluator:
+        with ThreadPoolExecutor(64) as self.executor:
             self.prepare_peers()
             self.start_time = time.monotonic() + 2 * self.period_s
             for author in set(self.authors) - self.return_rounds.keys():
@@ -119,11 +146,11 @@ class Swarm:
                     self.take_sample(round_index)
                 if round_index < self.rounds:
                     faults += [self.executor.submit(*fault) for fault in self.draw_faults(round_index)]
-            self.run.counters["fault_count"] = len([fault.result() for fault in faults])
             for commands in self.command_queues:
                 commands.put(None)
+            self.run.counters["fault_count"] = len([fault.result() for fault in faults])
             time.sleep(SETTLE_ROUNDS * self.period_s)
-            self.take_sample(self.rounds + SETTLE_ROUNDS)
+            self.score_settled_peers()
         self.run.audit = cluster.audit()
         for worker in self.workers:
             worker.join()
@@ -133,10 +160,13 @@ class Swarm:
 
     def collect_results(self):
         while (result := self.results.get()) is not None:
-            if isinstance(result, Counter):
-                self.run.counters += result
-            else:
-                self.run.intervals.append(result)
+            match result:
+                case "counters", counters:
+                    self.run.counters.update(counters)
+                case "interval", interval:
+                    self.run.intervals.append(interval)
+                case "score", (round_index, score):
+                    self.run.scores[round_index].append(score)
 
     def prepare_peers(self):
         list(self.executor.map(self.start_peer, self.authors))
@@ -191,21 +221,28 @@ class Swarm:
 
     def start_training(self, author):
         socket_path = self.cluster.get_client(self.peer_indexes[author]).socket_path
-        phone = (author, socket_path, author in self.slow_authors, self.start_time, self.rounds * self.period_s)
-        self.command_queues[author % len(self.workers)].put((author, phone))
+        command = (
+            "start",
+            author,
+            socket_path,
+            author in self.slow_authors,
+            self.start_time,
+            self.rounds * self.period_s,
+        )
+        self.command_queues[author % len(self.workers)].put(command)
         self.training_authors.add(author)
 
     def stop_training(self, author):
         self.training_authors.remove(author)
-        self.command_queues[author % len(self.workers)].put((author, None))
+        self.command_queues[author % len(self.workers)].put(("stop", author))
 
     def crash_phone(self, author, return_round):
-        self.read_status(author)
+        self.read_bytes_sent(author)
         self.cluster.kill_peer(self.peer_indexes[author])
         self.return_rounds[author] = return_round
 
     def suspend_phone(self, author, return_round=None):
-        self.read_status(author)
+        self.read_bytes_sent(author)
         try:
             self.cluster.suspend_peer(self.peer_indexes[author], timeout_s=30 * self.period_s)
         except PeerTimeoutError:
@@ -219,38 +256,25 @@ class Swarm:
         self.start_training(author)
 
     def reinstall_phone(self, author, new_index):
-        self.read_status(author)
+        self.read_bytes_sent(author)
         self.cluster.leave_peer(self.peer_indexes[author], timeout_s=60 * self.period_s)
         self.peer_indexes[author] = new_index
         self.start_peer(author, adopt=True)
         self.start_training(author)
 
-    def read_status(self, author):
+    def read_bytes_sent(self, author):
         index = self.peer_indexes[author]
         status = self.cluster.get_client(index).get_status()
         self.bytes_by_process[index, self.cluster.get_pid(index)] = status.counters.get("bytes_sent", 0)
-        return status
 
     def take_sample(self, round_index):
-        """Copy every training peer's estimate now, and score the copies in the background."""
+        """Score the model that each training phone would serve now, and count the bytes sent so far."""
+        for commands in self.command_queues:
+            commands.put(("score", round_index))
+        list(self.executor.map(self.read_bytes_sent, sorted(self.training_authors)))
+        self.run.bytes_sent[round_index] = sum(self.bytes_by_process.values())
 
-        def read_estimate(author):
-            self.read_status(author)
-            return self.cluster.get_client(self.peer_indexes[author]).get_estimate()
-
-        authors = sorted(self.training_authors)
-        estimates = list(self.executor.map(read_estimate, authors))
-
-        def score_estimates():
-            return [
-                {
-                    "loss": self.task.compute_loss(estimate.tensors),
-                    "is_slow": author in self.slow_authors,
-                    "is_current": estimate.is_current,
-                }
-                for author, estimate in zip(authors, estimates, strict=True)
-            ]
-
-        self.run.samples.append(
-            (round_index, sum(self.bytes_by_process.values()), self.evaluator.submit(score_estimates))
-        )
+    def score_settled_peers(self):
+        for author in sorted(self.training_authors)[:MAX_SETTLED_COUNT]:
+            estimate = self.cluster.get_client(self.peer_indexes[author]).get_estimate()
+            self.run.settled_losses.append(self.task.compute_loss(estimate.tensors))

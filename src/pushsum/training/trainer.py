@@ -75,6 +75,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._status = peer.get_status()
         estimate = peer.get_estimate()
         self._local_model = LocalModel(self.create_adapter(model), estimate.tensors)
+        # The last estimate that held no unmixed step of this peer: the model to serve or to evaluate.
+        self.mixed_estimate = estimate
         self._base = _drop_tensors(estimate)
         self._unsaved_update: _Update | None = None
         self._unmixed_receipt: Receipt | None = None
@@ -190,7 +192,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         with self._tolerate_unavailable_peer():
             self._refresh_status()
             # At most one update is unmixed, so a fast loop cannot run away from the swarm.
-            self._wait_for_mix()
+            self.mixed_estimate = self._wait_for_mix() or self.mixed_estimate
             self._submit_progress()
         if not self._is_alone():
             # Idle before the next steps, not after them, so that they start from the freshest estimate.
@@ -314,6 +316,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         if self._has_mixed():
             self._unmixed_receipt = None
             self._mixed_step_count = self._submitted_step_count
+        if self._has_mixed() or self._is_cut_off():
+            self.mixed_estimate = estimate
         # After a gap the estimate has moved mostly by the swarm's progress, which is not this peer's drift.
         is_consecutive = estimate.round_index - self._base.round_index <= self.settings.mix_timeout_rounds
         if self.settings.drift_gain and is_consecutive and self._base.is_current and not self._status.is_leaf:
@@ -332,6 +336,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._local_model.load_estimate(estimate.tensors, keep_progress=False)
         self._local_model.clear_drift()
         self._last_step = None
+        self.mixed_estimate = estimate
         self._base = _drop_tensors(estimate)
         self._submitted_step_count = self._mixed_step_count = self.step_count
 
@@ -346,7 +351,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             partner = self.peer.fetch_partner_estimate(self._get_mix_timeout_rounds() * self._status.round_period_s)
             own, weight = self._read_holding()
             # Loaded first, so that the model and the peer also agree if only a later retry saves the update.
-            self._reset_model(Estimate(partner.tensors, own.round_index, is_current=False))
+            self._reset_model(partner)
             # Scaled here, not by the peer: a share that arrives before the save is current, and needs no correction.
             scale = weight / self._status.joined_weight
             delta = self._local_model.compute_difference(partner.tensors, own.tensors, scale)
