@@ -12,7 +12,7 @@ class TrainerSettings:
     steps_per_update: int = 200
     # Steps are scaled in proportion to the peer's joined weight, up to this factor. A higher cap follows the data
     # sizes more closely, but leaves the heaviest peers further from the average. 1 gives every peer the same step.
-    max_step_scale: float = 2.0
+    max_step_scale: float = 1.5
     # Fraction of each mixing correction that is subtracted from later steps. 0 saves one model-sized buffer.
     drift_gain: float = 0.05
     # Factor by which that correction decays with each update.
@@ -20,7 +20,7 @@ class TrainerSettings:
     # Shortest time between updates, which bounds flash writes. A faster loop sleeps in `step()`.
     min_update_interval_rounds: float = 1.0
     # If an update's local steps take at least this long, the next ones overlap with its mixing instead of waiting.
-    overlap_threshold_rounds: float = 0.5
+    overlap_threshold_rounds: float = 1.0
     # A peer that has not mixed for this long is taken to be cut off, and the trainer stops waiting for it.
     mix_timeout_rounds: float = 5.0
     # Replace an outdated estimate with a partner's after a long absence. It costs one uncompressed download.
