@@ -39,7 +39,7 @@ class SwarmSettings:
     mixing: str = _declare(
         "auto", "Mix in pairs or in groups; auto uses groups from 1,000,000 parameters.", ("auto", "pairs", "groups")
     )
-    group_size: int = _declare(32, "Most members of a group. Larger groups send fewer bytes over more connections.")
+    group_size: int = _declare(48, "Most members of a group. Larger groups send fewer bytes over more connections.")
 
     def __post_init__(self) -> None:
         for setting in fields(self):

@@ -31,7 +31,7 @@ _MAX_PACE_ROUNDS = 2.0
 # Pairs take over after this many epochs without a group.
 _FALLBACK_EPOCH_COUNT = 2.5
 # A member above this multiple of its group's mean weight pushes half away, since uneven groups average fewer peers.
-_HEAVY_WEIGHT_RATIO = 1.6
+_HEAVY_WEIGHT_RATIO = 1.5
 _MAX_EARLY_REQUEST_COUNT = 128
 
 
@@ -79,6 +79,11 @@ class Groups:
         """Whether groups are doing this peer's mixing, so that it need not start pairwise exchanges."""
         is_recent = self._context.now - self._succeeded_at < _FALLBACK_EPOCH_COUNT * self.matchmaking.epoch_s
         return self._group is not None or (is_recent and self._is_eligible())
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether connections that look idle may be about to carry a roster or a stripe."""
+        return self._group is not None or self.matchmaking.is_searching or self.matchmaking.is_matching
 
     def start_round(self) -> None:
         self._has_started_round = True

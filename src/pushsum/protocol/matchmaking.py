@@ -3,7 +3,7 @@
 Each epoch ranks all addresses by a hash. A peer asks its best-ranked contact, which redirects it to a better one if
 it knows any, so the requests collect at the local minima. Each of those is a matchmaker for this epoch: it waits for a
 short window, splits its pool into groups and sends out the rosters. A pool that is still small halfway through the
-window is dissolved, and its members look elsewhere. Nothing here is saved, and a failure costs one epoch.
+window is dissolved, and its members ask random contacts for their matchmakers instead. Nothing here is saved, and a failure costs one epoch.
 """
 
 import math
@@ -16,7 +16,7 @@ import xxhash
 from pushsum.protocol import policy
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.context import Context
-from pushsum.protocol.membership import Membership
+from pushsum.protocol.membership import VIEW_SIZE, Membership
 from pushsum.protocol.messages import GroupAdmitted, GroupJoin, GroupRedirect, GroupRoster
 from pushsum.protocol.standing import Standing
 from pushsum.tensors import sketch
@@ -27,9 +27,11 @@ _WINDOW_FRACTION = 0.2
 _MAX_HOP_COUNT = 12
 _MAX_POOL_SIZE = 160
 _MIN_GROUP_SIZE = 3
-_SMALL_POOL_RATIO = 0.5
+_SMALL_POOL_RATIO = 0.55
 # The rounding errors of a stripe end up with its owner, divided by the owner's weight.
-_MIN_OWNER_WEIGHT_RATIO = 0.3
+_MIN_OWNER_WEIGHT_RATIO = 0.5
+# Each pair in a group costs a handshake and a dozen messages, which a stripe of this size outweighs.
+_MIN_AUTO_STRIPE_SIZE = 40_000
 _JOIN = "join"
 
 
@@ -67,6 +69,10 @@ class Matchmaking:
         self._search: _Search | None = None
         self._pool: _Pool | None = None
         self._checked_epoch = -1
+        self._max_group_size = context.settings.group_size
+        if context.settings.mixing == "auto":
+            size_limit = max(_MIN_GROUP_SIZE, context.state.schema.size // _MIN_AUTO_STRIPE_SIZE)
+            self._max_group_size = min(self._max_group_size, size_limit)
         # The addresses under which others know this peer.
         self._own_addresses = {context.address}
 
@@ -83,6 +89,10 @@ class Matchmaking:
     def is_searching(self) -> bool:
         return self._search is not None
 
+    @property
+    def is_matching(self) -> bool:
+        return self._pool is not None
+
     def get_time(self, epoch: int, window_fraction: float = 0.0) -> float:
         """Return the local time of a point in the formation window of `epoch`."""
         clock_time = (epoch + window_fraction * _WINDOW_FRACTION) * self.epoch_s
@@ -98,14 +108,12 @@ class Matchmaking:
 
     def handle_timer(self) -> None:
         epoch, search = self.epoch, self._search
-        if epoch != self._checked_epoch and (search or self._pool) and self._is_past(epoch, 0.5):
+        if epoch != self._checked_epoch and (search or self._pool) and self._is_late(epoch):
             self._checked_epoch = epoch
             self._dissolve_small_pool()
             if search is not None and search is self._search and not search.is_admitted:
                 self._exclude_and_ask_next(search)
-        if self._pool is not None and self._is_past(self._pool.epoch, 1.0):
-            pool, self._pool = self._pool, None
-            self._send_rosters(pool)
+        self._close_pool_if_due()
         if self._search is not None and self._is_past(self._search.join.epoch, 3.0):
             self._end_search()
 
@@ -116,19 +124,16 @@ class Matchmaking:
             self._standing.observe(join.profile)
         if len(self._own_addresses) < _MAX_HOP_COUNT:
             self._own_addresses.add(join.address)
-        best = self._find_best_address(join.epoch, join.excluded)
         if self._pool is not None and self._pool.epoch != join.epoch:
-            self.handle_timer()
-        is_full = self._pool is not None and len(self._pool.joins) >= _MAX_POOL_SIZE
-        if best is not None and _rank(join.epoch, best) < _rank(join.epoch, join.address):
-            self._reply(connection, GroupRedirect(join.epoch, best))
-        elif join.epoch != self.epoch or self._is_past(join.epoch, 1.0) or is_full or self._standing.is_leaf:
-            self._reply(connection, GroupRedirect(join.epoch, None))
-        else:
+            self._close_pool_if_due()
+        better_address = self._find_better_matchmaker(join)
+        if better_address is None and self._can_admit(join):
             self._pool = self._pool or _Pool(join.epoch)
             self._pool.joins[connection] = join
             self._reply(connection, GroupAdmitted(join.epoch))
             self._context.schedule(self._context.now)
+        else:
+            self._reply(connection, GroupRedirect(join.epoch, better_address))
 
     def handle_reply(self, connection: Connection | None, reply: GroupAdmitted | GroupRedirect | GroupRoster) -> None:
         search = self._search
@@ -156,10 +161,34 @@ class Matchmaking:
     def _is_past(self, epoch: int, window_fraction: float) -> bool:
         return self._context.is_due(self.get_time(epoch, window_fraction))
 
-    def _find_best_address(self, epoch: int, excluded: tuple[str, ...]) -> str | None:
+    def _is_late(self, epoch: int) -> bool:
+        """In the second half of the window, a new pool would stay small."""
+        return self._is_past(epoch, 0.5)
+
+    def _find_better_matchmaker(self, join: GroupJoin) -> str | None:
+        if not self._is_late(join.epoch):
+            best = self._find_best_address(join.epoch, join.excluded)
+            return best if best is not None and _rank(join.epoch, best) < _rank(join.epoch, join.address) else None
+        search = self._search
+        is_usable = search is not None and search.is_admitted and search.join.address not in join.excluded
+        return search.join.address if search is not None and is_usable and self._pool is None else None
+
+    def _can_admit(self, join: GroupJoin) -> bool:
+        if self._pool is None:
+            return join.epoch == self.epoch and not self._is_late(join.epoch) and not self._standing.is_leaf
+        return self._pool.epoch == join.epoch and len(self._pool.joins) < _MAX_POOL_SIZE
+
+    def _close_pool_if_due(self) -> None:
+        if self._pool is not None and self._is_past(self._pool.epoch, 1.0):
+            pool, self._pool = self._pool, None
+            self._send_rosters(pool)
+
+    def _get_candidates(self, excluded: tuple[str, ...]) -> list[str]:
         leaves = self._membership.get_leaf_addresses()
-        candidates = (each for each in self._membership.get_addresses() if each not in excluded and each not in leaves)
-        return min(candidates, key=lambda address: _rank(epoch, address), default=None)
+        return [each for each in self._membership.get_addresses() if each not in excluded and each not in leaves]
+
+    def _find_best_address(self, epoch: int, excluded: tuple[str, ...]) -> str | None:
+        return min(self._get_candidates(excluded), key=lambda address: _rank(epoch, address), default=None)
 
     def _exclude_and_ask_next(self, search: _Search) -> None:
         search.join = replace(search.join, excluded=(*search.join.excluded, search.join.address))
@@ -167,7 +196,10 @@ class Matchmaking:
 
     def _ask_next(self, search: _Search, address: str | None = None) -> None:
         epoch = search.join.epoch
-        address = address or self._find_best_address(epoch, search.join.excluded)
+        if address is None and not self._is_late(epoch):
+            address = self._find_best_address(epoch, search.join.excluded)
+        elif address is None and (candidates := self._get_candidates(search.join.excluded)):
+            address = self._context.rng.choice(candidates)
         if address is None or search.hop_count >= _MAX_HOP_COUNT or self._is_past(epoch, 1.0):
             self._end_search()
             return
@@ -196,7 +228,7 @@ class Matchmaking:
 
     def _dissolve_small_pool(self) -> None:
         pool = self._pool
-        expected_size = min(self._context.settings.group_size, self._membership.contact_count)
+        expected_size = min(self._max_group_size, len(self._get_candidates(())), VIEW_SIZE)
         if pool is not None and len(pool.joins) < _SMALL_POOL_RATIO * expected_size:
             self._pool = None
             for connection in pool.joins:
@@ -205,7 +237,7 @@ class Matchmaking:
     def _send_rosters(self, pool: _Pool) -> None:
         # Dealing the members of each previous group in turn keeps peers that already agree apart.
         members = sorted(pool.joins.items(), key=lambda item: (item[1].previous_group_id, item[1].profile.weight))
-        group_count = math.ceil(len(members) / self._context.settings.group_size)
+        group_count = math.ceil(len(members) / self._max_group_size)
         for index in range(group_count):
             self._send_roster(pool.epoch, dict(members[index::group_count]))
 

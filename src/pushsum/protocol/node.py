@@ -116,7 +116,8 @@ class Node:
         self.standing.start_round()
         self._rumors.start_round()
         self.adoption.start_round()
-        self.connections.close_idle()
+        if not self._groups.is_busy:
+            self.connections.close_idle()
         self._settlement.retry()
         partner = self.membership.start_round()
         if context.can_move_mass:

@@ -17,6 +17,8 @@ class Pace:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._round_started_at = context.now
+        # The first round starts at a random phase, so this is only a lower bound.
+        self._first_interval: float | None = None
         # Each estimate is the least of several samples: one pause, or one slow partner, does not make a peer slow.
         self._round_intervals: deque[float] = deque(maxlen=2)
         self._transfer_durations: deque[float] = deque(maxlen=3)
@@ -25,7 +27,8 @@ class Pace:
 
     @property
     def rounds(self) -> float:
-        interval = min(self._round_intervals, default=self._get_rounds_since(self._round_started_at))
+        provisional_interval = max(self._first_interval or 0.0, self._get_rounds_since(self._round_started_at))
+        interval = min(self._round_intervals, default=provisional_interval)
         return max(1.0, interval, self.transfer_rounds)
 
     @property
@@ -38,9 +41,10 @@ class Pace:
         return self._remembers_partner() and self.rounds >= _SLOW_FACTOR * self._fastest_partner_rounds
 
     def start_round(self) -> None:
-        # The first round starts at a random phase, so a short first interval says nothing.
         interval = self._get_rounds_since(self._round_started_at)
-        if self._round_intervals or interval > 1:
+        if self._first_interval is None:
+            self._first_interval = interval
+        else:
             self._round_intervals.append(interval)
         self._round_started_at = self._context.now
 

@@ -22,6 +22,7 @@ _MAX_CANDIDATE_COUNT = 4
 # A peer that nobody has pushed to for this long pulls. Such peers are what keeps the worst error high.
 _PULL_AGE_ROUNDS = 3
 _LIGHT_WEIGHT_RATIO = 0.02
+_REFRESH_PACE_FRACTION = 0.5
 _REQUEST = "request"
 
 
@@ -61,6 +62,8 @@ class Pairs:
         self._has_donated = False
         # Attempts that every candidate declined, each with the time of its one further try.
         self._retries: dict[Purpose, float] = {}
+        # The address of a leaf that has pulled -> when to refresh it unasked, halfway to its next pull.
+        self._refreshes: dict[str, float] = {}
 
     def start_round(self, preferred: Connection | None) -> None:
         context, standing = self._context, self._standing
@@ -94,12 +97,21 @@ class Pairs:
             del self._retries[purpose]
             if not self._context.is_handing_over:
                 self._try_next(self._create_attempt(purpose, is_retry=True))
+        for address in [address for address, due_at in self._refreshes.items() if self._context.is_due(due_at)]:
+            del self._refreshes[address]
+            if not self._context.is_handing_over:
+                connection = self._connections.connect(address)
+                self._send_offer(connection, self._create_attempt(Purpose.DONATION), is_forced=True)
 
     def handle_request(self, connection: Connection, request: Request) -> None:
         self._observe(connection, request.profile)
         can_donate = self._can_send(request.profile) and not self._context.is_handing_over
         if can_donate and policy.wants_to_donate(self._standing, request):
             self._send_offer(connection, self._create_attempt(Purpose.DONATION), is_forced=True)
+            if request.profile.is_leaf and request.profile.pace is not None and connection.address is not None:
+                due_at = self._context.now + _REFRESH_PACE_FRACTION * request.profile.pace * self._context.period_s
+                self._refreshes[connection.address] = due_at
+                self._context.schedule(due_at)
         else:
             self._decline(connection, 0)
 

@@ -21,12 +21,15 @@ _STALE_WEIGHT_DIVISOR = 8
 _HEIR_WEIGHT_CAP = 4
 # A peer takes a push only if it is this light relative to the sender, so weight flows to where it is missing.
 _MAX_RECEIVER_WEIGHT_RATIO = 0.7
+_MIN_LEAF_RECEIVER_WEIGHT_RATIO = 0.7
 # What a leaf keeps and pulls, as a fraction of a fast peer's weight.
-_LEAF_WEIGHT_RATIO = 0.01
+_LEAF_WEIGHT_RATIO = 0.001
 # Lattice steps as fractions of the distance between two estimates. The fine step is for a share whose rounding error
 # no later exchange would soon average away, or whose receiver is far from the rest of the swarm.
 _STEP_RATIO = 0.5
 _FINE_STEP_RATIO = 1 / 32
+# What a leaf's push leaves behind disturbs the swarm again a whole slow period later, so it must be negligible.
+_LEAF_PUSH_STEP_RATIO = 1 / 256
 
 
 def wants_share(standing: Standing, offer: Offer, is_receiving: bool) -> bool:
@@ -38,8 +41,11 @@ def wants_share(standing: Standing, offer: Offer, is_receiving: bool) -> bool:
         return offer.is_forced or (is_light and not standing.is_leaf)
     if standing.is_leaf:
         return False
-    if offer.is_forced or sender.is_leaf:
+    if offer.is_forced:
         return True
+    # A leaf's pending mass moves a light receiver's estimate too far.
+    if sender.is_leaf:
+        return standing.weight >= _MIN_LEAF_RECEIVER_WEIGHT_RATIO * standing.mean_partner_weight
     return not is_receiving and standing.weight <= _MAX_RECEIVER_WEIGHT_RATIO * sender.weight
 
 
@@ -91,8 +97,10 @@ def compute_influence(standing: Standing, weight: int, receiver: Profile) -> flo
 
 
 def choose_step_ratio(standing: Standing, receiver: Profile) -> float:
+    if standing.is_leaf:
+        return _LEAF_PUSH_STEP_RATIO
     is_far = receiver.weight == 0 or standing.clock.is_too_old(receiver.mixed_at, standing.clock.mixed_at)
-    return _FINE_STEP_RATIO if is_far or standing.is_leaf or receiver.is_leaf else _STEP_RATIO
+    return _FINE_STEP_RATIO if is_far or receiver.is_leaf else _STEP_RATIO
 
 
 def estimate_spreads(distances: Float64Array, weights: Float64Array) -> Float64Array:

@@ -12,12 +12,12 @@ from pushsum.tensors import delta_codec, grid, mass
 
 # Steps as fractions of the group's spread, times the square root of its size. The mean of a group is itself off by
 # spread / sqrt(size), so much finer steps would be wasted.
-_UPLOAD_STEP_FACTOR = 2.0
-_RETURN_STEP_FACTOR = 2.0
+_UPLOAD_STEP_FACTOR = 2.5
+_RETURN_STEP_FACTOR = 2.2
 # Bounds the bits a value when an update has arrived since the spread was measured.
 _MAX_DISTANCE_IN_STEPS = 24
 # A member of average weight takes over 1 / (1 + this) of the rounding error that has accumulated with the owner.
-_ERROR_DIFFUSION_DAMPING = 3.0
+_ERROR_DIFFUSION_DAMPING = 2.0
 
 
 @dataclass(frozen=True, slots=True)
