@@ -3,7 +3,8 @@
 Each epoch ranks all addresses by a hash. A peer asks its best-ranked contact, which redirects it to a better one if
 it knows any, so the requests collect at the local minima. Each of those is a matchmaker for this epoch: it waits for a
 short window, splits its pool into groups and sends out the rosters. A pool that is still small halfway through the
-window is dissolved, and its members ask random contacts for their matchmakers instead. Nothing here is saved, and a failure costs one epoch.
+window is dissolved, and its members ask random contacts for their matchmakers instead. Nothing here is saved,
+and a failure costs one epoch.
 """
 
 import math
