@@ -4,6 +4,7 @@ import contextlib
 import logging
 import signal
 import socket
+import sys
 import tempfile
 from pathlib import Path
 
@@ -88,6 +89,8 @@ def command(
     # The trainer warns about every injected kill.
     logging.getLogger("pushsum.training").setLevel(logging.ERROR)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # Every client is a thread, and each system call would wait out the default 5 ms behind a busy one.
+    sys.setswitchinterval(2e-4)
     with contextlib.ExitStack() as stack:
         directory = output_directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="pushsum-run-")))
         history_path, summary_path = directory / "history.jsonl", directory / "summary.json.gz"

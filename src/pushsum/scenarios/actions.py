@@ -196,7 +196,7 @@ class ActionPerformer:
 
     def _inspect_disks(self, purpose: Literal["evidence", "inspect", "expect_convergence"]) -> None:
         estimates = self._call_running_peers(PeerSession.fetch_estimate) if purpose == "expect_convergence" else {}
-        with self._pause_peers(self._sessions.values()):
+        with self._context.disk_lock, self._pause_peers(self._sessions.values()):
             self._record_inspection(purpose, self._context.get_time_s(), estimates)
 
     def _record_inspection(self, purpose: Any, time_s: float, estimates: dict[int, Float64Array]) -> None:
@@ -235,7 +235,8 @@ class ActionPerformer:
         return [session for session in self._sessions.values() if session.state in states]
 
     def _read_disk(self, index: int) -> history.Disk:
-        return read_disk(index, self._cluster.get_data_directory(index), self._context.projection)
+        with self._context.disk_lock:
+            return read_disk(index, self._cluster.get_data_directory(index), self._context.projection)
 
     def _get_backup_directory(self, index: int) -> Path:
         return self._cluster.directory / "backups" / str(index)

@@ -14,19 +14,24 @@ from pushsum.scenarios.session import RunContext
 _MEASUREMENT_COUNT = 100
 # An audit reads every peer twice, which would disturb a larger swarm.
 _MAX_AUDITED_PEER_COUNT = 200
+_MAX_AUDIT_TIME_FRACTION = 0.1
 
 
 def monitor_cluster(cluster: Cluster, context: RunContext, *, has_all_peers: bool) -> None:
     """Record measurements until the run stops."""
     scenario = context.scenario
     period_s = max(2 * scenario.sample_period_s, scenario.duration_s / _MEASUREMENT_COUNT)
+    next_audit_s = 0.0
     while not context.stop_event.wait(period_s - context.get_time_s() % period_s):
         time_s = round(context.get_time_s() / period_s) * period_s
         series = _measure_resources(cluster)
         if losses := [context.losses[index] for index in cluster.get_running_indexes() if index in context.losses]:
             series |= {"loss": statistics.median(losses), "worst_loss": max(losses)}
-        if has_all_peers and scenario.peer_count <= _MAX_AUDITED_PEER_COUNT:
-            audit = cluster.audit()
+        if has_all_peers and scenario.peer_count <= _MAX_AUDITED_PEER_COUNT and time_s >= next_audit_s:
+            with context.disk_lock:
+                start_s = context.get_time_s()
+                audit = cluster.audit()
+            next_audit_s = start_s + (context.get_time_s() - start_s) / _MAX_AUDIT_TIME_FRACTION
             series |= {name: getattr(audit, name) for name in ("joined_weight", "live_weight", "departed_weight")}
             series["audit_mismatch_count"] = len(audit.mismatches) + (audit.weight_error != 0)
         context.writer.append_record(Measured(time_s=time_s, series=series))

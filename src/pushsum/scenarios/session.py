@@ -33,6 +33,9 @@ class RunContext:
     start_unix_time: float = math.inf
     # The latest held-out loss by peer index, if the clients train.
     losses: dict[int, float] = field(default_factory=dict)
+    # Held while replaying disks. A replay makes thousands of small reads, and each would wait for the GIL behind a
+    # concurrent one, which made inspections a hundred times slower.
+    disk_lock: threading.RLock = field(default_factory=threading.RLock)
     stop_event: threading.Event = field(default_factory=threading.Event)
 
     def get_time_s(self) -> float:
