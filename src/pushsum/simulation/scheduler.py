@@ -1,8 +1,12 @@
 """Simulated time. Events at equal times run in the order in which they were scheduled."""
 
 import heapq
+import re
 from collections.abc import Callable
 from typing import Any
+
+# Buffers are too long to read, and the address in a memoryview's repr differs between runs.
+_BUFFER_PATTERN = re.compile(r"<memory at 0x\w+>|\bb'(?:[^'\\]|\\.)*'|\bb\"(?:[^\"\\]|\\.)*\"")
 
 
 class Scheduler:
@@ -30,4 +34,4 @@ class Scheduler:
 
     def log_event(self, source: str, *details: object) -> None:
         if self.trace is not None:
-            self.trace(" ".join([f"{self.now:10.4f}", source, *map(str, details)]))
+            self.trace(_BUFFER_PATTERN.sub("<buffer>", " ".join([f"{self.now:10.4f}", source, *map(str, details)])))
