@@ -52,9 +52,12 @@ def wants_share(standing: Standing, offer: Offer, is_receiving: bool) -> bool:
 def wants_to_donate(standing: Standing, request: Request) -> bool:
     if standing.weight == 0:
         return False
-    # A leaf has little weight and an old estimate, but a peer with no weight at all may have no other donor.
+    # A leaf has little weight and an old estimate, but a peer that is stale or has no weight may have no other donor.
     if standing.is_leaf or standing.clock.is_stale:
-        return request.is_forced and (request.profile.weight == 0 or not standing.is_leaf)
+        is_cut_off = request.profile.weight == 0 or standing.clock.is_too_old(
+            request.profile.mixed_at, standing.clock.mixed_at
+        )
+        return request.is_forced and (is_cut_off or not standing.is_leaf)
     return request.is_forced or request.profile.is_leaf or standing.weight >= request.profile.weight
 
 

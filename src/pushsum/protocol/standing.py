@@ -25,7 +25,8 @@ class Standing:
 
     @property
     def is_leaf(self) -> bool:
-        return self.pace.is_slow
+        # Held mass is released in proportion to the peer's weight, which would take a leaf almost forever.
+        return self.pace.is_slow and not self._context.state.held
 
     @property
     def weight(self) -> float:

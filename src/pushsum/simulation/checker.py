@@ -78,6 +78,13 @@ class Version:
     # The incarnations that were found to have resumed an old disk.
     rollbacks: frozenset[int] = frozenset()
 
+    def includes(self, other: "Version") -> bool:
+        return (
+            self.staged_ids >= other.staged_ids
+            and self.committed_ids >= other.committed_ids
+            and self.credited_ids >= other.credited_ids
+        )
+
     @property
     def peer_id(self) -> int | None:
         return self.starts[0].incarnation if self.starts else None
@@ -107,8 +114,9 @@ class History:
     name: str
     member: Member
     versions: list[Version]
-    # The disk that this one is a copy of.
+    # The disk that this one is a copy of, and what it held then.
     source: "History | None" = None
+    source_version: Version | None = None
     acknowledged_receipts: dict[str, Receipt] = field(default_factory=dict)
 
     @property
@@ -138,7 +146,7 @@ class Checker:
     def add_copy(self, name: str, source: History, version: Version) -> History:
         """Track a restored backup or a clone that is about to start."""
         source.member.started_copy_count += 1
-        self.histories.append(History(name, source.member, [version], source))
+        self.histories.append(History(name, source.member, [version], source, version))
         return self.histories[-1]
 
     def check_step(self, history: History, batch: list[records.Record], state: PeerState) -> None:

@@ -127,7 +127,9 @@ def _is_provably_older(copy: History, original: History, spent_ids: frozenset[Sh
         return True
     copy_times = [time for incarnation, time in copy_starts.items() if incarnation not in original_starts]
     original_times = [time for incarnation, time in original_starts.items() if incarnation not in copy_starts]
-    return copy.source is original and max(original_times, default=0) < min(copy_times, default=0)
+    # A copy is ahead of its source if it has unsynced records that the source then lost with the power.
+    is_behind = copy.source is original and copy.source_version and original.current.includes(copy.source_version)
+    return bool(is_behind) and max(original_times, default=0) < min(copy_times, default=0)
 
 
 def _check_settlement(swarm: Swarm, due_share_ids: set[ShareId]) -> None:
