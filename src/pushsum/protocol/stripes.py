@@ -54,13 +54,16 @@ class Stripe:
         for weight, values in uploads:
             mass.add_difference(mean, values, 1.0, own_values, weight / total_weight)
         damping = _ERROR_DIFFUSION_DAMPING * (total_weight / (len(uploads) + 1)) ** 2
-        sizes, starts = np.diff(self.bounds), self.bounds[:-1]
-        error_mass = np.zeros(len(mean))
+        # Stripe-sized temporaries would cost more than the arithmetic, so everything happens in these two vectors.
+        correction, error_mass = np.empty(len(mean)), np.zeros(len(mean))
         for weight, values in uploads:
-            correction = mean - values
-            distances = np.sqrt(np.add.reduceat(np.square(correction), starts) / sizes)
+            correction[:] = values
+            np.subtract(mean, correction, out=correction)
+            distances = mass.compute_rms(correction, self.bounds)
             steps = np.maximum(_RETURN_STEP_FACTOR * self.mean_errors, distances / _MAX_DISTANCE_IN_STEPS)
-            compensated = correction - error_mass * (weight / (weight**2 + damping))
-            data, rounded = delta_codec.encode_deltas(compensated, self.bounds, steps)
+            absorbed_fraction = weight**2 / (weight**2 + damping)
+            mass.add_scaled(correction, error_mass, -absorbed_fraction / weight)
+            data, rounded = delta_codec.encode_deltas(correction, self.bounds, steps)
+            error_mass *= 1 - absorbed_fraction
             mass.add_difference(error_mass, rounded, 1.0, correction, weight)
             yield StripeContent(self.start, self.stop, weight, data)

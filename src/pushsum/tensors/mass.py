@@ -5,10 +5,11 @@ every machine. They work in cache-sized chunks and allocate nothing of the vecto
 """
 
 from collections.abc import Iterator
+from itertools import pairwise
 
 import numpy as np
 
-from pushsum.arrays import Array, Float32Array, Float64Array
+from pushsum.arrays import Array, Bounds, Float32Array, Float64Array
 
 _CHUNK_SIZE = 32_768
 _FLOAT32_MAX = float(np.finfo(np.float32).max)
@@ -56,6 +57,12 @@ def round_to_float32(values: Float64Array) -> Float32Array:
     result = np.empty(len(values), np.float32)
     np.clip(values, -_FLOAT32_MAX, _FLOAT32_MAX, out=result, casting="same_kind")
     return result
+
+
+def compute_rms(values: Float64Array, bounds: Bounds) -> Float64Array:
+    """Return each segment's root mean square. It is not bit-exact across machines, so no replayed record may use it."""
+    segments = (values[start:end] for start, end in pairwise(bounds))
+    return np.sqrt([np.einsum("i,i", segment, segment) / len(segment) for segment in segments])
 
 
 def compute_max_magnitude(values: Array) -> float:
