@@ -91,6 +91,5 @@ class Adoption:
         context.write(Adopted(values), sync=True)
         self._standing.record_mix(self._standing.clock.time, replaces_estimate=True)
         # The Hello on each open connection said that this peer had no weight.
-        for connection in self._connections:
-            self._connections.close(connection)
+        self._connections.close_all()
         self._membership.visit_anchors()

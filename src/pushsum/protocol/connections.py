@@ -146,6 +146,11 @@ class Connections:
             self._context.effects.closes.append(connection.connection_id)
             self.remove(connection, has_failed=has_failed)
 
+    def close_all(self) -> None:
+        """Make every partner read a new Hello."""
+        for connection in self:
+            self.close(connection)
+
     def remove(self, connection: Connection, *, has_failed: bool) -> None:
         """Forget a connection that the driver has already closed."""
         del self._by_id[connection.connection_id]

@@ -91,7 +91,7 @@ class Handover:
             return "no reachable peer has taken the mass"
         if self._transfers.is_receiving or self._transfers.is_sending:
             return "a transfer is still open"
-        if (counterparty := self._settlement.find_unsettled()) is not None:
+        if (counterparty := self._settlement.find_unsettled(is_permanent=self._is_permanent)) is not None:
             return f"a share is unsettled with peer {format_peer_id(counterparty.peer_id)} at {counterparty.address}"
         if self._is_permanent and self._has_mass():
             return "the last peer cannot leave"

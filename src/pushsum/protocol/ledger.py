@@ -98,6 +98,13 @@ class Ledger:
     def get_account(self, own_incarnation: int, other_incarnation: int) -> Account:
         return self.accounts.setdefault((own_incarnation, other_incarnation), Account())
 
+    def add_credit(self, own_incarnation: int, other_incarnation: int, weight: int) -> None:
+        depth = self.find_depth(own_incarnation)
+        if depth is not None and depth < self.retired_count:
+            self.retired_outflow -= weight
+        else:
+            self.get_account(own_incarnation, other_incarnation).credited += weight
+
     def compute_balance(self) -> int:
         inflow = sum(account.credited - account.debited for account in self.accounts.values())
         return self.joined_weight + inflow - self.retired_outflow

@@ -101,12 +101,15 @@ class Membership:
         self._view = {address: age + 1 for address, age in self._view.items()}
         oldest_round = self._round_count - _LEAF_MEMORY_ROUNDS
         self._leaves = {address: marked for address, marked in self._leaves.items() if marked > oldest_round}
-        is_full = len(self._view) > VIEW_SIZE * 3 // 4
+        is_full = self._is_full
         if not is_full or self._context.rng.random() < _LOST_RETRY_PROBABILITY:
             self._retry_lost(1 if self._view else _REUNION_RETRY_COUNT)
         if self._round_count % _ANCHOR_VISIT_PERIOD_ROUNDS == 0 and self._anchors and self._can_dial():
-            self._anchors.append(self._anchors.pop(0))
-            self._connect(self._anchors[-1])
+            anchor = self._anchors.pop(0)
+            # A seed that stayed everyone's anchor would be visited by the whole swarm.
+            if not (is_full and anchor in self._seeds):
+                self._anchors.append(anchor)
+                self._connect(anchor)
         if not is_full or self._round_count % _SAVE_PERIOD_ROUNDS == 0:
             self._save()
         connection = self._shuffle_with_oldest()
@@ -181,6 +184,10 @@ class Membership:
             self._own_addresses.add(address)
         self._save()
 
+    @property
+    def _is_full(self) -> bool:
+        return len(self._view) > VIEW_SIZE * 3 // 4
+
     def _remove(self, address: str) -> None:
         self._view.pop(address, None)
         if address in self._anchors:
@@ -210,9 +217,11 @@ class Membership:
         return None
 
     def _retry_lost(self, count: int) -> None:
+        # Every peer has the same seeds, so only those that lack contacts turn to them.
+        seeds = [] if self._is_full else [*self._seeds, *self._vacated_seeds]
         candidates = [
             address
-            for address in dict.fromkeys([*self._lost, *self._seeds, *self._vacated_seeds])
+            for address in dict.fromkeys([*self._lost, *seeds])
             if address not in self._view and not ((found := self._connections.find(address)) and found.waits)
         ]
         for address in self._context.rng.sample(candidates, min(count, len(candidates))):

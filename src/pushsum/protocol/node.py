@@ -15,7 +15,7 @@ from pushsum.protocol.groups import Groups
 from pushsum.protocol.handover import Handover
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.pairs import Pairs, Purpose
-from pushsum.protocol.records import AccountsRetired, PeerSighted, Started
+from pushsum.protocol.records import AccountsRetired, PeerSighted, Started, Thawed
 from pushsum.protocol.rumors import Rumors
 from pushsum.protocol.settlement import Settlement
 from pushsum.protocol.shares import Counterparty
@@ -118,6 +118,7 @@ class Node:
         self.adoption.start_round()
         if not self._groups.is_busy:
             self.connections.close_idle()
+        self._compact_ledger()
         self._settlement.retry()
         partner = self.membership.start_round()
         if context.can_move_mass:
@@ -149,9 +150,19 @@ class Node:
             depth = len(ledger.chain) - 1
             resumed = inheritance.archive_inheritance(context, state.compute_mass(), state.compute_weight(), depth)
         context.write(Started(context.rng.getrandbits(63), int(wall_time), resumed), sync=True)
-        in_use = {key[0] for key in state.outgoing} | {share.receiver_incarnation for share in state.incoming.values()}
-        while len(ledger.accounts) > MAX_ACCOUNT_COUNT and ledger.chain[ledger.retired_count].incarnation not in in_use:
+
+    def _compact_ledger(self) -> None:
+        """Bound the accounts. Only past incarnations can be retired, so a peer that never restarts starts new ones."""
+        context, ledger = self._context, self._context.state.ledger
+        if len(ledger.accounts) <= MAX_ACCOUNT_COUNT or not context.can_move_mass or context.is_handing_over:
+            return
+        # The previous incarnation stays, because an audit that is under way may have read its partners already.
+        if ledger.retired_count < len(ledger.chain) - 2:
             context.write(AccountsRetired(ledger.retired_count + 1))
+            return
+        self._start_incarnation(ledger.head.started_at)
+        context.write(Thawed(), sync=True)
+        self.connections.close_all()
 
     def _resume(self) -> None:
         """Settle what was open at the restart, and catch up without waiting for the next round."""

@@ -142,12 +142,17 @@ class Settlement:
                 retry.due_at = now + min(age_s / 2, _MAX_RETRY_PERIOD_ROUNDS * context.period_s)
                 self._reach(share)
 
-    def find_unsettled(self) -> Counterparty | None:
+    def find_unsettled(self, *, is_permanent: bool) -> Counterparty | None:
         """Return a peer with which a share must settle before a handover can finish."""
-        courtesy_start = self._context.now - _COURTESY_TIMEOUT_COUNT * self._connections.timeout_s
+        context = self._context
+        courtesy_start = context.now - _COURTESY_TIMEOUT_COUNT * self._connections.timeout_s
+        departure_time = self._standing.clock.time - context.settings.departure_timeout_s
         for share in self._iterate_open_shares():
             retry = self._retries.get(share.share_id)
-            if share.is_in_doubt or retry is None or retry.first_seen_at > courtesy_start:
+            sighting = context.state.ledger.sightings.get(share.counterparty.peer_id)
+            # A suspended peer keeps its disk, so it can still settle with a departed peer that returns.
+            must_settle = is_permanent or (sighting is not None and sighting.seen_at > departure_time)
+            if (share.is_in_doubt and must_settle) or retry is None or retry.first_seen_at > courtesy_start:
                 return share.counterparty
         return None
 

@@ -189,7 +189,7 @@ def _credit_share(state: PeerState, record: records.ShareCredited) -> None:
         state.holding.add_as_estimate(share_mass, share.weight)
     else:
         state.holding.add(share_mass, share.weight, keeps_estimate=record.mode == "defer")
-    state.ledger.get_account(share.receiver_incarnation, record.share_id[0]).credited += share.weight
+    state.ledger.add_credit(share.receiver_incarnation, record.share_id[0], share.weight)
     if record.inheritance is not None:
         state.ledger.head.late_credits.append(record.inheritance)
     state.ledger.head.sequence += 1

@@ -149,8 +149,7 @@ class Witness:
             to_float(owed_weight),
         )
         # Partners know this peer by its old id.
-        for connection in self._connections:
-            self._connections.close(connection)
+        self._connections.close_all()
 
     def _is_awaiting_verdict(self) -> bool:
         return any(_VERDICT in each.waits and each.address in self._unanswered for each in self._connections)

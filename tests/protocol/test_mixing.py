@@ -1,0 +1,115 @@
+"""Share policy: staleness, agreement, the byte budget and groups."""
+
+import pytest
+
+from pushsum.errors import StaleUpdateError
+from pushsum.protocol.messages import Payload, StripeUpload
+from tests.protocol.harness import create_swarm, stop_at
+
+
+def test_a_stale_peer_is_limited_visibly_and_its_mass_still_counts():
+    swarm = create_swarm("abcd", staleness_limit_rounds=8)
+    swarm.run_rounds(20)
+    base_round_index = swarm.get_status("d").round_index
+    swarm.submit_update("d", "before the absence", 5.0)
+    swarm.cut_power("d")
+    swarm.run_rounds(80)
+    held_weights, stale_shares = {}, []
+
+    def record_stale_share(sender, receiver, message):
+        held_weights[receiver] = swarm.get_status(receiver).weight
+        if isinstance(message, Payload) and sender == "d" and swarm.get_status("d").is_stale:
+            stale_shares.append(message.weight / 2**64 / held_weights[receiver])
+
+    swarm.intercept = record_stale_share
+    swarm.start("d")
+    swarm.run_rounds(1, until=lambda: swarm.cores["d"].phase == "active")
+    assert swarm.get_status("d").is_stale
+    assert not swarm.get_status("d").is_current
+    with pytest.raises(StaleUpdateError, match="staleness_limit_rounds is 8"):
+        swarm.submit_update("d", "on an old base", base_round_index=base_round_index)
+    swarm.run_rounds(50)
+    assert stale_shares
+    assert max(stale_shares) <= 1 / 8
+    assert swarm.get_total("stale_shares_limited") > 0
+    assert swarm.compute_error() < 1e-4
+
+
+def test_a_share_that_ages_while_staged_is_released_in_installments():
+    swarm = create_swarm("abc", staleness_limit_rounds=8)
+    sender, receiver = stop_at(swarm, "Commit")
+    swarm.isolated = {sender}
+    swarm.run_rounds(30)
+    swarm.isolated = set()
+    swarm.run_rounds(20, until=lambda: swarm.cores[receiver].state.held)
+    assert swarm.get_status(receiver).counters["stale_shares_limited"] == 1
+    swarm.run_rounds(60)
+    assert not swarm.cores[receiver].state.held
+    assert swarm.compute_drift() < 1e-12
+    assert swarm.compute_error() < 1e-4
+
+
+@pytest.mark.parametrize("mixing", ["pairs", "groups"])
+def test_peers_that_agree_send_no_payload_until_an_update(mixing):
+    swarm = create_swarm("abcdef", mixing=mixing)
+    swarm.run_rounds(60)
+    byte_count = swarm.get_total("payload_bytes_sent")
+    swarm.run_rounds(20)
+    assert swarm.get_total("payload_bytes_sent") == byte_count
+    assert all(swarm.get_status(name).is_current for name in swarm.cores)
+    receipt = swarm.submit_update("a", "new")
+    assert not swarm.cores["a"].has_mixed(receipt.update_index, swarm.now)
+    swarm.run_rounds(50)
+    assert swarm.cores["a"].has_mixed(receipt.update_index, swarm.now)
+    assert swarm.compute_error() < 1e-4
+
+
+def test_the_byte_budget_bounds_the_payloads():
+    swarm = create_swarm("ab", size=100_000, budget_bytes_per_parameter=0.05)
+    swarm.run_rounds(40)
+    # The budget of 40 rounds and a burst of 4, overdrawn by at most one share.
+    assert 150_000 < swarm.get_status("a").counters["payload_bytes_sent"] <= 44 * 5000 + 50_000
+
+
+def test_groups_converge_on_fewer_bytes_than_pairs():
+    byte_counts = {}
+    for mixing in ("pairs", "groups"):
+        swarm = create_swarm("abcdefghijkl", size=30_000, mixing=mixing)
+        for _ in range(60):
+            swarm.run_rounds(1)
+            if swarm.compute_error() < 1e-3:
+                byte_counts[mixing] = swarm.get_total("payload_bytes_sent")
+                break
+    assert byte_counts["groups"] < 0.8 * byte_counts["pairs"]
+
+
+def test_an_owner_goes_ahead_without_a_member_whose_uploads_fail():
+    swarm = create_swarm("abcdef", size=600, mixing="groups")
+    swarm.intercept = lambda sender, receiver, message: sender == "f" and isinstance(message, StripeUpload)
+    swarm.run_rounds(80)
+    assert swarm.get_total("groups_mixed") > 0
+    assert swarm.get_total("stripes_missed") > 0
+    assert swarm.compute_error() < 1e-3
+    assert swarm.audit().is_balanced
+
+
+def test_a_stripe_in_doubt_is_audited_and_settles_after_a_restart():
+    swarm = create_swarm("abcdef", size=600, mixing="groups")
+    owner, _ = stop_at(swarm, "StripeInvite")
+    swarm.isolated = set()
+    swarm.intercept = lambda sender, receiver, message: (sender, type(message).__name__) == (owner, "Commit")
+    swarm.run_rounds(
+        6,
+        until=lambda: any(
+            share.is_committed and not share.weight for share in swarm.cores[owner].state.outgoing.values()
+        ),
+    )
+    swarm.cut_power(owner)
+    disk = swarm.disks.pop(owner)
+    assert swarm.audit().in_doubt_share_count > 0
+    assert swarm.audit().is_balanced
+    swarm.disks[owner], swarm.intercept = disk, lambda *_: False
+    swarm.start(owner)
+    swarm.run_rounds(60)
+    assert swarm.compute_drift() < 1e-12
+    assert swarm.compute_error() < 1e-4

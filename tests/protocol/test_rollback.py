@@ -1,0 +1,119 @@
+"""Old disks, and the bounds on what a peer remembers."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from pushsum.errors import UpdateConflictError
+from pushsum.protocol import node, receipts
+from pushsum.protocol.lineage import Lineage, Link, find_fork
+from tests.protocol.harness import create_swarm, stop_at
+
+
+def restore_old_disk(swarm, name):
+    """Back up a disk, let it trade on, then overwrite it. Return the state that is lost."""
+    swarm.run_rounds(2)
+    backup = swarm.disks[name].copy()
+    swarm.run_rounds(3)
+    swarm.cut_power(name)
+    lost, swarm.disks[name] = swarm.disks[name].read_state(), backup
+    return lost
+
+
+def compute_remaining_target(swarm, lost):
+    mass = sum(weight * model for weight, model in swarm.contributions.values()) - lost.compute_mass()
+    return mass / (6.0 - lost.compute_weight() / 2**64)
+
+
+@pytest.mark.parametrize("are_witnesses_reachable", [True, False])
+def test_an_old_disk_spends_nothing_twice_and_keeps_its_new_update(are_witnesses_reachable):
+    swarm = create_swarm("abc")
+    lost = restore_old_disk(swarm, "a")
+    swarm.isolated = set() if are_witnesses_reachable else {"a"}
+    swarm.start("a")
+    assert not swarm.get_status("a").is_current
+    swarm.submit_update("a", "after the restore")
+    swarm.run_rounds(10)
+    assert swarm.get_status("a").rollback_count == are_witnesses_reachable
+    swarm.isolated = set()
+    swarm.run_rounds(40)
+    assert swarm.get_status("a").rollback_count == 1
+    assert swarm.audit().is_balanced
+    assert swarm.audit().departed_weight == lost.compute_weight() / 2**64
+    assert swarm.compute_error(compute_remaining_target(swarm, lost)) < 1e-4
+
+
+def test_a_late_objection_becomes_a_debt_that_is_paid():
+    swarm = create_swarm("abc")
+    lost = restore_old_disk(swarm, "a")
+    swarm.cut_power("b")
+    swarm.cut_power("c")
+    swarm.start("a")
+    swarm.add_peer("d", weight=0.001)
+    swarm.run_rounds(12)
+    assert swarm.get_status("a").rollback_count == 0
+    swarm.start("b")
+    swarm.start("c")
+    swarm.run_rounds(3, until=lambda: swarm.get_status("a").rollback_count)
+    assert swarm.audit().owed_weight > 0
+    swarm.run_rounds(60)
+    assert swarm.audit().owed_weight == 0
+    assert swarm.audit().is_balanced
+    swarm.contributions["lost"] = (-1.0, lost.compute_mass())
+    assert swarm.compute_drift() < 1e-12
+
+
+def test_a_whole_swarm_restarts_without_a_rollback():
+    swarm = create_swarm("abcd")
+    for _ in range(12):
+        swarm.run_rounds(0.7)
+        for name in "abcd":
+            swarm.cut_power(name)
+        for name in "abcd":
+            swarm.start(name)
+    swarm.run_rounds(40)
+    assert [swarm.get_status(name).rollback_count for name in "abcd"] == [0, 0, 0, 0]
+    assert swarm.compute_error() < 1e-4
+
+
+links = st.builds(Link, st.integers(0, 2), st.integers(0, 2), st.integers(0, 1))
+lineages = st.builds(Lineage, st.just(0), st.integers(0, 3), st.lists(links, min_size=1, max_size=3).map(tuple))
+
+
+@settings(derandomize=True, max_examples=500, deadline=None)
+@given(lineages, lineages)
+def test_at_most_one_side_of_a_fork_loses(first, second):
+    assert find_fork(first, second) is None or find_fork(second, first) is None
+
+
+def test_a_peer_that_never_restarts_compacts_its_accounts(monkeypatch):
+    monkeypatch.setattr(node, "MAX_ACCOUNT_COUNT", 2)
+    swarm = create_swarm("abcde")
+    # A share that stays in doubt is credited to an incarnation that has been retired meanwhile.
+    sender, _ = stop_at(swarm, "Commit")
+    swarm.isolated = {sender}
+    for index in range(60):
+        swarm.submit_update("abcde"[index % 5], str(index))
+        swarm.run_rounds(1)
+        assert swarm.audit().is_balanced
+    swarm.isolated = set()
+    swarm.run_rounds(60)
+    ledgers = [core.state.ledger for core in swarm.cores.values()]
+    assert all(ledger.retired_count and len(ledger.accounts) <= 12 and not ledger.rollback_count for ledger in ledgers)
+    assert (swarm.audit().live_weight, swarm.audit().departed_weight) == (15.0, 0.0)
+    assert swarm.compute_error() < 1e-4
+
+
+def test_an_update_whose_receipt_has_expired_does_not_apply_again(monkeypatch):
+    monkeypatch.setattr(receipts, "MAX_RECEIPT_COUNT", 4)
+    monkeypatch.setattr(receipts, "_EXPIRY_BATCH_SIZE", 2)
+    swarm = create_swarm("a")
+    for index in range(10):
+        swarm.submit_update("a", str(index))
+    swarm.cut_power("a")
+    swarm.start("a")
+    with pytest.raises(UpdateConflictError, match="expired"):
+        swarm.cores["a"].submit_update(np.ones(64), "0", swarm.now)
+    assert swarm.cores["a"].submit_update(np.ones(64), "9", swarm.now).update_index == 10
+    assert swarm.compute_drift() < 1e-12
