@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from pushsum.errors import InvalidInputError
-from pushsum.network.shaping import Shaping
+from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S, Shaping
 from pushsum.toml_files import parse_settings
 
 # The error that counts as converged.
@@ -19,6 +19,8 @@ _PHONE_PARAMETER_COUNT = 5_000_000
 _PHONE_ROUND_PERIOD_S = 10.0
 _PHONE_BANDWIDTH_BITS_PER_S = 20e6
 _PHONE_ROUND_TRIP_S = 0.05
+# With 10 ms pieces, emulating 1,000 links takes more than 32 cores. Longer pieces only add latency.
+_PIECE_DURATION_ROUNDS = 0.02
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,4 +75,5 @@ class BenchmarkConfig:
             return Shaping(slowdown)
         time_scale = self.round_period_s / _PHONE_ROUND_PERIOD_S
         bandwidth = _PHONE_BANDWIDTH_BITS_PER_S * self.parameter_count / _PHONE_PARAMETER_COUNT / time_scale
-        return Shaping(slowdown, bandwidth, _PHONE_ROUND_TRIP_S / 2 * time_scale)
+        piece_duration_s = max(DEFAULT_PIECE_DURATION_S, _PIECE_DURATION_ROUNDS * self.round_period_s)
+        return Shaping(slowdown, bandwidth, _PHONE_ROUND_TRIP_S / 2 * time_scale, piece_duration_s)

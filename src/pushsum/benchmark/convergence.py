@@ -29,12 +29,13 @@ def wait_for_convergence(
     """
     suspects, batch_size = list(swarm.indexes), 1
     while swarm.count_rounds_since(start_time) < swarm.config.max_rounds:
-        is_final_check = not suspects
+        is_final_check, check_time = not suspects, time.monotonic()
         samples = sample_errors(swarm, swarm.indexes if is_final_check else suspects[:batch_size])
         errors = {index: get_error(sample) for index, sample in samples.items()}
         failing = sorted((index for index in errors if not errors[index] <= ERROR_THRESHOLD), key=errors.__getitem__)
         suspects = failing[::-1] + suspects[batch_size:]
         if failing:
+            swarm.last_failure_time = check_time
             batch_size = 1
             is_distant = errors[suspects[0]] > 10 * ERROR_THRESHOLD
             swarm.sleep_rounds(_SLOW_POLL_PERIOD_ROUNDS if is_distant else _POLL_PERIOD_ROUNDS)
@@ -71,6 +72,7 @@ def measure_convergence(swarm: BenchmarkSwarm) -> Figures:
     submitted_usage = swarm.read_usage()
     samples = wait_for_convergence(swarm, start_time)
     rounds = tensor_rounds = swarm.count_rounds_since(start_time)
+    detection_rounds = swarm.count_rounds_since(max(start_time, swarm.last_failure_time))
     if max(sample.worst_tensor_error for sample in samples.values()) > ERROR_THRESHOLD:
         wait_for_convergence(swarm, start_time, attrgetter("worst_tensor_error"))
         tensor_rounds = swarm.count_rounds_since(start_time)
@@ -87,6 +89,8 @@ def measure_convergence(swarm: BenchmarkSwarm) -> Figures:
         "worst_tensor_rounds": tensor_rounds,
         "later_error": get_worst_error(later_samples),
         "later_worst_tensor_error": max(sample.worst_tensor_error for sample in later_samples.values()),
+        # The most by which `rounds` can overstate the time of convergence.
+        "detection_rounds": detection_rounds,
         "submit_rounds": submit_rounds,
         "pushes_per_peer": whole.compute_mean("values_sent") / config.parameter_count,
         "exchanges_per_peer": whole.compute_mean("shares_sent"),

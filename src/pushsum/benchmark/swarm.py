@@ -1,6 +1,7 @@
 """A cluster that runs one workload, and the target that it must reach."""
 
 import contextlib
+import dataclasses
 import math
 import random
 import time
@@ -31,6 +32,8 @@ class BenchmarkSwarm:
         # The peers that are members now.
         self.indexes: list[int] = []
         self.slow_indexes: set[int] = set()
+        # When a peer was last seen above the error threshold.
+        self.last_failure_time = -math.inf
         self._rng = random.Random(config.seed)
         self._next_index = 0
         self._update_count = 0
@@ -111,9 +114,7 @@ class BenchmarkSwarm:
             model=self.workload.get_model(index),
             weight=self.workload.get_weight(index),
             dial_only=is_dial_only,
-            slowdown=shaping.slowdown,
-            bandwidth_bits_per_s=shaping.bandwidth_bits_per_s,
-            delay_s=shaping.delay_s,
+            **dataclasses.asdict(shaping),
         )
         self.indexes.append(index)
 

@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import json
+import signal
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -86,6 +87,8 @@ def command(repeats: int, directory: Path | None, **options: Any) -> None:
     The exit code is 1 if a check fails.
     """
     config = BenchmarkConfig(**options)
+    # Unwinding deletes the data directories, which can take tens of gigabytes.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     results = [
         run_benchmark(
             dataclasses.replace(config, seed=config.seed + repeat_index),

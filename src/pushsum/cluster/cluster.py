@@ -24,7 +24,7 @@ from pushsum.cluster.ports import PortAllocator
 from pushsum.cluster.swarm_directory import issue_credentials, open_swarm
 from pushsum.errors import InvalidInputError, PeerStateError, PeerUnavailableError, PushsumError
 from pushsum.network.addresses import format_address, parse_address
-from pushsum.network.shaping import Shaping
+from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S, Shaping
 from pushsum.peer.client import Client
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
@@ -122,13 +122,14 @@ class Cluster:
         dial_only: bool = False,
         bandwidth_bits_per_s: float | None = None,
         delay_s: float = 0.0,
+        piece_duration_s: float = DEFAULT_PIECE_DURATION_S,
     ) -> None:
         """Start a peer and return once its join is saved. An existing data directory is resumed.
 
         A `dial_only` peer needs an earlier peer that listens. `Shaping` describes the link and `slowdown`.
         """
         _check_integer("index", index, 0)
-        shaping = Shaping(slowdown, bandwidth_bits_per_s, delay_s)
+        shaping = Shaping(slowdown, bandwidth_bits_per_s, delay_s, piece_duration_s)
         model = convert_to_arrays(model)
         peer = self._get_or_add_peer(index)
         with peer.lock:

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 
 from pushsum.errors import InvalidInputError
 
+DEFAULT_PIECE_DURATION_S = 0.01
+
 
 @dataclass(frozen=True, slots=True)
 class Shaping:
@@ -16,6 +18,9 @@ class Shaping:
     bandwidth_bits_per_s: float | None = None
     # One-way delay of everything that the peer sends.
     delay_s: float = 0.0
+    # The longest that one piece of a transfer occupies the link, and so the longest that it delays another connection.
+    # Each piece wakes both peers, so a machine with many peers needs longer ones.
+    piece_duration_s: float = DEFAULT_PIECE_DURATION_S
 
     def __post_init__(self) -> None:
         if not 1 <= self.slowdown < math.inf:
@@ -26,28 +31,29 @@ class Shaping:
             )
         if not 0 <= self.delay_s < math.inf:
             raise InvalidInputError(f"delay_s must be a non-negative finite number, got {self.delay_s!r}")
+        if not 0 < self.piece_duration_s < math.inf:
+            raise InvalidInputError(f"piece_duration_s must be a positive finite number, got {self.piece_duration_s!r}")
 
 
 class RateLimiter:
     """One direction of an emulated link. Connections take turns on it in pieces of `piece_size_bytes`."""
 
-    # The longest that one piece occupies the link, and so the longest that it delays another connection.
-    _PIECE_DURATION_S = 0.01
+    _MAX_CATCH_UP_S = 0.01
     _MIN_PIECE_SIZE_BYTES = 1024
 
-    def __init__(self, bytes_per_s: float) -> None:
+    def __init__(self, bytes_per_s: float, piece_duration_s: float = DEFAULT_PIECE_DURATION_S) -> None:
         self._bytes_per_s = bytes_per_s
         self._idle_time = 0.0
-        self.piece_size_bytes = max(self._MIN_PIECE_SIZE_BYTES, int(bytes_per_s * self._PIECE_DURATION_S))
+        self.piece_size_bytes = max(self._MIN_PIECE_SIZE_BYTES, int(bytes_per_s * piece_duration_s))
 
     def reserve_bytes(self, byte_count: int, now: float) -> float:
         """Return the time at which `byte_count` more bytes will have crossed the link."""
-        # A late timer may catch up by one piece; otherwise timer latency would lower the bandwidth.
-        self._idle_time = max(self._idle_time, now - self._PIECE_DURATION_S) + byte_count / self._bytes_per_s
+        # A late timer may catch up a little; otherwise timer latency would lower the bandwidth.
+        self._idle_time = max(self._idle_time, now - self._MAX_CATCH_UP_S) + byte_count / self._bytes_per_s
         return self._idle_time
 
 
 def create_rate_limiter(shaping: Shaping) -> RateLimiter | None:
     if shaping.bandwidth_bits_per_s is None:
         return None
-    return RateLimiter(shaping.bandwidth_bits_per_s / 8 / shaping.slowdown)
+    return RateLimiter(shaping.bandwidth_bits_per_s / 8 / shaping.slowdown, shaping.piece_duration_s)
