@@ -33,6 +33,8 @@ UpdateCallback = Callable[[Tensors, Receipt], None]
 
 _POLL_INTERVAL_ROUNDS = 0.1
 _MAX_READ_COUNT = 5
+# A leaf's step is many rounds old, and lands undiluted on a single partner.
+_LEAF_STEP_SCALE = 0.5
 _UNMIXED_STEP_FRACTION = 0.5
 # Training this many times `steps_per_update` without mixing makes the estimate as harmful as a stale one.
 _MAX_UNMIXED_INTERVAL_COUNT = 8
@@ -271,6 +273,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             scale = compute_step_scale(status.joined_weight, status.partner_joined_weights, settings.max_step_scale)
             # Steps pile up while the peer is unavailable, and should not outweigh the other peers' steps.
             scale /= max(1.0, (self.step_count - self._submitted_step_count) / settings.steps_per_update / 2)
+            scale *= _LEAF_STEP_SCALE if status.is_leaf else 1.0
         if status.is_leaf or self._is_cut_off():
             self._local_model.clear_drift()
         self._cycle_step_count = self._submitted_step_count = self.step_count
