@@ -43,7 +43,7 @@ class FaultyPeer:
         return getattr(self.peer, name)
 
     def submit_update(self, delta, *, base, **arguments):
-        base = dataclasses.replace(base, round_index=base.round_index - self.base_age_rounds)
+        base = base and dataclasses.replace(base, round_index=base.round_index - self.base_age_rounds)
         receipt = self.__getattr__("submit_update")(delta, base=base, **arguments)
         if self.loses_next_receipt:
             self.loses_next_receipt = False
@@ -167,8 +167,26 @@ def test_training_continues_when_the_only_partner_disappears(tmp_path, swarm):
         assert model["w"] == pytest.approx(20_000)
 
 
-def test_a_peer_back_from_a_long_absence_does_not_drag_the_swarm_back(tmp_path, swarm_factory):
-    swarm = swarm_factory(staleness_limit_rounds=10)
+def test_a_stale_peer_is_rebased_exactly_once(lone_peer):
+    class StalePeer(FaultyPeer):
+        def get_status(self):
+            return dataclasses.replace(self.peer.get_status(), is_stale=True, connection_count=1)
+
+        def fetch_partner_estimate(self, timeout_s):
+            return dataclasses.replace(self.peer.get_estimate(), tensors=create_model(50.0))
+
+    model = create_model()
+    trainer = Trainer(StalePeer(lone_peer), model, UNPACED)
+    take_steps(trainer, model, 5)
+    assert model["w"] == pytest.approx(50)
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(50)
+    take_steps(trainer, model, 5)
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(55)
+    assert trainer.counters["rebases"] == 1
+
+
+def test_a_peer_back_from_a_long_absence_hardly_drags_the_swarm_back(tmp_path, swarm_factory):
+    swarm = swarm_factory(round_period_s=0.25, staleness_limit_rounds=4)
     credentials = [swarm.enroll_device() for _ in range(3)]
 
     def open_peer(index, seeds):
@@ -178,19 +196,18 @@ def test_a_peer_back_from_a_long_absence_does_not_drag_the_swarm_back(tmp_path, 
     with open_peer(0, []) as first, open_peer(1, [first.address]) as second:
         with open_peer(2, [first.address]) as absent:
             absent.wait_for_estimate()
-            wait_until(lambda: absent.get_status().round_index > 3)
-        first.submit_update(create_model(100.0), update_id="progress", as_step=True)
-        resume_round = first.get_status().round_index + 40
+        first.submit_update(create_model(3.0), update_id="progress")
+        resume_round = first.get_status().round_index + 32
         wait_until(lambda: first.get_status().round_index > resume_round)
-        wait_until(lambda: np.allclose(first.get_estimate().tensors["w"], second.get_estimate().tensors["w"]))
-        swarm_values = first.get_estimate().tensors["w"]
+        swarm_value = second.get_estimate().tensors["w"][0]
+        updates = []
         with open_peer(2, [first.address]) as returned:
-            model = create_model()
-            trainer = Trainer(returned, model, TrainerSettings(mix_timeout_rounds=1000))
-            assert trainer.counters["rebases"] == 1
-            assert model["w"] == pytest.approx(swarm_values, rel=1e-3)
-            peers = (first, second, returned)
-            wait_until(lambda: all(np.allclose(p.get_estimate().tensors["w"], swarm_values, rtol=1e-3) for p in peers))
+            settings = TrainerSettings(mix_timeout_rounds=1000)
+            Trainer(returned, create_model(), settings, on_update=lambda *update: updates.append(update))
+    # Without a rebase the target is 1. The stale peer may send a few limited shares first, and their drag remains.
+    [(delta, receipt)] = updates
+    target = 1 + receipt.scale * delta["w"][0] / 3
+    assert abs(swarm_value - target) < (swarm_value - 1) / 2
 
 
 def test_peers_with_different_data_reach_the_weighted_optimum_and_their_receipts(tmp_path, swarm):
