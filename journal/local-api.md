@@ -54,5 +54,7 @@ partners. Times are medians in ms, and only comparisons within a row mean much.
 ## Wrong guesses
 
 - I first pluralized `_count` fields for Prometheus, which produced `pushsum_join_copys`. Metrics now keep the field's name.
+- I assumed that `connect` waits for room in the backlog, as it does for TCP. On a Unix socket with a timeout it fails at
+  once. A Python build whose `SOMAXCONN` is 128 showed it with 148 concurrent callers. `Client` now retries until its timeout.
 - I assumed that `typing.get_origin(NDArray[...])` is `np.ndarray` in every NumPy. It is not in 2.6, where no peer could be
   imported. Only a run on Python 3.13 found it, because Python 3.11 gets an older NumPy.

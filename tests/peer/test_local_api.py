@@ -188,6 +188,19 @@ def test_silent_or_dying_peer_is_unavailable(tmp_path, response):
         assert isinstance(call.exception(), PeerUnavailableError)
 
 
+def test_connecting_waits_while_the_backlog_is_full(tmp_path):
+    path = tmp_path / "api.sock"
+    with open_unix_listener(path) as listener, ThreadPoolExecutor(1) as executor:
+        listener.listen(0)
+        connect_unix_socket(path, 60).close()
+        with pytest.raises(TimeoutError):
+            connect_unix_socket(path, 0.05)
+        call = executor.submit(connect_unix_socket, path, 60)
+        listener.accept()[0].close()
+        with call.result() as connection:
+            assert connection.send(b"x") == 1
+
+
 def test_only_a_stale_socket_is_replaced(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with socket.socket(socket.AF_UNIX) as stale_socket:

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import socket
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from pushsum.errors import InvalidInputError
 # sockaddr_un holds 104 bytes on macOS and 108 on Linux, with the terminator.
 _MAX_ADDRESS_SIZE_BYTES = 103
 _PROBE_TIMEOUT_S = 1.0
+_CONNECT_RETRY_PERIOD_S = 0.01
 
 
 def connect_unix_socket(path: Path, timeout_s: float) -> socket.socket:
@@ -19,7 +21,7 @@ def connect_unix_socket(path: Path, timeout_s: float) -> socket.socket:
     try:
         connection.settimeout(timeout_s)
         with _open_address(path) as address:
-            connection.connect(address)
+            _connect_with_retries(connection, address, time.monotonic() + timeout_s)
     except BaseException:
         connection.close()
         raise
@@ -62,6 +64,18 @@ def open_unix_listener(path: Path) -> Iterator[socket.socket]:
         finally:
             # Before the listener closes: after that, the path may belong to a successor.
             path.unlink(missing_ok=True)
+
+
+def _connect_with_retries(connection: socket.socket, address: str, deadline: float) -> None:
+    """Unlike TCP, a Unix socket with a timeout fails at once while the listener's backlog is full."""
+    while True:
+        try:
+            connection.connect(address)
+            return
+        except BlockingIOError:
+            if time.monotonic() >= deadline:
+                raise TimeoutError("the listener accepts no connections") from None
+            time.sleep(_CONNECT_RETRY_PERIOD_S)
 
 
 @contextlib.contextmanager
