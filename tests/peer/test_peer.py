@@ -174,6 +174,22 @@ def test_suspend_hands_over_and_opening_again_resumes(open_peer, tmp_path):
     wait_for_average([partner, open_peer("phone", model=None)], 5.0)
 
 
+def test_a_join_is_known_to_the_seed_once_opening_returns(open_peer, monkeypatch):
+    monkeypatch.setattr("pushsum.peer.driver._FIRST_CONTACT_TIMEOUT_S", TIMEOUT_S)
+    seed = open_peer()
+    status = open_peer(weight=3.0, seeds=[seed.address]).get_status()
+    assert status.join_copy_count == 1
+    assert seed.get_ledger_report().joins[status.peer_id] == 3 * 2**64
+
+
+def test_a_listener_leaves_its_mass_to_a_dial_only_peer(open_peer):
+    listener = open_peer(value=1.0)
+    phone = open_peer(value=5.0, weight=3.0, listen=None, seeds=[listener.address])
+    listener.leave(timeout_s=TIMEOUT_S)
+    assert phone.get_status().weight == 4.0
+    wait_for_average([phone], 4.0)
+
+
 def test_adopting_peer_contributes_the_swarm_estimate(open_peer):
     first = open_peer(value=2.0)
     adopter = open_peer(value=100.0, weight=9.0, adopt=True, seeds=[first.address])

@@ -113,3 +113,17 @@ def test_a_stripe_in_doubt_is_audited_and_settles_after_a_restart():
     swarm.run_rounds(60)
     assert swarm.compute_drift() < 1e-12
     assert swarm.compute_error() < 1e-4
+
+
+def test_a_small_weight_does_not_magnify_an_update():
+    swarm = create_swarm("abc")
+    swarm.run_rounds(40)
+    swarm.isolated = {"a"}
+    # The weight of a peer that has just stopped being a leaf.
+    core = swarm.cores["a"]
+    core.state.holding.weight //= 1000
+    before = core.get_estimate(swarm.now).tensors["w"]
+    core.submit_update(before * 0 + 1, "update", swarm.now)
+    swarm.run_rounds(3)
+    assert (core.get_estimate(swarm.now).tensors["w"] == before).all()
+    assert core.state.holding.pending == pytest.approx(1.0)

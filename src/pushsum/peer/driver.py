@@ -38,6 +38,7 @@ T = TypeVar("T")
 # Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
 MAX_INLINE_PARAMETER_COUNT = 100_000
 _PROGRESS_PERIOD_ROUNDS = 0.1
+_FIRST_CONTACT_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -232,6 +233,12 @@ class PeerDriver:
             timeout_s,
             lambda core, now: f"no peer sent an estimate to adopt: {_describe_connectivity(core, now)}",
             timeout_name="join_timeout_s",
+        )
+        # Others should know of the join, and the peer how long it was away, before the application acts. A peer that
+        # reaches nobody opens all the same.
+        deadline = self._loop.time() + _FIRST_CONTACT_TIMEOUT_S
+        await self._batches.submit_call(
+            lambda core, now: PENDING if core.is_making_first_contact and now < deadline else None, deadline
         )
 
     async def _hand_over(self, timeout_s: float, *, is_permanent: bool) -> None:

@@ -18,6 +18,7 @@ class SwarmClock:
         self.origin = saved.clock_origin
         self._mixed_at = saved.mixed_at
         self._newest_partner_mixed_at = 0.0
+        self.has_heard_partner = False
 
     @property
     def time(self) -> float:
@@ -49,6 +50,7 @@ class SwarmClock:
     def observe(self, partner_time: float, partner_mixed_at: float) -> None:
         jump = max(0.0, partner_time - self.time)
         self._offset += jump
+        self.has_heard_partner = True
         if self.origin is None:
             self.origin, self._mixed_at = jump, self.time
         self._newest_partner_mixed_at = max(self._newest_partner_mixed_at, partner_mixed_at)

@@ -53,6 +53,14 @@ class PeerCore:
             return "joining"
         return self._node.handover.phase or ("frozen" if self._context.is_frozen else "active")
 
+    @property
+    def is_making_first_contact(self) -> bool:
+        """True while dials are open that may yet copy a new peer's join, or tell a restarted one the swarm's time."""
+        ledger, node = self.state.ledger, self._node
+        is_new = len(ledger.chain) == 1 and ledger.joined_weight > 0
+        has_contact = bool(ledger.join_holders) if is_new else node.standing.clock.has_heard_partner
+        return not has_contact and any(connection.waits for connection in node.connections)
+
     def take_effects(self) -> Effects:
         effects, self._context.effects = self._context.effects, Effects()
         return effects

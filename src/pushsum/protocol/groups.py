@@ -136,7 +136,7 @@ class Groups:
     def _is_eligible(self) -> bool:
         context, standing = self._context, self._standing
         is_fast = standing.pace.rounds < _MAX_PACE_ROUNDS and standing.pace.transfer_rounds < _MAX_TRANSFER_ROUNDS
-        has_weight = standing.weight > 0 and not context.state.compute_owed_weight()
+        has_weight = not standing.defers_mass and not context.state.compute_owed_weight()
         is_active = context.can_move_mass and not context.is_handing_over and not standing.clock.is_stale
         return is_active and is_fast and has_weight and self._membership.contact_count >= _MIN_CONTACT_COUNT
 

@@ -112,7 +112,7 @@ class Handover:
     def _deposit_records(self) -> None:
         if any(_DEPOSIT in each.waits and not self._connections.is_unresponsive(each) for each in self._connections):
             return
-        connection = self._membership.choose_partner(())
+        connection = self._membership.choose_partner(()) or self._membership.choose_dial_only_partner()
         if connection is not None:
             ledger = self._context.state.ledger
             joins = ledger.joins | ({ledger.peer_id: ledger.joined_weight} if ledger.joined_weight else {})

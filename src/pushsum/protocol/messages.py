@@ -23,8 +23,8 @@ class Profile:
     # Seconds on the swarm clock, now and when the sender last mixed.
     clock: float
     mixed_at: float
-    # Rounds that the sender takes for one exchange; at least 1. None if it is dial-only: a leaf starts all its
-    # exchanges itself, so a peer that it cannot dial must not make it one.
+    # Rounds that the sender takes for one exchange; at least 1. None before it has measured that, or if it is
+    # dial-only: a peer that a leaf cannot dial must not make it one.
     pace: float | None
     is_leaf: bool
 

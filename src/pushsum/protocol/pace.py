@@ -32,6 +32,10 @@ class Pace:
         return max(1.0, interval, self.transfer_rounds)
 
     @property
+    def is_measured(self) -> bool:
+        return bool(self._round_intervals)
+
+    @property
     def transfer_rounds(self) -> float:
         """The rounds that it takes to send a typical share, or 0 before that is known."""
         return min(self._transfer_durations) if len(self._transfer_durations) > 1 else 0.0

@@ -71,17 +71,12 @@ class Pairs:
             return
         is_behind = standing.clock.age_rounds > _PULL_AGE_ROUNDS * standing.pace.rounds or not standing.has_caught_up
         is_light = standing.weight < _LIGHT_WEIGHT_RATIO * standing.mean_partner_weight
-        if (
-            is_behind
-            or is_light
-            or standing.is_leaf
-            or standing.clock.is_stale
-            or context.address is None
-            or self._needs_weight()
-        ):
+        lacks_weight = is_light or standing.defers_mass or self._needs_weight()
+        if is_behind or lacks_weight or standing.clock.is_stale or context.address is None:
             self.start(Purpose.PULL)
         # A donation was this round's push.
-        if standing.weight > 0 and not self._has_donated and self._transfers.budget.has_room:
+        has_share = standing.weight > 0 and (standing.is_leaf or context.state.holding.pending is None)
+        if has_share and not self._has_donated and self._transfers.budget.has_room:
             self.start(Purpose.PUSH, preferred)
         self._has_donated = False
 
@@ -203,6 +198,8 @@ class Pairs:
         # Only for a push is a leaf worse than no partner.
         if connection is None and attempt.purpose is not Purpose.PUSH:
             connection = self._membership.choose_partner(attempt.tried)
+        if connection is None and attempt.purpose is Purpose.HANDOVER and None not in attempt.tried:
+            connection = self._membership.choose_dial_only_partner()
         if connection is None:
             return False
         attempt.tried.add(connection.address)

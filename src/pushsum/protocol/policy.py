@@ -64,6 +64,10 @@ def wants_to_donate(standing: Standing, request: Request) -> bool:
 def choose_share_weight(context: Context, standing: Standing, receiver: Profile) -> int:
     free_weight = context.state.compute_free_weight()
     leaf_weight = min(free_weight // 2, int(_LEAF_WEIGHT_RATIO * standing.mean_partner_weight * UNITS_PER_WEIGHT))
+    # Pending mass leaves with the share. Only a leaf sends it, and only to a peer heavy enough to absorb it.
+    can_absorb = standing.is_leaf and receiver.weight + to_float(free_weight) >= standing.min_mixing_weight
+    if context.state.holding.pending is not None and not can_absorb and receiver.weight > 0:
+        return 0
     weight = free_weight // 2
     if receiver.is_leaf:
         weight = leaf_weight
@@ -114,7 +118,7 @@ def estimate_spreads(distances: Float64Array, weights: Float64Array) -> Float64A
 
 
 def choose_credit_mode(holding: Holding, standing: Standing, share: IncomingShare) -> str:
-    if share.weight == 0 and (holding.weight == 0 or standing.is_leaf):
+    if share.weight == 0 and standing.defers_mass:
         return "defer"
     is_stale = standing.clock.is_too_old(share.mixed_at, standing.clock.mixed_at)
     if is_stale and holding.weight and share.weight > holding.weight // _STALE_WEIGHT_DIVISOR:
@@ -123,9 +127,8 @@ def choose_credit_mode(holding: Holding, standing: Standing, share: IncomingShar
 
 
 def merge_pending_if_safe(context: Context, standing: Standing) -> None:
-    """A leaf's small weight would magnify its pending mass, which instead leaves with its next push."""
     holding = context.state.holding
-    if holding.pending is not None and holding.weight and not standing.is_leaf and not context.is_handing_over:
+    if holding.pending is not None and not standing.defers_mass and not context.is_handing_over:
         context.write(PendingMerged())
 
 

@@ -11,6 +11,7 @@ _PARTNER_WEIGHT_GAIN = 0.125
 # The mean joined weight is a consensus that leaks toward each active peer's own, so it forgets absent peers.
 _CONSENSUS_GAIN = 0.25
 _LEAK_PER_ROUND = 0.02
+_MIN_MIXING_WEIGHT_RATIO = 0.05
 
 
 class Standing:
@@ -29,6 +30,15 @@ class Standing:
         return self.pace.is_slow and not self._context.state.held
 
     @property
+    def defers_mass(self) -> bool:
+        """Whether mass without weight must stay pending, because the peer's small weight would magnify it."""
+        return self.is_leaf or self.weight < self.min_mixing_weight
+
+    @property
+    def min_mixing_weight(self) -> float:
+        return _MIN_MIXING_WEIGHT_RATIO * min(self.mean_partner_weight, to_float(self._context.state.joined_weight))
+
+    @property
     def weight(self) -> float:
         return to_float(self._context.state.compute_free_weight())
 
@@ -42,7 +52,8 @@ class Standing:
         return self.has_caught_up and is_recent and not self._context.is_frozen
 
     def build_profile(self) -> Profile:
-        pace = None if self._context.address is None else self.pace.rounds
+        is_comparable = self._context.address is not None and (self.pace.is_measured or self.is_leaf)
+        pace = self.pace.rounds if is_comparable else None
         return Profile(self.weight, self.mean_joined_weight, self.clock.time, self.clock.mixed_at, pace, self.is_leaf)
 
     def observe(self, profile: Profile) -> None:

@@ -38,7 +38,7 @@ def save_update(
         raise PeerStateError("the peer takes no updates while it is joining or handing over its mass")
     round_index = standing.clock.round_index
     _check_limits(context, delta, 0 if base_round_index is None else round_index - base_round_index)
-    is_pending = standing.is_leaf or state.holding.weight == 0
+    is_pending = standing.defers_mass
     mixing_weight = standing.mean_partner_weight if is_pending else to_float(state.holding.weight)
     scale = mixing_weight / to_float(state.joined_weight) if as_step else 1.0
     receipt = Receipt(update_id, state.receipts.count + 1, round_index, scale, digest)
