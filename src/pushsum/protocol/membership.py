@@ -45,8 +45,9 @@ class Membership:
         self._anchors = list(saved.anchors)
         self._lost = list(saved.lost)
         self._sent_addresses: list[str] = []
-        # Address -> the round in which that peer last said that it was a leaf.
-        self._leaves: dict[str | None, int] = {}
+        # Address -> when that peer last said that it was a leaf. Marks expire by time, not by this peer's own rounds:
+        # two slow peers that avoid each other would otherwise take hundreds of rounds to learn of a change.
+        self._leaves: dict[str | None, float] = {}
         self._round_count = 0
         self._dial_credit = float(_MAX_DIAL_BURST)
         self._dial_credit_at = context.now
@@ -73,7 +74,7 @@ class Membership:
 
     def mark_leaf(self, address: str | None, *, is_leaf: bool) -> None:
         if is_leaf:
-            self._leaves[address] = self._round_count
+            self._leaves[address] = self._context.now
         else:
             self._leaves.pop(address, None)
 
@@ -109,8 +110,8 @@ class Membership:
         """Shuffle with the oldest contact, and return the connection so that an exchange can share it."""
         self._round_count += 1
         self._view = {address: age + 1 for address, age in self._view.items()}
-        oldest_round = self._round_count - _LEAF_MEMORY_ROUNDS
-        self._leaves = {address: marked for address, marked in self._leaves.items() if marked > oldest_round}
+        cutoff = self._context.now - _LEAF_MEMORY_ROUNDS * self._context.period_s
+        self._leaves = {address: marked_at for address, marked_at in self._leaves.items() if marked_at > cutoff}
         is_full = self._is_full
         if not is_full or self._context.rng.random() < _LOST_RETRY_PROBABILITY:
             self._retry_lost(1 if self._view else _REUNION_RETRY_COUNT)
