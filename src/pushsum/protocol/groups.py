@@ -87,6 +87,9 @@ class Groups:
 
     def start_round(self) -> None:
         self._has_started_round = True
+        if self._group is not None:
+            self._group.member.drop_unawaited_uploads()
+            self._advance()
         # A jump of the swarm clock moves the start of the next epoch.
         self._join_if_due()
 

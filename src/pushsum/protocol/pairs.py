@@ -115,7 +115,7 @@ class Pairs:
         self._observe(connection, offer.profile)
         if offer.answers_request:
             self._end_attempt(connection, 0)
-        is_possible = self._can_receive() and transfers.is_new(connection, offer.number)
+        is_possible = self._can_receive(offer) and transfers.is_new(connection, offer.number)
         if not is_possible or not policy.wants_share(standing, offer, transfers.is_receiving):
             self._decline(connection, offer.number)
             return
@@ -248,8 +248,11 @@ class Pairs:
         transfers = self._transfers
         return self._context.can_move_mass and is_weight_free and transfers.can_send and transfers.budget.has_room
 
-    def _can_receive(self) -> bool:
+    def _can_receive(self, offer: Offer) -> bool:
         context = self._context
         # A leaver that is in debt needs weight to pay with.
         is_refusing = context.is_handing_over and not context.state.compute_owed_weight()
-        return context.can_move_mass and not is_refusing and self._transfers.can_receive
+        # Light partners must not fill all the slots of the only peer to which a heavy one can push.
+        is_urgent = offer.is_forced and offer.profile.weight * _LIGHT_WEIGHT_RATIO > self._standing.weight
+        has_slot = self._transfers.has_spare_slot if is_urgent else self._transfers.can_receive
+        return context.can_move_mass and not is_refusing and has_slot

@@ -134,13 +134,16 @@ class Settlement:
         expiry_s = max(context.settings.departure_timeout_s, _MIN_EXPIRY_ROUNDS * context.period_s)
         self._expire_dormant_shares(expiry_s)
         retries, self._retries = self._retries, {}
+        # Other traffic on a connection extends its waits, so an awaited reply is trusted for only one timeout.
         awaited = {key for connection in self._connections for key in connection.waits}
         for share in list(self._iterate_open_shares()):
             retry = self._retries[share.share_id] = retries.get(share.share_id) or _Retry(now, now)
             age_s = now - retry.first_seen_at
             if not share.is_in_doubt and age_s > expiry_s:
                 context.write(ShareClosed(share.share_id))
-            elif share.share_id not in awaited and (is_urgent or now >= retry.due_at):
+            elif (share.share_id not in awaited or age_s > self._connections.timeout_s) and (
+                is_urgent or now >= retry.due_at
+            ):
                 retry.due_at = now + min(age_s / 2, _MAX_RETRY_PERIOD_ROUNDS * context.period_s)
                 self._reach(share)
 

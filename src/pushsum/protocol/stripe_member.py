@@ -88,6 +88,10 @@ class StripeMember:
     def handle_closed(self, connection: Connection) -> None:
         self._uploads.pop(connection, None)
 
+    def drop_unawaited_uploads(self) -> None:
+        """Forget corrections that a restarted owner settled on another connection. No timeout would end them."""
+        self._uploads = {connection: upload for connection, upload in self._uploads.items() if connection.waits}
+
     def give_up_requests(self) -> None:
         """Stop waiting for owners that have not made contact."""
         self._unrequested.clear()

@@ -71,6 +71,10 @@ class Transfers:
     def can_receive(self) -> bool:
         return self._has_room(self._inbound)
 
+    @property
+    def has_spare_slot(self) -> bool:
+        return self._has_room(self._inbound, _MAX_PROGRESSING_COUNT + 1)
+
     def allocate_number(self) -> int:
         self._last_number += 1
         return self._last_number
@@ -187,7 +191,9 @@ class Transfers:
         transfer.byte_count += byte_count
         self.budget.spend(byte_count)
 
-    def _has_room(self, transfers: dict[ShareId, _Transfer]) -> bool:
+    def _has_room(
+        self, transfers: dict[ShareId, _Transfer], max_progressing_count: int = _MAX_PROGRESSING_COUNT
+    ) -> bool:
         connections = [transfer.connection for transfer in transfers.values() if not transfer.is_stripe]
         progressing_count = sum(not self._connections.is_unresponsive(connection) for connection in connections)
-        return len(connections) < _MAX_OPEN_COUNT and progressing_count < _MAX_PROGRESSING_COUNT
+        return len(connections) < _MAX_OPEN_COUNT and progressing_count < max_progressing_count
