@@ -38,7 +38,11 @@ def create_pool(task, job_count):
 
 
 def group_into_rounds(intervals, duration_s):
-    """Return the authors of each FedAvg round. A round lasts as long as the fast peers' mean update interval."""
+    """Return the authors of each FedAvg round.
+
+    A round lasts as long as the fast peers' mean update interval. Each author's intervals are spread evenly over the
+    rounds, which favors FedAvg: it sees no long absence, and no round with few participants.
+    """
     times_by_author = defaultdict(list)
     for time_s, author, is_slow in sorted(intervals):
         if not is_slow:
@@ -47,9 +51,10 @@ def group_into_rounds(intervals, duration_s):
     # Longer gaps are absences.
     round_count = round(duration_s / gaps_s[gaps_s < 5 * np.median(gaps_s)].mean())
     rounds = [[] for _ in range(round_count)]
-    for time_s, author, _ in intervals:
-        if time_s <= duration_s:
-            rounds[int(time_s / duration_s * (round_count - 1e-9))].append(author)
+    rng = np.random.default_rng(0)
+    for author, count in Counter(author for time_s, author, _ in intervals if time_s <= duration_s).items():
+        for position in (np.arange(count) + rng.random()) / count:
+            rounds[int(position * round_count)].append(author)
     return rounds
 
 
