@@ -32,8 +32,9 @@ def take_steps(trainer, model, step_count, step_size=1.0):
 
 
 class FaultyPeer:
-    def __init__(self, peer):
+    def __init__(self, peer, **status_overrides):
         self.peer = peer
+        self.status_overrides = status_overrides
         self.is_down = self.loses_next_receipt = False
         self.base_age_rounds = 0
 
@@ -41,6 +42,9 @@ class FaultyPeer:
         if self.is_down:
             raise PeerUnavailableError("injected outage")
         return getattr(self.peer, name)
+
+    def get_status(self):
+        return dataclasses.replace(self.__getattr__("get_status")(), **self.status_overrides)
 
     def submit_update(self, delta, *, base, **arguments):
         base = base and dataclasses.replace(base, round_index=base.round_index - self.base_age_rounds)
@@ -97,8 +101,15 @@ def test_an_update_whose_receipt_was_lost_applies_once(lone_peer):
     assert lone_peer.get_estimate().tensors["w"] == pytest.approx(28)
 
 
-def test_stale_progress_is_discarded_and_training_continues(lone_peer):
+def test_a_lone_peers_progress_is_never_stale(lone_peer):
     peer, model = FaultyPeer(lone_peer), create_model()
+    peer.base_age_rounds = 41
+    take_steps(Trainer(peer, model, UNPACED), model, 5)
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(5)
+
+
+def test_stale_progress_is_discarded_and_training_continues(lone_peer):
+    peer, model = FaultyPeer(lone_peer, contact_count=1, rounds_since_mix=10), create_model()
     trainer = Trainer(peer, model, UNPACED)
     peer.base_age_rounds = 41
     take_steps(trainer, model, 5)
@@ -155,6 +166,31 @@ def test_a_new_peer_adopts_the_swarms_model(tmp_path, swarm):
         assert model["w"] == pytest.approx(2)
 
 
+def test_overlapped_steps_start_from_half_of_the_unmixed_step_and_lose_nothing(lone_peer):
+    peer, model = FaultyPeer(lone_peer, contact_count=1, mixed_update_index=0), create_model()
+    trainer = Trainer(peer, model, dataclasses.replace(UNPACED, overlap_threshold_rounds=0, drift_gain=0))
+    take_steps(trainer, model, 5)
+    assert model["w"] == pytest.approx(2.5)
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx(0)
+    peer.status_overrides["mixed_update_index"] = 10
+    take_steps(trainer, model, 5)
+    assert model["w"] == pytest.approx(10)
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx(10)
+
+
+def test_suspending_inside_the_with_block_hands_over_the_progress(tmp_path, swarm):
+    arguments = {"weight": 1.0, "listen": LISTEN}
+    model = create_model()
+    with Peer(tmp_path / "a", credentials=swarm.enroll_device(), model=create_model(), **arguments) as heir:
+        arguments |= {"credentials": swarm.enroll_device(), "seeds": [heir.address]}
+        with Trainer.join(tmp_path / "b", model, **arguments) as trainer:
+            model["w"] += 1
+            assert trainer.synchronize()
+            trainer.peer.suspend()
+        assert heir.get_status().weight == 2
+        assert heir.get_estimate().tensors["w"][0] > 0
+
+
 def test_training_continues_when_the_only_partner_disappears(tmp_path, swarm):
     arguments = {"model": create_model(), "weight": 1.0, "listen": LISTEN}
     with Peer(tmp_path / "a", credentials=swarm.enroll_device(), **arguments) as peer:
@@ -169,14 +205,11 @@ def test_training_continues_when_the_only_partner_disappears(tmp_path, swarm):
 
 def test_a_stale_peer_is_rebased_exactly_once(lone_peer):
     class StalePeer(FaultyPeer):
-        def get_status(self):
-            return dataclasses.replace(self.peer.get_status(), is_stale=True, connection_count=1)
-
         def fetch_partner_estimate(self, timeout_s):
             return dataclasses.replace(self.peer.get_estimate(), tensors=create_model(50.0))
 
     model = create_model()
-    trainer = Trainer(StalePeer(lone_peer), model, UNPACED)
+    trainer = Trainer(StalePeer(lone_peer, is_stale=True, connection_count=1, rounds_since_mix=100), model, UNPACED)
     take_steps(trainer, model, 5)
     assert model["w"] == pytest.approx(50)
     assert lone_peer.get_estimate().tensors["w"] == pytest.approx(50)

@@ -46,8 +46,8 @@ class _Update:
 
     delta: Tensors
     update_id: str
-    # None for a rebase, which is not a step and cannot be stale.
     base: Estimate | None
+    as_step: bool
     checkpoint: bytes
 
 
@@ -199,9 +199,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         if not self._is_alone():
             # Idle before the next steps, not after them, so that they start from the freshest estimate.
             time.sleep(max(0.0, self._next_update_time - training_duration_s - time.monotonic()))
+        is_overlapped = training_duration_s >= self.settings.overlap_threshold_rounds * period_s
         with self._tolerate_unavailable_peer():
             self._refresh_status()
-            is_overlapped = training_duration_s >= self.settings.overlap_threshold_rounds * period_s
             self._load_estimate(None if is_overlapped else self._wait_for_mix())
         self._training_start_time = time.monotonic()
 
@@ -264,7 +264,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
     def _submit_progress(self) -> bool:
         """Return False if the progress was discarded as outdated."""
-        if self._needs_rebase and self._status.connection_count and self._rebase():
+        # Both show that a partner is reachable; a peer learns that it is stale from one.
+        if self._needs_rebase and (self._status.is_stale or not self._is_cut_off()) and self._rebase():
             return False
         checkpoint = encode_checkpoint(self.step_count, self.user_state)
         status, settings = self._status, self.settings
@@ -280,7 +281,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         try:
             delta = self._local_model.take_step(scale, settings.drift_decay)
             self._last_step = delta, scale
-            return self._save_update(_Update(delta, _create_update_id(), self._base, checkpoint))
+            # With no other peer the estimate has not moved, so the base is never outdated.
+            base = None if self._is_alone() else self._base
+            return self._save_update(_Update(delta, _create_update_id(), base, True, checkpoint))
         except InvalidInputError:
             # The progress is non-finite or over max_update_norm. Undo it, so that the caller can carry on.
             self._reset_model(self.peer.get_estimate())
@@ -294,14 +297,14 @@ class BaseTrainer(abc.ABC, Generic[Model]):
                 update.delta,
                 update_id=update.update_id,
                 base=update.base,
-                as_step=update.base is not None,
+                as_step=update.as_step,
                 checkpoint=update.checkpoint,
             )
         except PeerUnavailableError:
             self._unsaved_update = update
             raise
         except StaleUpdateError as error:
-            logger.info("discarded the local progress: %s", error)
+            logger.warning("discarded the local progress: %s", error)
             self.counters["stale_updates"] += 1
             self._reset_model(self.peer.get_estimate())
             return False
@@ -313,9 +316,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
     def _load_estimate(self, estimate: Estimate | None = None) -> None:
         """Move the model by whatever mixing has changed, keeping the progress since the last update."""
-        if estimate is None:
-            self._refresh_status()
-            estimate = self.peer.get_estimate()
+        estimate = estimate or self.peer.get_estimate()
         if self._has_mixed():
             self._unmixed_receipt = None
             self._mixed_step_count = self._submitted_step_count
@@ -358,7 +359,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             # Scaled here, not by the peer: a share that arrives before the save is current, and needs no correction.
             scale = weight / self._status.joined_weight
             delta = self._local_model.compute_difference(partner.tensors, own.tensors, scale)
-            self._save_update(_Update(delta, _create_update_id(), None, checkpoint))
+            self._save_update(_Update(delta, _create_update_id(), None, False, checkpoint))
         except (PeerTimeoutError, InvalidInputError) as error:
             logger.info("skipped the rebase, so mixing alone updates the estimate: %s", error)
             return False
