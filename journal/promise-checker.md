@@ -56,3 +56,6 @@ With `fdatasync` removed from the store, the first real power cut failed the run
   took 78 s. Fewer cuts with a longer link delay break as many exchanges.
 - An exception in a client thread was only printed. A training run then had no updates at all and almost passed. Client
   errors now end the run.
+- When the original of a clone was lost, the checker assumed that the clone had replaced it, although the clone had long
+  been rolled back and only its disk had not been read yet. Seeds 6 and 8 of `everything.toml` failed with a negative
+  departed weight, while the audit was right. A copy now stays open until a disk of either peer shows a rollback.

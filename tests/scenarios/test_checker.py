@@ -138,6 +138,35 @@ def test_ambiguous_share_counts_whole_or_not_at_all(missing_fraction, is_accepte
     assert (accounting.reconcile_balance(balance, bounds).list_violations() == []) == is_accepted
 
 
+@pytest.mark.parametrize(
+    ("is_original_lost", "clone_units", "rollback_count", "is_accepted"),
+    [
+        (False, 0, 1, True),
+        (False, 2**64, 0, False),
+        (True, 0, 1, True),
+        (True, 2**64, 0, True),
+        (True, 2**64, 1, False),
+    ],
+)
+def test_clone_keeps_its_weight_only_in_place_of_a_lost_original(
+    is_original_lost, clone_units, rollback_count, is_accepted
+):
+    def create_disk(peer, units, rollback_count=0):
+        holdings = Amount(mass=np.array([units / 2**64]), weight_units=units)
+        return history.Disk(
+            peer=peer, holdings=holdings, staged={}, committed=[], last_receipt=None, rollback_count=rollback_count
+        )
+
+    book = accounting.ReceiptBook((0, 1))
+    book.add_join(history.Joined(peer=0, weight=1.0, model=np.ones(1)))
+    book.add_copy(history.DiskCopied(time_s=0, source_peer=0, disk=create_disk(1, 2**64)))
+    disks = [create_disk(1, clone_units, rollback_count), create_disk(0, 2**64)]
+    if is_original_lost:
+        book.add_lost_disk(disks.pop())
+    result = accounting.reconcile_balance(book.build_balance(disks), (0, 1))
+    assert (result.list_violations() == []) == is_accepted
+
+
 def test_accounting_imports_no_peer_code():
     tree = ast.parse(Path(accounting.__file__).read_text(encoding="utf-8"))
     packages = {

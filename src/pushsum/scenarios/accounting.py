@@ -137,6 +137,16 @@ def divide_norms(norms: Float64Array, reference: Float64Array, bounds: Bounds) -
     return norms / np.where(magnitudes > 0, magnitudes, 1.0)
 
 
+@dataclass(slots=True)
+class _Copy:
+    """A backup or clone whose mass exists twice until one of `peers` rolls back."""
+
+    disk: Disk
+    peers: set[int]
+    # Nobody has to object once either disk is lost, or if the overwritten disk's weight had not moved.
+    must_be_detected: bool
+
+
 class ReceiptBook:
     """Follows one machine's joins, updates and lost disks, in the order of its history."""
 
@@ -152,7 +162,7 @@ class ReceiptBook:
         self._unacknowledged: dict[int, UpdateSent] = {}
         self._last_receipts: dict[int, Receipt] = {}
         self._last_lost_disks: dict[int, Disk] = {}
-        self._undetected_copies: list[DiskCopied] = []
+        self._undetected_copies: list[_Copy] = []
         self._ambiguous: dict[str, Amount] = {}
 
     def add_join(self, record: Joined) -> None:
@@ -185,18 +195,21 @@ class ReceiptBook:
         self._last_receipts.pop(disk.peer, None)
         self._last_lost_disks[disk.peer] = disk
         self.lost += sum_disks([disk], self._bounds)
-        # A copy that is lost before anyone objects holds mass that is already counted once.
-        for copy in self._list_undetected_copies(disk.peer):
-            self.lost.holdings -= copy.disk.holdings
-            self._forget_copy(copy)
+        for copy in self._undetected_copies:
+            if disk.peer in copy.peers:
+                copy.peers.remove(disk.peer)
+                copy.must_be_detected = False
 
     def add_copy(self, record: DiskCopied) -> None:
         self._weights[record.disk.peer] = self._weights[record.source_peer]
         if record.disk.last_receipt:
             self._last_receipts[record.disk.peer] = record.disk.last_receipt
-        self._undetected_copies.append(record)
+        copy = _Copy(record.disk, {record.source_peer, record.disk.peer}, must_be_detected=True)
+        self._undetected_copies.append(copy)
         if record.disk.peer == record.source_peer:
-            self._ambiguous |= self._last_lost_disks[record.source_peer].staged
+            overwritten = self._last_lost_disks[record.source_peer]
+            copy.must_be_detected = overwritten.holdings.weight_units != record.disk.holdings.weight_units
+            self._ambiguous |= overwritten.staged
 
     def build_balance(self, disks: Sequence[Disk]) -> Balance:
         """Check `disks` against their receipts, and return the balance for them as the only live disks."""
@@ -206,24 +219,15 @@ class ReceiptBook:
         if self._undetected_copies:
             self._ambiguous |= {key: share for key, share in live.staged.items() if key in self.lost.committed}
         lost = self.lost.model_copy()
-        for copy in filter(self._is_up_to_date, self._undetected_copies):
-            lost.holdings -= copy.disk.holdings
+        for copy in self._undetected_copies:
+            if not copy.must_be_detected:
+                # The lost disk's mass lives on in the copy.
+                lost.holdings -= copy.disk.holdings
         return Balance(contributed=self.contributed, live=live, lost=lost, ambiguous=self._ambiguous)
 
     def has_undetected_copy(self) -> bool:
         """Return whether, at the last `build_balance`, an old copy still held mass that exists twice."""
-        return not all(map(self._is_up_to_date, self._undetected_copies))
-
-    def _is_up_to_date(self, copy: DiskCopied) -> bool:
-        """Return whether `copy` replaced a disk whose weight had not moved since, so that nobody has to object."""
-        overwritten = self._last_lost_disks.get(copy.disk.peer)
-        return overwritten is not None and overwritten.holdings.weight_units == copy.disk.holdings.weight_units
-
-    def _list_undetected_copies(self, peer: int) -> list[DiskCopied]:
-        return [copy for copy in self._undetected_copies if peer in (copy.source_peer, copy.disk.peer)]
-
-    def _forget_copy(self, copy: DiskCopied) -> None:
-        self._undetected_copies = [other for other in self._undetected_copies if other is not copy]
+        return any(copy.must_be_detected for copy in self._undetected_copies)
 
     def _check_disk(self, disk: Disk) -> None:
         update, receipt = self._unacknowledged.get(disk.peer), disk.last_receipt
@@ -234,6 +238,8 @@ class ReceiptBook:
             self.violations.append(
                 f"the last receipt on the disk of peer {disk.peer} is {receipt}, expected {expected}"
             )
-        for copy in self._list_undetected_copies(disk.peer):
-            if disk.rollback_count > copy.disk.rollback_count:
-                self._forget_copy(copy)
+        self._undetected_copies = [
+            copy
+            for copy in self._undetected_copies
+            if disk.peer not in copy.peers or disk.rollback_count <= copy.disk.rollback_count
+        ]
