@@ -207,6 +207,8 @@ class Groups:
         context.counters["groups_mixed"] += 1
         context.counters["group_members"] += group.roster.member_count
         self._record_success(group.update_count)
+        if not context.is_handing_over:
+            self._pairs.handle_group_mixed()
         if self._standing.weight > _HEAVY_WEIGHT_RATIO * group.roster.mean_weight and not context.is_handing_over:
             self._pairs.start(Purpose.PUSH)
 

@@ -23,6 +23,8 @@ _MAX_CANDIDATE_COUNT = 4
 _PULL_AGE_ROUNDS = 3
 _LIGHT_WEIGHT_RATIO = 0.02
 _REFRESH_PACE_FRACTION = 0.5
+# A donation to a leaf waits for the next group only if the last one ended this recently.
+_MAX_GROUP_AGE_ROUNDS = 4
 _REQUEST = "request"
 
 
@@ -40,6 +42,7 @@ class _Attempt:
     started_at: float
     sketch_seed: int
     may_retry: bool
+    was_deferred: bool = False
     tried: set[str | None] = field(default_factory=set)
 
 
@@ -64,6 +67,9 @@ class Pairs:
         self._retries: dict[Purpose, float] = {}
         # The address of a leaf that has pulled -> when to refresh it unasked, halfway to its next pull.
         self._refreshes: dict[str, float] = {}
+        # Addresses of leaves whose donation waits until a group has mixed this peer's last update.
+        self._deferred_leaves: list[str] = []
+        self._group_mixed_at = -float("inf")
 
     def start_round(self, preferred: Connection | None) -> None:
         context, standing = self._context, self._standing
@@ -97,6 +103,14 @@ class Pairs:
             if not self._context.is_handing_over:
                 connection = self._connections.connect(address)
                 self._send_offer(connection, self._create_attempt(Purpose.DONATION), is_forced=True)
+
+    def handle_group_mixed(self) -> None:
+        self._group_mixed_at = self._context.now
+        addresses, self._deferred_leaves = self._deferred_leaves, []
+        for address in addresses:
+            attempt = self._create_attempt(Purpose.DONATION)
+            attempt.was_deferred = True
+            self._send_offer(self._connections.connect(address), attempt, is_forced=True)
 
     def handle_request(self, connection: Connection, request: Request) -> None:
         self._observe(connection, request.profile)
@@ -164,7 +178,7 @@ class Pairs:
         context, standing, receiver = self._context, self._standing, accept.profile
         can_send = self._can_send(receiver) and not context.is_handing_over
         weight = policy.choose_share_weight(context, standing, receiver) if can_send else 0
-        if weight == 0:
+        if weight == 0 or self._defer_donation(connection, accept, attempt):
             self._connections.send(connection, Withdraw(accept.number))
             return
         if accept.sketch is None:
@@ -183,6 +197,18 @@ class Pairs:
         else:
             plan = LatticePlan(policy.choose_step_ratio(standing, receiver) * distances, attempt.sketch_seed)
             self._transfers.send(connection, accept.number, weight, plan, distances)
+
+    def _defer_donation(self, connection: Connection, accept: Accept, attempt: _Attempt) -> bool:
+        """A leaf takes a donation as its estimate, so it should not get one that holds an unmixed local update."""
+        context = self._context
+        has_unmixed_update = self._standing.mixed_update_index < context.state.receipts.count
+        is_group_due = context.now - self._group_mixed_at < _MAX_GROUP_AGE_ROUNDS * context.period_s
+        can_wait = accept.profile.is_leaf and not accept.needs_weight and not attempt.was_deferred
+        if not (has_unmixed_update and is_group_due and can_wait) or connection.address is None:
+            return False
+        if connection.address not in self._deferred_leaves:
+            self._deferred_leaves.append(connection.address)
+        return True
 
     def _create_attempt(self, purpose: Purpose, *, is_retry: bool = False) -> _Attempt:
         may_retry = not is_retry and purpose in (Purpose.PUSH, Purpose.PULL)
