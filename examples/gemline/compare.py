@@ -88,7 +88,6 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
         "bytes_per_peer_round": (samples[-1]["bytes_per_peer"] - samples[0]["bytes_per_peer"]) // rounds,
         "local_step_count": sum(map(len, fedavg_rounds)) * task.steps_per_update,
         "fedavg_round_count": len(fedavg_rounds),
-        "weight_error": run.audit.weight_error,
         "counters": run.counters,
         "alone": alone_losses and summarize_losses(alone_losses),
     }

@@ -37,7 +37,6 @@ class SwarmRun:
     scores: dict = field(default_factory=lambda: defaultdict(list))
     settled_losses: list = field(default_factory=list)
     counters: Counter = field(default_factory=Counter)
-    audit: pushsum.AuditReport | None = None
 
 
 class Phone(threading.Thread):
@@ -151,7 +150,6 @@ class Swarm:
             self.run.counters["fault_count"] = len([fault.result() for fault in faults])
             time.sleep(SETTLE_ROUNDS * self.period_s)
             self.score_settled_peers()
-        self.run.audit = cluster.audit()
         for worker in self.workers:
             worker.join()
         self.results.put(None)

@@ -127,3 +127,35 @@ def test_a_small_weight_does_not_magnify_an_update():
     swarm.run_rounds(3)
     assert (core.get_estimate(swarm.now).tensors["w"] == before).all()
     assert core.state.holding.pending == pytest.approx(1.0)
+
+
+def test_a_leaf_gets_no_unmixed_update_from_a_group_member():
+    swarm = create_swarm("abcde", mixing="groups")
+    leaf = swarm.cores["e"]
+    start_round = leaf.start_round
+
+    def start_slow_round(now):
+        start_round(now)
+        leaf._round_deadline += 9 * swarm.settings.round_period_s
+
+    leaf.start_round = start_slow_round
+    swarm.run_rounds(60)
+    assert swarm.get_status("e").is_leaf
+    donor_mix_flags = []
+
+    def has_mixed(name):
+        return swarm.cores[name].has_mixed(swarm.get_status(name).update_count, swarm.now)
+
+    def record_donor(sender, receiver, message):
+        if receiver == "e" and isinstance(message, Payload):
+            donor_mix_flags.append(has_mixed(sender))
+
+    swarm.intercept = record_donor
+    for index in range(30):
+        # As trainers do, the members save their next update soon after each group.
+        for offset, name in enumerate("abcd"):
+            swarm.submit_update(name, str(index), offset - 1.5)
+        swarm.run_rounds(4, until=lambda: all(map(has_mixed, "abcd")))
+        swarm.run_rounds(0.2)
+    assert donor_mix_flags
+    assert all(donor_mix_flags)

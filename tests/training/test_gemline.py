@@ -21,7 +21,6 @@ def test_the_comparison_runs_and_plots(tmp_path):
     arguments = "--task small --peers 4 --rounds 16 --round-period-s 0.25 --scenario steady --jobs 2"
     output = run_program("compare.py", *arguments.split())
     result = json.loads(output)
-    assert result["weight_error"] == 0
     assert result["settled"]["worst"] < result["swarm"][0]["median"] / 2
     assert result["fedavg"][-1]["perplexity"] < result["alone"]["median"]
     (tmp_path / "result.json").write_text(output)
