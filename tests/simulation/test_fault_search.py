@@ -63,6 +63,7 @@ def test_command_reports_a_failing_seed(monkeypatch):
         (["--trace"], "--trace needs --seed"),
         (["--peers", "4", "--slow-fraction", "2"], "slow_fraction must be between 0 and 1"),
         (["--peers", "4", "--set", "round_period=1"], "did you mean 'round_period_s'"),
+        (["--peers", "4", "--set", "mixing=rings"], "mixing must be one of"),
         (["--peers", "4", "--set", "round_period_s"], "--set expects NAME=VALUE"),
         (["--peers", "20000", "--parameters", "5000000"], "peer_count * parameter_count"),
     ],

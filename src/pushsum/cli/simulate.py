@@ -1,8 +1,8 @@
 """`pushsum simulate`: the fault search, and convergence at scale."""
 
 import dataclasses
+import json
 import os
-import tomllib
 from collections import Counter
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -82,10 +82,17 @@ def _refuse_options(names: set[str], reason: str) -> None:
 
 
 def _parse_assignments(assignments: tuple[str, ...]) -> SwarmSettings:
-    try:
-        return parse_settings(tomllib.loads("\n".join(assignments)), "--set")
-    except tomllib.TOMLDecodeError as error:
-        raise InvalidInputError(f"--set expects NAME=VALUE with a TOML value, got {list(assignments)}") from error
+    values: dict[str, Any] = {}
+    for assignment in assignments:
+        name, separator, text = assignment.partition("=")
+        if not separator:
+            raise InvalidInputError(f"--set expects NAME=VALUE, got {assignment!r}")
+        try:
+            values[name] = json.loads(text)
+        except ValueError:
+            # Choices such as `groups` need no quotes.
+            values[name] = text
+    return parse_settings(values, "--set")
 
 
 def _search_seeds(

@@ -1,0 +1,70 @@
+# Simulator
+
+## Problem
+
+Exactly-once transfer fails in windows of one write or one round trip, which tests on real processes rarely hit and
+cannot replay. Killing a process also leaves its page cache intact, so it tests no sync.
+
+## Design
+
+The core is pure and the store runs on a small file system protocol, so both run unchanged on a simulated network and
+disk. Only the driver, which saves and then sends, is written a second time.
+
+**The checker.** Summing all disks after each step says nothing once a disk has been copied, because the sum is then
+legitimately wrong until a rollback. The checker instead keeps a history of expected holdings for each disk. A copy
+branches the history, and a crash truncates it to the version whose hash matches what was recovered. Local equality
+plus "debited once, credited once, by the staged amount" implies the global sum.
+
+**Half of the faults per seed.** With all faults on, few peers live long enough to reach deep states. I did not
+measure this against the alternative.
+
+**Speed.** The goal was 0.3 s a seed; it is 0.8 to 0.9 s, on a machine shared with other work. The first version took
+2.4 s, of which hashing the state after every batch was 37%, mostly during healing, where nothing can crash. Skipping
+it there gave 0.9 s. Fewer calls in the serializer gained 14%, and smaller swarms gave 0.44 s. The codec and groups
+doubled that again. The profile is now flat.
+
+A 1,000-peer convergence run takes about 3 ms per peer and round, half of it in the core.
+
+## Bugs found
+
+All were in the protocol; none in the store or the codec.
+
+| Kind | Bug | Fix |
+|---|---|---|
+| Weight | A clone that thawed first aborted a share that the original then committed, and the receiver acknowledged it with nothing to credit. | A share settled by a later incarnation stays dormant. |
+| Weight | A second rollback owed the first debt again, and left a negative holding. | Later links inherit the write-off. |
+| Weight | A clone was never detected while both copies kept their connections open. | Sequence numbers are checked against the evidence too, not only each Hello. |
+| Mass | Adding a share to a tiny weight with a huge estimate lost 2e-12 of the mass. | Interpolate from the heavier side. |
+| Memory | Each stale share was held in its own vector; one peer had 225. | They share one. |
+| Progress | After a stripe's owner lost power, a member stayed in its group and never mixed again. | Uploads that nothing awaits are dropped. |
+| Progress | A contact that failed on one connection while another stayed open was never restored. The peer's view emptied, and it collected all the weight. | A shuffle restores it. |
+| Progress | A seed whose peer had left was never tried again. | It is. |
+| Progress | Rounds keep their phase, so one dial-only peer always found the only listener busy. | Retry at a random time. |
+| Progress | Light peers filled all the listener's slots, so the heavy one never pushed. | A spare slot for much heavier senders. |
+| Progress | A peer that had met only adopting peers never became current, so they waited forever. | After 4 rounds they take any thawed estimate. |
+| Progress | A listener could not adopt from dial-only peers. | It asks over their connections. |
+| Progress | A slow listener with only dial-only fast partners became a leaf with nobody to call. | Those partners do not count. |
+| Progress | A leaf paid a debt from its 1% weight, and had not finished after 400 rounds. | A peer with held mass is no leaf. |
+| Progress | A stale peer that reached only leaves was refused by all. | Leaves donate to it. |
+| Progress | A lost reply was never retried while other traffic extended the wait. | Retry after one timeout. |
+
+After these fixes, seeds 4000 to 6999, none of which had been run before, all passed.
+
+## Failures that are limits
+
+The final checks exempt these, because no surviving peer has the evidence or the debt:
+
+- Both copies of a disk have spent, and the one that loses the fork has left or been destroyed. The weight stays
+  doubled. It needs a copy that thaws with no witness in reach and then wins, for example by a wall clock that is behind.
+- A copy of an undetected copy continues as a new peer while its source is lost. The evidence is filed under the old id.
+- A copy knows no peer but its own clone.
+
+## Wrong guesses
+
+- Scaling the whole link down to a tiny model made a Hello outlast its timeout, and looked like a membership bug. Only
+  model data is scaled now.
+- "Every committed share is credited" is never true of a running swarm. It applies to shares at least 3 rounds old.
+- A staleness limit of 12 rounds with peers 10 times slower does not converge in 400 rounds. The setting's description
+  rules it out, so those seeds use 40.
+- 400 rounds is not a test for being stuck when the only listener is slow: four dial-only peers behind one, at 5 rounds
+  a transfer, converged in 1,257. The limit now counts that listener's rounds.
