@@ -66,3 +66,16 @@ snapshot and 15 dense updates (340 MB, in the page cache) recover in 0.31 s with
 A round with a dense update logs 22.7 MB against a budget of 26 MB, so snapshots may add 14%. Snapshotting when the
 log reaches 8 snapshots adds 12.5%, whatever the snapshot's size. Without updates that would be over 100 rounds of
 coded shares, too slow to replay, so a second limit counts passes over the model.
+
+Measured at 5M parameters, with one simulated peer's records going to a real store while its partners saved an
+update every round, and recovery timed from the page cache. One run each, on a loaded machine.
+
+| Traffic | Written per round | Passes in the log | Recovery | Peak memory |
+|---|---|---|---|---|
+| Pairs, 54 rounds | 3.3 MB | 210 | 2.7 s | 128 MB |
+| Groups of 6, 60 rounds (before the first snapshot) | 1.1 MB | 207 | 1.6 s | 114 MB |
+| Pairs and a dense update, 56 rounds | 23.2 MB | 107 | 2.0 s | 110 MB |
+
+I first allowed 400 passes, from the 0.31 s above. Replaying the codec is far slower than adding an update: 316 passes
+took 5.5 s with the machine ten times oversubscribed. The limit is now 220, which under that load still took 5.9 s
+once (4.6 s of CPU).

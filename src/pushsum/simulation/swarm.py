@@ -56,7 +56,9 @@ class Swarm:
         links = LinkModel(period_s * rng.choice((0.005, 0.005, 0.03)), 0.1 * period_s, model_scale)
         self.network = Network(scheduler, rng, links)
         self._world = World(scheduler, self.network, rng, self.settings)
-        self._options = DeviceOptions(SnapshotPolicy(rng.choice((0.5, 2.0, 8.0)), min_log_bytes=0), rng.choice((0.0, 0.3)))
+        self._options = DeviceOptions(
+            SnapshotPolicy(rng.choice((0.5, 2.0, 8.0)), min_log_bytes=0), rng.choice((0.0, 0.3))
+        )
         self._weight_spread = rng.choice((0.0, 1.0, 3.0))
         self._configs = self._draw_configs()
         scheduler.log_event("swarm", self.settings, links, self._options, shapes)

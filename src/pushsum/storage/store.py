@@ -34,7 +34,7 @@ class SnapshotPolicy:
 
     # Snapshots add 1 / max_log_ratio to the bytes written, and the file grows to 1 + max_log_ratio snapshots.
     max_log_ratio: float = 8.0
-    # In passes over the model, of up to 17 ms each at 5M parameters. It bounds the recovery time of small records.
+    # In passes over the model, of about 13 ms each at 5M parameters. It bounds the recovery time of small records.
     max_replay_cost: float = 220.0
     # A shorter log is never replaced, since a snapshot costs two syncs however small the model is.
     min_log_bytes: int = 1 << 20
