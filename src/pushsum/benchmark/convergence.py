@@ -13,7 +13,7 @@ from pushsum.benchmark.usage import Figures, UsageInterval, divide
 _POLL_PERIOD_ROUNDS = 0.1
 # Used while the watched peer's error is over 10 times the threshold.
 _SLOW_POLL_PERIOD_ROUNDS = 0.5
-_BATCH_GROWTH = 8
+_BATCH_SIZE = 32
 _HOLD_ROUNDS = 3
 
 Samples = dict[int, probes.ErrorSample]
@@ -25,15 +25,15 @@ def wait_for_convergence(
     """Return a sample of every peer: the first with all within the threshold, or one taken at `max_rounds`.
 
     One peer above the threshold proves that the swarm has not converged, so only that one is polled. When it passes,
-    growing batches of the others are searched for the next. A peer is measured about twice in all.
+    a batch of the others is searched for the next, and then all of them. A peer is measured about twice in all.
     """
     suspects, batch_size = list(swarm.indexes), 1
     while swarm.count_rounds_since(start_time) < swarm.config.max_rounds:
-        is_final_check, check_time = not suspects, time.monotonic()
+        is_final_check, check_time = not suspects or batch_size > _BATCH_SIZE, time.monotonic()
         samples = sample_errors(swarm, swarm.indexes if is_final_check else suspects[:batch_size])
         errors = {index: get_error(sample) for index, sample in samples.items()}
         failing = sorted((index for index in errors if not errors[index] <= ERROR_THRESHOLD), key=errors.__getitem__)
-        suspects = failing[::-1] + suspects[batch_size:]
+        suspects = failing[::-1] + ([] if is_final_check else suspects[batch_size:])
         if failing:
             swarm.last_failure_time = check_time
             batch_size = 1
@@ -42,7 +42,7 @@ def wait_for_convergence(
         elif is_final_check:
             return samples
         else:
-            batch_size *= _BATCH_GROWTH
+            batch_size *= _BATCH_SIZE
     return sample_errors(swarm, swarm.indexes)
 
 

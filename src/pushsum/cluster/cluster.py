@@ -37,6 +37,7 @@ _SEED_COUNT = 4
 # Seeds are the best of a sample, so that starting a peer does not cost more in a larger cluster.
 _SEED_CANDIDATE_COUNT = 64
 _THREAD_COUNT = 64
+_PROBE_BATCH_SIZE = 1024
 
 
 class Cluster:
@@ -232,15 +233,19 @@ class Cluster:
 
         `probe` must be importable. It can reduce a large estimate to a few numbers without copying it out.
         """
-
-        def run_one(index: int) -> T:
-            if (process := self._get_peer(index).process) is None:
-                raise PeerUnavailableError(f"peer {index} is not running")
-            result: T = process.send_request(PeerHost.run_probe, index, probe, *arguments)
-            return result
-
         indexes = list(indexes)
-        return dict(zip(indexes, map_in_threads(run_one, indexes), strict=True))
+        results: dict[int, T] = {}
+        # One thread sends a batch and then collects it: threads would spend longer on the GIL than on the requests.
+        for start in range(0, len(indexes), _PROBE_BATCH_SIZE):
+            with contextlib.ExitStack() as requests:
+                receivers = {}
+                for index in indexes[start : start + _PROBE_BATCH_SIZE]:
+                    if (process := self._get_peer(index).process) is None:
+                        raise PeerUnavailableError(f"peer {index} is not running")
+                    request = process.open_request(PeerHost.run_probe, index, probe, *arguments)
+                    receivers[index] = requests.enter_context(request)
+                results |= {index: receive_result() for index, receive_result in receivers.items()}
+        return results
 
     def get_client(self, index: int) -> Client:
         """Return a client that stays valid across the peer's restarts."""

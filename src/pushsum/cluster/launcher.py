@@ -13,7 +13,7 @@ import tempfile
 import threading
 import time
 import typing
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -59,21 +59,36 @@ class HostProcess:
 
     def send_request(self, function: Callable[..., Awaitable[T]], *arguments: Any) -> T:
         """Run a method of `PeerHost` in the process, and return its result or raise its exception."""
+        with self.open_request(function, *arguments) as receive_result:
+            return receive_result()
+
+    @contextlib.contextmanager
+    def open_request(self, function: Callable[..., Awaitable[T]], *arguments: Any) -> Iterator[Callable[[], T]]:
+        """Send a request, and yield a function that waits for its result, so that one thread can overlap many."""
         request = pickle.dumps((function, arguments), pickle.HIGHEST_PROTOCOL)
-        try:
-            with socket.socket(socket.AF_UNIX) as connection:
+
+        def receive_result() -> T:
+            with self._translate_errors():
+                result, error = pickle.loads(self._receive_reply(connection))
+            if error is not None:
+                raise error
+            return typing.cast(T, result)
+
+        with socket.socket(socket.AF_UNIX) as connection:
+            with self._translate_errors():
                 connection.connect(str(self._control_path))
                 connection.sendall(request)
                 connection.shutdown(socket.SHUT_WR)
-                reply = self._receive_reply(connection)
-            result, error = pickle.loads(reply)
+            yield receive_result
+
+    @contextlib.contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
         except (OSError, EOFError, pickle.UnpicklingError) as cause:
             raise PeerUnavailableError(
                 f"process {self.pid} is paused or has exited; its log is {self._log_path}"
             ) from cause
-        if error is not None:
-            raise error
-        return typing.cast(T, result)
 
     def _receive_reply(self, connection: socket.socket) -> bytearray:
         connection.settimeout(_PAUSE_POLL_PERIOD_S)
