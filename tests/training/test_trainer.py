@@ -175,6 +175,8 @@ def test_overlapped_steps_start_from_half_of_the_unmixed_step_and_lose_nothing(l
     peer.status_overrides["mixed_update_index"] = 10
     take_steps(trainer, model, 5)
     assert model["w"] == pytest.approx(10)
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx(10 * (1 - UNPACED.estimate_smoothing))
+    trainer.synchronize()
     assert trainer.mixed_estimate.tensors["w"] == pytest.approx(10)
 
 

@@ -77,6 +77,13 @@ class LocalModel:
             }
         )
 
+    def interpolate(self, start: Tensors, end: Tensors, fraction: float) -> Tensors:
+        """Return `start` with its shared tensors moved `fraction` of the way to `end`, in the dtypes of `start`."""
+        return start | {
+            name: np.asarray((1 - fraction) * start[name] + fraction * end[name], start[name].dtype)
+            for name in self._roles
+        }
+
     def update_drift(self, estimate: Tensors, gain: float) -> None:
         """Account for the mixing between the last load and `estimate`. Call it before loading `estimate`."""
         for name, role in self._roles.items():

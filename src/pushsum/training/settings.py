@@ -17,6 +17,9 @@ class TrainerSettings:
     drift_gain: float = 0.05
     # Factor by which that correction decays with each update.
     drift_decay: float = 0.95
+    # Share of the previous value in `mixed_estimate`. It damps the noise of single exchanges, and delays progress by
+    # about an update. Training does not depend on it.
+    estimate_smoothing: float = 0.6
     # Shortest time between updates, which bounds flash writes. A faster loop sleeps in `step()`.
     min_update_interval_rounds: float = 1.0
     # If an update's local steps take at least this long, the next ones overlap with its mixing instead of waiting.
@@ -29,7 +32,7 @@ class TrainerSettings:
     def __post_init__(self) -> None:
         ranges = {"steps_per_update": (1, math.inf), "max_step_scale": (1, math.inf)}
         ranges |= {"drift_gain": (0, 1), "drift_decay": (0, 1), "mix_timeout_rounds": (0, 1e6)}
-        ranges |= {"min_update_interval_rounds": (0, 1e6)}
+        ranges |= {"estimate_smoothing": (0, 0.99), "min_update_interval_rounds": (0, 1e6)}
         for field in fields(self):
             value = getattr(self, field.name)
             minimum, maximum = ranges.get(field.name, (0, math.inf))

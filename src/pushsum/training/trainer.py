@@ -77,7 +77,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._status = peer.get_status()
         estimate = peer.get_estimate()
         self._local_model = LocalModel(self.create_adapter(model), estimate.tensors)
-        # The last estimate that held no unmixed step of this peer: the model to serve or to evaluate.
+        # The model to serve or evaluate: a moving average of estimates that held no unmixed step of this peer.
         self.mixed_estimate = estimate
         self._base = _drop_tensors(estimate)
         self._unsaved_update: _Update | None = None
@@ -152,7 +152,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             self._refresh_status()
             is_saved = self._submit_progress()
             self._last_step = None
-            self._load_estimate(self._wait_for_mix())
+            self.mixed_estimate = self._load_estimate(self._wait_for_mix())
             self._training_start_time = time.monotonic()
             return is_saved
         return False
@@ -194,7 +194,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         with self._tolerate_unavailable_peer():
             self._refresh_status()
             # At most one update is unmixed, so a fast loop cannot run away from the swarm.
-            self.mixed_estimate = self._wait_for_mix() or self.mixed_estimate
+            if estimate := self._wait_for_mix():
+                self._update_mixed_estimate(estimate)
             self._submit_progress()
         if not self._is_alone():
             # Idle before the next steps, not after them, so that they start from the freshest estimate.
@@ -314,14 +315,14 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             self._on_update(update.delta, receipt)
         return True
 
-    def _load_estimate(self, estimate: Estimate | None = None) -> None:
+    def _load_estimate(self, estimate: Estimate | None = None) -> Estimate:
         """Move the model by whatever mixing has changed, keeping the progress since the last update."""
         estimate = estimate or self.peer.get_estimate()
         if self._has_mixed():
             self._unmixed_receipt = None
             self._mixed_step_count = self._submitted_step_count
         if self._has_mixed() or self._is_cut_off():
-            self.mixed_estimate = estimate
+            self._update_mixed_estimate(estimate)
         # After a gap the estimate has moved mostly by the swarm's progress, which is not this peer's drift.
         is_consecutive = estimate.round_index - self._base.round_index <= self.settings.mix_timeout_rounds
         if self.settings.drift_gain and is_consecutive and self._base.is_current and not self._status.is_leaf:
@@ -335,6 +336,15 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._last_step = None
         self._local_model.load_estimate(estimate.tensors, keep_progress=True, offset=offset)
         self._base = _drop_tensors(estimate)
+        return estimate
+
+    def _update_mixed_estimate(self, estimate: Estimate) -> None:
+        previous, smoothing = self.mixed_estimate, self.settings.estimate_smoothing
+        is_recent = estimate.round_index - previous.round_index <= self._status.staleness_limit_rounds / 2
+        if smoothing and previous.is_current and is_recent and not self._is_cut_off():
+            tensors = self._local_model.interpolate(estimate.tensors, previous.tensors, smoothing)
+            estimate = Estimate(tensors, estimate.round_index, estimate.is_current)
+        self.mixed_estimate = estimate
 
     def _reset_model(self, estimate: Estimate) -> None:
         self._local_model.load_estimate(estimate.tensors, keep_progress=False)
