@@ -22,6 +22,7 @@ import numpy as np
 import psutil
 import torch
 import torch.multiprocessing
+from hivemind.compression import Float16Compression
 
 from pushsum.benchmark.config import ERROR_THRESHOLD, BenchmarkConfig
 from pushsum.benchmark.machine import describe_machine, measure_pss_bytes
@@ -54,7 +55,7 @@ def run_hivemind_peer(connection, tensors, weight, peer_count, initial_peers):
         start=True,
         prefix="comparison",
         target_group_size=peer_count,
-        compression=hivemind.Float16Compression(),
+        compression=Float16Compression(),
         # A full group starts at once; this only bounds the wait for it.
         min_matchmaking_time=15.0,
         allow_state_sharing=False,
