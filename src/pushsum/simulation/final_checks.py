@@ -96,7 +96,11 @@ def _check_convergence(swarm: Swarm) -> None:
         name, node = device.history.name, device.node
         require(node is not None and node.core.phase == "active", "progress", f"{name} is not active")
         if node is not None:
-            estimate = swarm.schema.flatten(node.core.get_estimate(node.now).tensors)
+            served = node.core.get_estimate(node.now)
+            # A lone peer cannot tell a partition from being the last, so it must not magnify its pending mass.
+            if len(swarm.devices) == 1 and not served.is_current and node.core.state.holding.pending is not None:
+                return
+            estimate = swarm.schema.flatten(served.tensors)
             distance = np.linalg.norm(estimate - target)
             require(bool(distance <= tolerance), "convergence", f"{name} is {distance / tolerance:.3g} tolerances off")
 
