@@ -159,3 +159,20 @@ def test_a_leaf_gets_no_unmixed_update_from_a_group_member():
         swarm.run_rounds(0.2)
     assert donor_mix_flags
     assert all(donor_mix_flags)
+
+
+@pytest.mark.parametrize("mixing", ["pairs", "groups"])
+def test_a_pending_update_mixes_although_all_estimates_agree(mixing):
+    swarm = create_swarm("abcd", mixing=mixing)
+    swarm.run_rounds(60)
+    # Move nearly all the weight of "a" to "b", as if "a" had just stopped being a leaf.
+    light, heavy = swarm.cores["a"].state.holding, swarm.cores["b"].state.holding
+    moved_weight = light.weight - light.weight // 1000
+    light.weight -= moved_weight
+    heavy.weight += moved_weight
+    receipt = swarm.submit_update("a", "update")
+    assert light.pending is not None
+    swarm.run_rounds(10, until=lambda: swarm.cores["a"].has_mixed(receipt.update_index, swarm.now))
+    assert light.pending is None
+    swarm.run_rounds(60)
+    assert swarm.compute_error() < 1e-3

@@ -114,7 +114,7 @@ class Accept:
     profile: Profile
     # Of the receiver's estimate; None for a handover.
     sketch: Float32Array | None
-    # The receiver has no weight, or a debt, so it wants the share even if the estimates agree.
+    # The receiver has no weight, a debt or pending mass, so it needs the share even if the estimates agree.
     needs_weight: bool
 
 

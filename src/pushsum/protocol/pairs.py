@@ -265,7 +265,9 @@ class Pairs:
 
     def _needs_weight(self) -> bool:
         state = self._context.state
-        return state.holding.weight == 0 or state.compute_owed_weight() > 0
+        # No sketch shows pending mass, so partners would otherwise find agreement and never send the weight for it.
+        lacks_weight = state.holding.weight == 0 or self._standing.needs_weight_to_merge
+        return lacks_weight or state.compute_owed_weight() > 0
 
     def _can_send(self, receiver: Profile) -> bool:
         # A stripe's correction is sized for the weight that its member had at the upload. A leaf takes too little

@@ -35,6 +35,11 @@ class Standing:
         return self.is_leaf or self.weight < self.min_mixing_weight
 
     @property
+    def needs_weight_to_merge(self) -> bool:
+        """Whether pending mass can only mix after this peer gains weight. A leaf pushes its pending mass instead."""
+        return self._context.state.holding.pending is not None and self.defers_mass and not self.is_leaf
+
+    @property
     def min_mixing_weight(self) -> float:
         return _MIN_MIXING_WEIGHT_RATIO * min(self.mean_partner_weight, to_float(self._context.state.joined_weight))
 
@@ -74,6 +79,8 @@ class Standing:
         """Note a mix that included the first `update_count` updates, by default all of them."""
         self.clock.record_mix(partner_mixed_at, replaces_estimate=replaces_estimate)
         self.has_caught_up = True
+        if self.needs_weight_to_merge:
+            return
         mixed_count = self._context.state.receipts.count if update_count is None else update_count
         self.mixed_update_index = max(self.mixed_update_index, mixed_count)
 
