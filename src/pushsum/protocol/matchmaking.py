@@ -31,6 +31,8 @@ _MIN_GROUP_SIZE = 3
 _SMALL_POOL_RATIO = 0.55
 # The rounding errors of a stripe end up with its owner, divided by the owner's weight.
 _MIN_OWNER_WEIGHT_RATIO = 0.5
+# An owner sends this many models' worth of corrections at most. With fewer owners, the members mix in pairs.
+_MAX_MEMBERS_PER_OWNER = 5
 # Each pair in a group costs a handshake and a dozen messages, which a stripe of this size outweighs.
 _MIN_AUTO_STRIPE_SIZE = 40_000
 _JOIN = "join"
@@ -256,7 +258,8 @@ class Matchmaking:
             if (context.address if connection is None else connection.address) is not None
             and join.profile.weight >= _MIN_OWNER_WEIGHT_RATIO * mean_weight
         ][: context.state.schema.size]
-        if has_agreed or len(joins) < _MIN_GROUP_SIZE or len(owners) < _MIN_GROUP_SIZE - 1:
+        min_owner_count = max(_MIN_GROUP_SIZE - 1, len(joins) / _MAX_MEMBERS_PER_OWNER)
+        if has_agreed or len(joins) < _MIN_GROUP_SIZE or len(owners) < min_owner_count:
             owners = []
         roster = GroupRoster(
             epoch=epoch,
