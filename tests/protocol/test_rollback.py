@@ -64,6 +64,21 @@ def test_a_late_objection_becomes_a_debt_that_is_paid():
     assert swarm.compute_drift() < 1e-12
 
 
+def test_an_update_saved_after_a_clone_was_taken_survives_the_fork():
+    swarm = create_swarm("abc")
+    swarm.run_rounds(2)
+    swarm.disks["z"] = swarm.disks["a"].copy()
+    swarm.submit_update("a", "after the copy")
+    swarm.cut_power("a")
+    swarm.start("z")
+    swarm.run_rounds(10)
+    swarm.start("a")
+    swarm.run_rounds(80)
+    assert [swarm.get_status(name).rollback_count for name in "az"] == [0, 1]
+    assert swarm.compute_drift() < 1e-12
+    assert swarm.compute_error() < 1e-4
+
+
 def test_a_whole_swarm_restarts_without_a_rollback():
     swarm = create_swarm("abcd")
     for _ in range(12):

@@ -18,7 +18,14 @@ _MAX_MEASURED_TIMEOUT_S = 120.0
 # The timeout is this multiple of the slowest recent reply, whose weight decays with each reply.
 _TIMEOUT_FACTOR = 4
 _SLOWEST_REPLY_DECAY = 0.97
+# A dial is late after this part of a round, or this multiple of the slowest recent one. Its operations then move on to
+# another peer, long before the timeout decides whether this one is lost.
+_LATE_DIAL_ROUNDS = 1 / 16
+_MIN_LATE_DIAL_S = 0.25
+_LATE_DIAL_FACTOR = 3
 _MAX_CONNECTION_COUNT = 40
+# Just under a round, so that an attempt from the previous round never holds up this round's.
+_UNRESPONSIVE_ROUNDS = 0.9
 _IDLE_TIMEOUT_S = 30.0
 _HELLO = "hello"
 
@@ -36,6 +43,7 @@ class Connection:
     # For each awaited reply, the time of its last progress.
     waits: dict[Hashable, float] = field(default_factory=dict)
     progress_sent_at: float = -float("inf")
+    is_late_dial: bool = False
 
     @property
     def peer(self) -> Counterparty:
@@ -46,16 +54,23 @@ class Connection:
 
 class Connections:
     def __init__(
-        self, context: Context, build_hello: Callable[[], Hello], on_closed: Callable[[Connection, bool], None]
+        self,
+        context: Context,
+        build_hello: Callable[[], Hello],
+        on_late_dial: Callable[[Connection], None],
+        on_closed: Callable[[Connection, bool], None],
     ) -> None:
-        """`on_closed(connection, has_failed)` is called once for each connection."""
+        """`on_late_dial` is called at most once for a connection, and `on_closed(connection, has_failed)` once."""
         self._context = context
         self._build_hello = build_hello
+        self._on_late_dial = on_late_dial
         self._on_closed = on_closed
         self._by_id: dict[int, Connection] = {}
         self._by_address: dict[str, Connection] = {}
         self._next_id = 1
         self._slowest_reply_s = 0.0
+        self._slowest_dial_s = 0.0
+        self._replied_at = context.now
         # Whether any peer has dialed this one since it started. If not, it may be behind NAT.
         self.is_reachable = False
 
@@ -80,9 +95,9 @@ class Connections:
         return connection.connection_id in self._by_id
 
     def is_unresponsive(self, connection: Connection) -> bool:
-        """Return whether a reply is a round late. That steers partner choice well before the timeout."""
-        threshold = self._context.now - self._context.period_s
-        return any(progress_at < threshold for progress_at in connection.waits.values())
+        """Return whether the dial is late or a reply has taken most of a round, which steers partner choice."""
+        threshold = self._context.now - _UNRESPONSIVE_ROUNDS * self._context.period_s
+        return connection.is_late_dial or any(progress_at < threshold for progress_at in connection.waits.values())
 
     def connect(self, address: str) -> Connection:
         """Return the connection to `address`, dialing if there is none."""
@@ -92,6 +107,7 @@ class Connections:
             self._next_id += 1
             self._context.effects.dials.append((connection.connection_id, address))
             self._context.counters["dials"] += 1
+            self._context.schedule(self._context.now + self._late_dial_s)
             self.send(connection, self._build_hello())
         return connection
 
@@ -100,7 +116,10 @@ class Connections:
 
     def identify(self, connection: Connection, counterparty: Counterparty) -> None:
         """Record the other end's Hello, and answer it if it dialed."""
-        connection.counterparty = counterparty
+        connection.counterparty, connection.is_late_dial = counterparty, False
+        if connection.connection_id > 0:
+            dial_s = self._context.now - connection.waits[_HELLO]
+            self._slowest_dial_s = max(self._slowest_dial_s * _SLOWEST_REPLY_DECAY, dial_s)
         self.fulfil(connection, _HELLO)
         if connection.connection_id < 0:
             self.is_reachable = True
@@ -128,6 +147,7 @@ class Connections:
         if progress_at is None:
             return False
         self._slowest_reply_s = max(self._slowest_reply_s * _SLOWEST_REPLY_DECAY, self._context.now - progress_at)
+        self._replied_at = self._context.now
         return True
 
     def extend_waits(self, connection: Connection) -> None:
@@ -163,15 +183,28 @@ class Connections:
         for connection in self:
             if connection.waits and self._context.is_due(min(connection.waits.values()) + timeout_s):
                 self._context.counters["timeouts"] += 1
-                # Back off, in case it is this peer's own link or processor that is slow.
-                self._slowest_reply_s = max(self._slowest_reply_s, timeout_s / (_TIMEOUT_FACTOR - 1))
+                # If nobody else has answered either, it may be this peer's own link or processor that is slow.
+                if self._context.now - self._replied_at >= timeout_s:
+                    self._slowest_reply_s = max(self._slowest_reply_s, timeout_s / (_TIMEOUT_FACTOR - 1))
                 self.close(connection, has_failed=True)
+            elif self._has_become_late(connection):
+                connection.is_late_dial = True
+                self._on_late_dial(connection)
 
     def close_idle(self) -> None:
         idle = sorted((each for each in self if not each.waits), key=lambda each: each.used_at)
         for connection in idle:
             if len(self) > _MAX_CONNECTION_COUNT or self._context.now - connection.used_at > _IDLE_TIMEOUT_S:
                 self.close(connection)
+
+    @property
+    def _late_dial_s(self) -> float:
+        measured_s = min(_LATE_DIAL_FACTOR * self._slowest_dial_s, self._context.period_s)
+        return max(_MIN_LATE_DIAL_S, _LATE_DIAL_ROUNDS * self._context.period_s, measured_s)
+
+    def _has_become_late(self, connection: Connection) -> bool:
+        is_dialing = connection.connection_id > 0 and _HELLO in connection.waits and not connection.is_late_dial
+        return is_dialing and self._context.is_due(connection.waits[_HELLO] + self._late_dial_s)
 
     def _add(self, connection_id: int, address: str | None) -> Connection:
         connection = self._by_id[connection_id] = Connection(connection_id, address, self._context.now)

@@ -128,9 +128,11 @@ class Groups:
             self._group.member.advance(connection)
             self._advance()
 
-    def handle_closed(self, connection: Connection) -> None:
-        self.matchmaking.handle_closed(connection)
-        if self._group is not None:
+    def abandon(self, connection: Connection) -> None:
+        """Go on without a closed or late connection."""
+        self.matchmaking.abandon(connection)
+        # A member dials dozens of owners at once, so those dials may well be late. The request deadline bounds them.
+        if self._group is not None and not self._connections.is_open(connection):
             self._group.member.handle_closed(connection)
             if self._group.owner is not None:
                 self._group.owner.handle_closed(connection)

@@ -1,11 +1,17 @@
 """Chains of incarnations, and the rule that decides which side of a fork is the old copy.
 
-Every start of a peer is a new incarnation, whose sequence number counts the shares that it staged, committed or
-credited. A sequence number is spoken only once it is durable, so an honest restart never ends an incarnation
-before a number that anyone has seen. `find_fork` is antisymmetric: of two lineages, at most one loses.
+Every start of a peer is a new incarnation, whose sequence number grows with each update that it saves and each share
+that it stages, commits or credits. Two copies that end an incarnation at the same number therefore hold the same mass.
+A sequence number is spoken only once it is durable, so an honest restart never ends an incarnation before a number
+that anyone has seen. `find_fork` is antisymmetric: of two lineages, at most one loses.
 """
 
 from dataclasses import dataclass, replace
+
+# Shares are counted in the high bits of a sequence number and updates in the low bits, so the number also says
+# whether the incarnation has moved any mass. A frozen peer saves updates, and must still lose to one that has.
+SHARE_INCREMENT = 2**32
+UPDATE_INCREMENT = 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,7 +47,7 @@ class Lineage:
         return replace(self, links=(*self.links[:-1], head))
 
     def has_spent_since(self, depth: int) -> bool:
-        return any(link.sequence for link in self.links[max(0, depth - self.first_depth) :])
+        return any(link.sequence >= SHARE_INCREMENT for link in self.links[max(0, depth - self.first_depth) :])
 
 
 def find_fork(accused: Lineage, evidence: Lineage) -> int | None:

@@ -155,7 +155,7 @@ class Matchmaking:
         else:
             self._ask_next(search, reply.address)
 
-    def handle_closed(self, connection: Connection) -> None:
+    def abandon(self, connection: Connection) -> None:
         if self._pool is not None:
             self._pool.joins.pop(connection, None)
         if self._search is not None and self._search.connection is connection:
@@ -188,7 +188,9 @@ class Matchmaking:
 
     def _get_candidates(self, excluded: tuple[str, ...]) -> list[str]:
         leaves = self._membership.get_leaf_addresses()
-        return [each for each in self._membership.get_addresses() if each not in excluded and each not in leaves]
+        late = {connection.address for connection in self._connections if connection.is_late_dial}
+        skipped = leaves.union(excluded, late)
+        return [address for address in self._membership.get_addresses() if address not in skipped]
 
     def _find_best_address(self, epoch: int, excluded: tuple[str, ...]) -> str | None:
         return min(self._get_candidates(excluded), key=lambda address: _rank(epoch, address), default=None)

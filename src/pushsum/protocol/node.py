@@ -35,7 +35,9 @@ class Node:
         self.last_refusal: str | None = None
         self._start_incarnation(wall_time)
         self.standing = standing = Standing(context)
-        self.connections = connections = Connections(context, self._build_hello, self._handle_closed)
+        self.connections = connections = Connections(
+            context, self._build_hello, self._handle_late_dial, self._handle_closed
+        )
         self._rumors = Rumors()
         self.membership = membership = Membership(context, connections, self._rumors, seeds)
         self._witness = witness = Witness(context, connections, membership, self._rumors, standing, self._resume)
@@ -239,14 +241,18 @@ class Node:
         self.transfers.cancel(abort.share_id)
         self._settlement.handle_abort(connection, abort)
 
+    def _handle_late_dial(self, connection: Connection) -> None:
+        self._pairs.abandon(connection)
+        self._groups.abandon(connection)
+
     def _handle_closed(self, connection: Connection, has_failed: bool) -> None:
         if connection.connection_id > 0 and connection.counterparty is None and has_failed:
             self._context.counters["dials_failed"] += 1
         if has_failed and connection.address is not None:
             self.membership.remove_failed(connection.address)
         self.transfers.handle_closed(connection)
-        self._pairs.handle_closed(connection)
-        self._groups.handle_closed(connection)
+        self._pairs.abandon(connection)
+        self._groups.abandon(connection)
         # The thaw or a handover may have been waiting for this connection.
         if self._context.is_frozen or self._context.is_handing_over:
             self._context.schedule(self._context.now)

@@ -143,8 +143,11 @@ class Pairs:
     def handle_accept(self, connection: Connection, accept: Accept) -> None:
         context = self._context
         self._observe(connection, accept.profile)
+        was_awaited = accept.number in connection.waits
         attempt = self._end_attempt(connection, accept.number)
         if attempt is None:
+            if was_awaited:
+                self._connections.send(connection, Withdraw(accept.number))
             return
         if attempt.purpose is not Purpose.HANDOVER:
             self._send_share(connection, accept, attempt)
@@ -167,7 +170,8 @@ class Pairs:
         if was_expected and withdraw.agreed_mixed_at is not None:
             self._standing.record_mix(withdraw.agreed_mixed_at, replaces_estimate=True)
 
-    def handle_closed(self, connection: Connection) -> None:
+    def abandon(self, connection: Connection) -> None:
+        """Move the attempts on a closed or late connection to other candidates."""
         for key in [key for key in self._attempts if key[0] is connection]:
             attempt = self._attempts.pop(key)
             # After a timeout, a fast peer's later rounds have already started their own attempts.

@@ -4,6 +4,7 @@ An upload is only information: no mass moves and nothing is saved. Each correcti
 with zero weight, so a pair that fails costs only mixing. The owner goes ahead with whoever has arrived.
 """
 
+from collections import deque
 from dataclasses import dataclass
 
 from pushsum.errors import ProtocolError
@@ -95,7 +96,9 @@ class StripeOwner:
         if own_weight > 0 and context.can_move_mass and not context.is_handing_over:
             # Light members come last: their steps are the least mass, so they leave the least error with the owner.
             arrived = sorted((each for each in members if members[each].weight), key=lambda each: -members[each].weight)
-        uploads = [(members[each].weight, decoding.points) for each in arrived if (decoding := members[each].decoding)]
+        uploads = deque(
+            (members[each].weight, decoded.points) for each in arrived if (decoded := members[each].decoding)
+        )
         own_values = self._stripe.select(context.state.holding.estimate)
         if uploads:
             corrections = self._stripe.build_corrections(own_values, own_weight, uploads)

@@ -1,6 +1,7 @@
 """The stripes of a group exchange: their ranges, their steps, and the corrections that an owner returns."""
 
-from collections.abc import Iterator, Sequence
+from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -42,10 +43,11 @@ class Stripe:
         return np.maximum(_UPLOAD_STEP_FACTOR * self.mean_errors, distances / _MAX_DISTANCE_IN_STEPS)
 
     def build_corrections(
-        self, own_values: Float64Array, own_weight: float, uploads: Sequence[tuple[float, Float32Array]]
+        self, own_values: Float64Array, own_weight: float, uploads: deque[tuple[float, Float32Array]]
     ) -> Iterator[StripeContent]:
         """Yield, for each (weight, values) of `uploads`, the mass that moves that member to the weighted mean.
 
+        `uploads` is consumed, so that each correction reuses the memory of its upload.
         The corrections sum to the opposite of the owner's own, so debiting them moves the owner to the mean too, but
         for the sum of their rounding errors. Feeding part of that sum into each next correction keeps it small.
         """
@@ -56,7 +58,8 @@ class Stripe:
         damping = _ERROR_DIFFUSION_DAMPING * (total_weight / (len(uploads) + 1)) ** 2
         # Stripe-sized temporaries would cost more than the arithmetic, so everything happens in these two vectors.
         correction, error_mass = np.empty(len(mean)), np.zeros(len(mean))
-        for weight, values in uploads:
+        while uploads:
+            weight, values = uploads.popleft()
             correction[:] = values
             np.subtract(mean, correction, out=correction)
             distances = mass.compute_rms(correction, self.bounds)

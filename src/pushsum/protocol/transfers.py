@@ -114,7 +114,10 @@ class Transfers:
     def cancel(self, share_id: ShareId) -> bool:
         """Free the slot of a share that will not be staged. Return whether there was one."""
         transfer = self._inbound.pop(share_id, None)
-        if transfer is not None:
+        if transfer is not None and transfer.is_stripe:
+            # An owner waits for stragglers for a part of the timeout, so its delay must not raise the timeout.
+            transfer.connection.waits.pop(share_id, None)
+        elif transfer is not None:
             self._connections.fulfil(transfer.connection, share_id)
         if share_id in self._context.state.partial:
             self._context.write(ShareClosed(share_id))

@@ -8,6 +8,7 @@ from typing import assert_never
 from pushsum.protocol import records, shares
 from pushsum.protocol.holding import ShareMass
 from pushsum.protocol.ledger import Incarnation
+from pushsum.protocol.lineage import SHARE_INCREMENT, UPDATE_INCREMENT
 from pushsum.protocol.shares import (
     HandoverPlan,
     HeldMass,
@@ -122,6 +123,7 @@ def _save_update(state: PeerState, record: records.UpdateSaved) -> None:
     if record.checkpoint is not None:
         state.checkpoint = record.checkpoint
     state.ledger.head.is_used = True
+    state.ledger.head.sequence += UPDATE_INCREMENT
     state.mass_version += 1
 
 
@@ -158,7 +160,7 @@ def _stage_share(state: PeerState, share_id: ShareId, share: IncomingShare, shar
     state.incoming[share_id] = share
     account = state.ledger.get_account(share.receiver_incarnation, share_id[0])
     account.last_staged_number = max(account.last_staged_number, share_id[1])
-    state.ledger.head.sequence += 1
+    state.ledger.head.sequence += SHARE_INCREMENT
 
 
 def _commit_share(state: PeerState, record: records.ShareCommitted) -> None:
@@ -171,7 +173,7 @@ def _commit_share(state: PeerState, record: records.ShareCommitted) -> None:
         holding.remove(share_mass, share.weight, keeps_estimate=record.keeps_estimate)
     share.is_committed, share.staged_sequence = True, record.staged_sequence
     state.ledger.get_account(record.share_id[0], share.receiver.incarnation).debited += share.weight
-    state.ledger.head.sequence += 1
+    state.ledger.head.sequence += SHARE_INCREMENT
     state.mass_version += 1
 
 
@@ -192,7 +194,7 @@ def _credit_share(state: PeerState, record: records.ShareCredited) -> None:
     state.ledger.add_credit(share.receiver_incarnation, record.share_id[0], share.weight)
     if record.inheritance is not None:
         state.ledger.head.late_credits.append(record.inheritance)
-    state.ledger.head.sequence += 1
+    state.ledger.head.sequence += SHARE_INCREMENT
     state.mass_version += 1
 
 
