@@ -36,9 +36,12 @@ start archives the resumed mass on disk, and any objection turns that into a deb
 once, which discards the old mass and keeps the updates saved since. It costs one 40 MB write a start and no memory. A
 leaver pays its debt before it leaves, so heirs inherit none.
 
-## What the simulator found
+## What testing found
 
 - A second rollback, at an incarnation that had started before the first, owed the first debt again.
 - Forks were checked only at Hello, so two copies that both kept their connections open were never compared.
-- Seeds were the first contacts and so became everyone's anchors. That was found by reading, not by a run: 20,000 peers
-  would have dialed one seed 1,250 times a round.
+- Seeds were the first contacts and so became everyone's anchors: 20,000 peers would have dialed one seed 1,250 times a
+  round (computed).
+- The sequence number counted only shares. On real processes, a peer was cloned, saved an update, restarted and lost the
+  fork, so its debt included an acknowledged update that existed nowhere else. Updates now count too, in the low bits, so
+  the disk with the update is the later one and wins.

@@ -17,9 +17,10 @@ by about a third as in [pairwise-policy.md](pairwise-policy.md):
 | Case | Rounds | MB a peer |
 |---|---|---|
 | No leaves, any receiver | 142 | 351 |
-@@LEAVESOFF@@
+| No leaves, light receivers | 148 | 385 |
 | **Default** | 39 to 40 (three seeds) | 108 to 111 |
 | Leaves' shares at the ordinary step of 0.5 | 54 | 145 |
+| Leaves with float32 shares | 98 | 1,407 |
 | No refresh by the donor halfway to the next pull | 42 | 114 |
 | Leaves keep 0.01 of a normal weight, not 0.001 | 40 | 111 |
 
