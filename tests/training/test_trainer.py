@@ -180,6 +180,20 @@ def test_overlapped_steps_start_from_half_of_the_unmixed_step_and_lose_nothing(l
     assert trainer.mixed_estimate.tensors["w"] == pytest.approx(10)
 
 
+def test_a_step_that_is_pending_outside_the_estimate_is_not_repeated(lone_peer):
+    class DeferringPeer(FaultyPeer):
+        def get_estimate(self):
+            return dataclasses.replace(self.peer.get_estimate(), tensors=create_model())
+
+    peer, model = DeferringPeer(lone_peer, contact_count=1, mixed_update_index=0, rounds_since_mix=10), create_model()
+    trainer = Trainer(peer, model, UNPACED)
+    for _ in range(30):
+        model["w"] -= 0.5 * (model["w"] - 1)
+        trainer.step()
+    assert trainer.counters["updates"] == 6
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(1)
+
+
 def test_suspending_inside_the_with_block_hands_over_the_progress(tmp_path, swarm):
     arguments = {"weight": 1.0, "listen": LISTEN}
     model = create_model()

@@ -35,6 +35,7 @@ _POLL_INTERVAL_ROUNDS = 0.1
 _MAX_READ_COUNT = 5
 # A leaf's step is many rounds old, and lands undiluted on a single partner.
 _LEAF_STEP_SCALE = 0.5
+_LEAF_INTERVAL_ROUNDS = 5
 _UNMIXED_STEP_FRACTION = 0.5
 # Training this many times `steps_per_update` without mixing makes the estimate as harmful as a stale one.
 _MAX_UNMIXED_INTERVAL_COUNT = 8
@@ -190,7 +191,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             return
         training_duration_s = time.monotonic() - self._training_start_time
         period_s = self._status.round_period_s
-        self._next_update_time = time.monotonic() + self.settings.min_update_interval_rounds * period_s
+        # A leaf's step counts as much as a fast peer's although it holds almost no weight, so its rate is limited.
+        interval_rounds = max(self.settings.min_update_interval_rounds, _LEAF_INTERVAL_ROUNDS * self._status.is_leaf)
+        self._next_update_time = time.monotonic() + interval_rounds * period_s
         with self._tolerate_unavailable_peer():
             self._refresh_status()
             # At most one update is unmixed, so a fast loop cannot run away from the swarm.
@@ -323,17 +326,23 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             self._mixed_step_count = self._submitted_step_count
         if self._has_mixed() or self._is_cut_off():
             self._update_mixed_estimate(estimate)
+        last_step, self._last_step = self._last_step, None
+        is_delayed = self._status.is_leaf or (self._is_cut_off() and not self._is_alone())
+        if self._unmixed_receipt and is_delayed:
+            # The step may be pending outside the estimate. Training from there would submit the same step again and
+            # again, and the sum would overshoot, so the model stays where it is.
+            self._base = _drop_tensors(estimate)
+            return estimate
         # After a gap the estimate has moved mostly by the swarm's progress, which is not this peer's drift.
         is_consecutive = estimate.round_index - self._base.round_index <= self.settings.mix_timeout_rounds
         if self.settings.drift_gain and is_consecutive and self._base.is_current and not self._status.is_leaf:
             self._local_model.update_drift(estimate.tensors, self.settings.drift_gain)
         offset = None
-        if self._unmixed_receipt and self._last_step and not (self._status.is_leaf or self._is_cut_off()):
+        if self._unmixed_receipt and last_step and not self._is_alone():
             # Mixing is about to dilute this peer's last step. Steps that start from all of it would undo what is no
             # longer there, and oscillate; steps that start from none of it would repeat it.
-            step, scale = self._last_step
+            step, scale = last_step
             offset = {name: (_UNMIXED_STEP_FRACTION / max(scale, 1.0) - 1) * values for name, values in step.items()}
-        self._last_step = None
         self._local_model.load_estimate(estimate.tensors, keep_progress=True, offset=offset)
         self._base = _drop_tensors(estimate)
         return estimate
