@@ -78,7 +78,7 @@ class Adoption:
     def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:
         if self._connections.fulfil(connection, _ESTIMATE) and self._is_wanted and reply.values is not None:
             check_values(reply.values, self._context.state.schema.size)
-            self._finish(reply.values.astype(np.float32, copy=False))
+            self._finish(reply.values)
 
     def _finish(self, values: Array | None) -> None:
         context = self._context

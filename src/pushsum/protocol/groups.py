@@ -16,6 +16,7 @@ from pushsum.protocol.matchmaking import Matchmaking
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.messages import GroupRoster, StripeInvite, StripeRefinementRequest, StripeRequest, StripeUpload
 from pushsum.protocol.pairs import Pairs, Purpose
+from pushsum.protocol.shares import MAX_SHARE_MAGNITUDE
 from pushsum.protocol.standing import Standing
 from pushsum.protocol.stripe_member import StripeMember
 from pushsum.protocol.stripe_owner import StripeOwner
@@ -223,6 +224,6 @@ def _check_roster(roster: GroupRoster, bounds: tuple[int, ...]) -> None:
     owner_count, spreads = len(roster.owner_addresses), roster.spreads
     has_valid_counts = owner_count <= min(bounds[-1], roster.member_count) and 0 < roster.member_count < 2**16
     has_valid_index = roster.stripe_index is None or 0 <= roster.stripe_index < owner_count
-    has_valid_spreads = len(spreads) == len(bounds) - 1 and np.all(np.isfinite(spreads) & (spreads >= 0))
+    has_valid_spreads = len(spreads) == len(bounds) - 1 and np.all((spreads >= 0) & (spreads <= MAX_SHARE_MAGNITUDE))
     if not (has_valid_counts and has_valid_index and has_valid_spreads):
         raise ProtocolError(f"invalid roster with {owner_count} owners and {roster.member_count} members")

@@ -21,6 +21,7 @@ from pushsum.protocol.settlement import Settlement
 from pushsum.protocol.shares import Counterparty
 from pushsum.protocol.standing import Standing
 from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.validation import check_message
 from pushsum.protocol.witness import Witness
 
 # Above this many accounts, those of the oldest incarnations are compacted into one total.
@@ -89,6 +90,7 @@ class Node:
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
         connection.used_at = self._context.now
         try:
+            check_message(message)
             if connection.counterparty is None and isinstance(message, messages.Hello):
                 self._handle_hello(connection, message)
             elif connection.counterparty is not None and type(message) in self._handlers:

@@ -7,13 +7,12 @@ with zero weight, so a pair that fails costs only mixing. The owner goes ahead w
 from collections import deque
 from dataclasses import dataclass
 
-from pushsum.errors import ProtocolError
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.context import Context
 from pushsum.protocol.messages import GroupRoster, StripeInvite, StripeRefinementRequest, StripeUpload, Withdraw
 from pushsum.protocol.stripes import Stripe
 from pushsum.protocol.transfers import Transfers
-from pushsum.protocol.weights import MAX_UNITS, to_float
+from pushsum.protocol.weights import to_float
 from pushsum.tensors import lattice, sketch
 
 # Once half of the members have arrived, the rest get this multiple of the time that took, and at least half a round.
@@ -58,8 +57,6 @@ class StripeOwner:
         member, stripe = self._members.get(connection), self._stripe
         if member is None or upload.is_refinement != (member.decoding is not None):
             return
-        if not 0 < upload.weight < MAX_UNITS:
-            raise ProtocolError(f"an upload has the invalid weight {upload.weight}")
         if member.decoding is None:
             reference = stripe.select(self._context.state.holding.estimate)
             member.decoding = lattice.decode_points(upload.content, reference, stripe.bounds)

@@ -7,7 +7,6 @@ from collections import deque
 from dataclasses import dataclass
 
 from pushsum.arrays import Buffer, Float64Array
-from pushsum.errors import ProtocolError
 from pushsum.protocol.budget import ByteBudget
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.context import Context
@@ -16,7 +15,6 @@ from pushsum.protocol.records import ShareClosed, ShareReceived, ShareRefined, S
 from pushsum.protocol.settlement import Settlement
 from pushsum.protocol.shares import Content, LatticeContent, LatticePlan, Plan, RawContent, ShareId, StripeContent
 from pushsum.protocol.standing import Standing
-from pushsum.protocol.weights import MAX_UNITS
 from pushsum.protocol.witness import Witness
 from pushsum.tensors import lattice
 
@@ -133,8 +131,6 @@ class Transfers:
         share_id = (connection.peer.incarnation, payload.number)
         if share_id not in self._inbound or share_id in self._context.state.partial:
             return
-        if not 0 <= payload.weight < MAX_UNITS:
-            raise ProtocolError(f"share {payload.number} has the invalid weight {payload.weight}")
         self._witness.observe_sequence(connection, payload.sequence)
         record = ShareReceived(
             payload.number, connection.peer, payload.weight, payload.sequence, payload.mixed_at, payload.content

@@ -130,7 +130,8 @@ class Witness:
             return
         own = ledger.build_lineage(len(ledger.chain))
         fork_depth = find_fork(own, evidence)
-        if fork_depth is None:
+        # The first incarnation resumed nothing, so evidence against it is malformed and would unbalance the ledger.
+        if fork_depth is None or fork_depth == 0:
             return
         # The accounts of retired incarnations are compacted together, so they can only be disowned together.
         fork_depth = max(fork_depth, ledger.retired_count)
