@@ -21,10 +21,15 @@ def write_private_file(path: Path, buffers: Iterable[Buffer], *, overwrite: bool
                 (os.replace if overwrite else os.link)(temporary_path, path)
             finally:
                 temporary_path.unlink(missing_ok=True)
-        directory_descriptor = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory_descriptor)
-        finally:
-            os.close(directory_descriptor)
+        sync_path(path.parent)
     except OSError as error:
         raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
+
+
+def sync_path(path: Path) -> None:
+    """Make the file at `path`, or the entries of the directory at `path`, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

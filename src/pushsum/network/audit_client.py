@@ -15,13 +15,12 @@ from pushsum.network.credentials import Credentials
 from pushsum.network.events import Disconnected, FrameReceived
 from pushsum.network.transport import Transport
 from pushsum.protocol.audit import ContactReport, LedgerReport, compute_audit
-from pushsum.protocol.messages import MESSAGE_SERIALIZER, AuditReply, AuditRequest
+from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, MESSAGE_SERIALIZER, AuditReply, AuditRequest
 from pushsum.results import AuditReport
 from pushsum.serialization import DecodeError
 
 DEFAULT_REQUEST_TIMEOUT_S = 10.0
 _MAX_CONCURRENT_REQUEST_COUNT = 64
-_MAX_REPORT_SIZE_BYTES = 16 * 2**20
 _MAX_PEER_COUNT = 1_000_000
 
 
@@ -89,7 +88,7 @@ class _ReportReader:
         self._timeout_s = timeout_s
         self._transport = Transport(
             credentials,
-            max_frame_size_bytes=_MAX_REPORT_SIZE_BYTES,
+            max_frame_size_bytes=MAX_SCALAR_MESSAGE_SIZE_BYTES,
             on_event=self._dispatch_events,
             progress_period_s=math.inf,
         )

@@ -55,10 +55,10 @@ class Adoption:
             return
         self._retry_at = context.now + min(context.period_s / 2, _MAX_RETRY_PERIOD_S)
         context.schedule(self._retry_at)
-        if any(_ESTIMATE in each.waits and not self._connections.is_unresponsive(each) for each in self._connections):
+        if self._connections.is_awaiting(_ESTIMATE):
             return
         # Dial-only peers are in no view, but they may be the only ones that have joined.
-        dialers = [each for each in self._connections if each.counterparty and not each.address and not each.waits]
+        dialers = [each for each in self._connections.list_dial_only() if not each.waits]
         use_dialer = dialers and context.rng.random() < len(dialers) / (len(dialers) + self._membership.contact_count)
         connection = context.rng.choice(dialers) if use_dialer else self._membership.choose_partner(())
         if connection is not None:

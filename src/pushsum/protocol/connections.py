@@ -99,6 +99,14 @@ class Connections:
         threshold = self._context.now - _UNRESPONSIVE_ROUNDS * self._context.period_s
         return connection.is_late_dial or any(progress_at < threshold for progress_at in connection.waits.values())
 
+    def is_awaiting(self, wait_key: Hashable) -> bool:
+        """Return whether any responsive connection has a wait for `wait_key`."""
+        return any(wait_key in each.waits and not self.is_unresponsive(each) for each in self)
+
+    def list_dial_only(self) -> list[Connection]:
+        """Return the connections from peers that cannot be dialed."""
+        return [each for each in self if each.counterparty and not each.address]
+
     def connect(self, address: str) -> Connection:
         """Return the connection to `address`, dialing if there is none."""
         connection = self._by_address.get(address)

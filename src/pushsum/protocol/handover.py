@@ -110,7 +110,7 @@ class Handover:
             self._pairs.start(Purpose.HANDOVER)
 
     def _deposit_records(self) -> None:
-        if any(_DEPOSIT in each.waits and not self._connections.is_unresponsive(each) for each in self._connections):
+        if self._connections.is_awaiting(_DEPOSIT):
             return
         connection = self._membership.choose_partner(()) or self._membership.choose_dial_only_partner()
         if connection is not None:

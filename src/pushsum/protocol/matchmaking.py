@@ -121,8 +121,7 @@ class Matchmaking:
             self._end_search()
 
     def handle_join(self, connection: Connection | None, join: GroupJoin) -> None:
-        # This validates the sketch before any arithmetic on it.
-        sketch.estimate_rms(join.sketch, self._context.state.schema.bounds)
+        sketch.check_sketch(join.sketch, self._context.state.schema.bounds)
         if connection is not None:
             self._standing.observe(join.profile)
         if len(self._own_addresses) < _MAX_HOP_COUNT:

@@ -96,11 +96,7 @@ class Membership:
     def choose_dial_only_partner(self) -> Connection | None:
         """Return an open connection from a responsive peer that cannot be dialed."""
         connections = self._connections
-        candidates = [
-            each
-            for each in connections
-            if each.counterparty and not each.address and not connections.is_unresponsive(each)
-        ]
+        candidates = [each for each in connections.list_dial_only() if not connections.is_unresponsive(each)]
         return self._context.rng.choice(candidates) if candidates else None
 
     def count_partners(self, excluded: Collection[str | None]) -> int:

@@ -11,7 +11,7 @@ from pushsum.serialization import Serializer
 from pushsum.tensors.schema import TensorSchema
 
 # Room for the largest message that does not grow with the model, which is a ledger report.
-_MAX_SCALAR_MESSAGE_SIZE = 16 * 2**20
+MAX_SCALAR_MESSAGE_SIZE_BYTES = 16 * 2**20
 
 
 @dataclass(frozen=True, slots=True)
@@ -326,4 +326,4 @@ MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message)
 
 def get_max_message_size(schema: TensorSchema) -> int:
     """Return the size in bytes above which a frame is refused. The largest payload is the model in float64."""
-    return _MAX_SCALAR_MESSAGE_SIZE + 8 * schema.size
+    return MAX_SCALAR_MESSAGE_SIZE_BYTES + 8 * schema.size

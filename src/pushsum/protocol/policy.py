@@ -84,8 +84,7 @@ def choose_share_weight(context: Context, standing: Standing, receiver: Profile)
 def measure_distances(context: Context, weight: int, receiver_sketch: Float32Array, seed: int) -> Float64Array:
     """Return each tensor's RMS distance between a share of `weight` and the receiver's estimate."""
     holding, bounds = context.state.holding, context.state.schema.bounds
-    # This validates the receiver's sketch before any arithmetic on it.
-    sketch.estimate_rms(receiver_sketch, bounds)
+    sketch.check_sketch(receiver_sketch, bounds)
     difference = sketch.compute_sketch(holding.estimate, bounds, seed).astype(np.float64) - receiver_sketch
     if holding.pending is not None:
         difference += sketch.compute_sketch(holding.pending, bounds, seed).astype(np.float64) / to_float(weight)

@@ -56,8 +56,7 @@ class StripeMember:
             return
         stripe = upload.stripe
         values = stripe.select(context.state.holding.estimate)
-        # This validates the owner's sketch before any arithmetic on it.
-        sketch.estimate_rms(invite.sketch, stripe.bounds)
+        sketch.check_sketch(invite.sketch, stripe.bounds)
         own_sketch = sketch.compute_sketch(values, stripe.bounds, self._roster.epoch)
         distances = sketch.estimate_rms(own_sketch.astype(np.float64) - invite.sketch, stripe.bounds)
         steps = stripe.choose_upload_steps(distances)

@@ -12,6 +12,7 @@ from typing import Literal, Protocol
 
 from pushsum.arrays import Buffer
 from pushsum.errors import DirectoryInUseError
+from pushsum.private_files import sync_path
 
 # "create" makes an empty file, replacing any file of that name.
 OpenMode = Literal["read", "write", "create"]
@@ -117,7 +118,7 @@ class LocalDirectory:
         missing_paths = [path for path in (self._path, *self._path.parents) if not path.exists()]
         self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
         for path in missing_paths:
-            _sync_path(path.parent)
+            sync_path(path.parent)
         # The lock is on the directory itself, so there is no lock file to delete or to restore from a backup.
         descriptor = os.open(self._path, os.O_RDONLY | os.O_DIRECTORY)
         try:
@@ -150,12 +151,4 @@ class LocalDirectory:
         os.unlink(self._path / name)
 
     def sync_directory(self) -> None:
-        _sync_path(self._path)
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+        sync_path(self._path)

@@ -47,13 +47,19 @@ def compute_sketch(values: Array, bounds: Bounds, seed: int) -> Float32Array:
     return clipped
 
 
-def estimate_rms(sketch: Array, bounds: Bounds) -> Float64Array:
-    """Return the RMS of each segment of the vector behind `sketch`, which may be a difference of sketches."""
-    bucket_counts, bucket_starts, sizes = _plan_buckets(bounds)
-    if sketch.shape != (sum(bucket_counts),):
-        raise ProtocolError(f"expected a sketch of {sum(bucket_counts)} buckets, got shape {sketch.shape}")
+def check_sketch(sketch: Array, bounds: Bounds) -> None:
+    """Raise ProtocolError unless `sketch` is finite and has the length for `bounds`."""
+    bucket_count = sum(count_buckets(bounds))
+    if sketch.shape != (bucket_count,):
+        raise ProtocolError(f"expected a sketch of {bucket_count} buckets, got shape {sketch.shape}")
     if not np.isfinite(sketch).all():
         raise ProtocolError("the sketch has non-finite entries")
+
+
+def estimate_rms(sketch: Array, bounds: Bounds) -> Float64Array:
+    """Return the RMS of each segment of the vector behind `sketch`, which may be a difference of sketches."""
+    check_sketch(sketch, bounds)
+    _, bucket_starts, sizes = _plan_buckets(bounds)
     magnitudes = np.minimum(np.abs(sketch, dtype=np.float64), 1e150)
     rms: Float64Array = np.sqrt(np.add.reduceat(magnitudes * magnitudes, bucket_starts) / sizes)
     return rms
