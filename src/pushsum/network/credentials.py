@@ -187,7 +187,7 @@ def _create_context(protocol: ssl._SSLMethod, path: str | os.PathLike[str], auth
     # The empty password keeps OpenSSL from prompting on the terminal for an encrypted key.
     context.load_cert_chain(path, password="")
     if protocol == ssl.PROTOCOL_TLS_SERVER:
-        # asyncio cannot resume sessions, so tickets would only cost bytes and CPU.
+        # Peers never resume sessions, so tickets would only cost bytes and CPU.
         context.num_tickets = 0
     return context
 

@@ -28,14 +28,14 @@ class Adoption:
         self._connections = connections
         self._membership = membership
         self._standing = standing
-        self._is_wanted = context.state.is_joining
+        self._is_requested = context.state.is_joining
         self._retry_at = context.now
         self._needs_current_until = context.now + _CURRENT_ESTIMATE_TIMEOUT_ROUNDS * context.period_s
         self._copy_count = 0
         self._values: Array | None = None
 
     def request(self) -> None:
-        self._is_wanted, self._values = True, None
+        self._is_requested, self._values = True, None
         self._retry_at = self._context.now
         self.handle_timer()
 
@@ -48,7 +48,7 @@ class Adoption:
 
     def handle_timer(self) -> None:
         context = self._context
-        if not self._is_wanted or not context.is_due(self._retry_at):
+        if not self._is_requested or not context.is_due(self._retry_at):
             return
         if self._membership.is_alone:
             self._finish(None)
@@ -76,13 +76,13 @@ class Adoption:
         self._connections.send(connection, EstimateReply(values))
 
     def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:
-        if self._connections.fulfil(connection, _ESTIMATE) and self._is_wanted and reply.values is not None:
+        if self._connections.fulfil(connection, _ESTIMATE) and self._is_requested and reply.values is not None:
             check_values(reply.values, self._context.state.schema.size)
             self._finish(reply.values)
 
     def _finish(self, values: Array | None) -> None:
         context = self._context
-        self._is_wanted = False
+        self._is_requested = False
         if not context.state.is_joining:
             self._values = context.state.holding.estimate.copy() if values is None else values
             return

@@ -16,14 +16,14 @@ class ByteBudget:
         budget = factor * settings.budget_bytes_per_parameter * context.state.schema.size
         self._bytes_per_s = max(budget, _MIN_BYTES_PER_ROUND) / context.period_s
         # The time at which the bucket is no longer overdrawn.
-        self._solvent_at = -float("inf")
+        self._available_at = -float("inf")
 
     @property
     def has_room(self) -> bool:
-        return self._context.now >= self._solvent_at
+        return self._context.now >= self._available_at
 
     def spend(self, byte_count: int) -> None:
         context = self._context
         full_since = context.now - _BURST_ROUNDS * context.period_s
-        self._solvent_at = max(self._solvent_at, full_since) + byte_count / self._bytes_per_s
+        self._available_at = max(self._available_at, full_since) + byte_count / self._bytes_per_s
         context.counters["payload_bytes_sent"] += byte_count

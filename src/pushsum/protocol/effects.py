@@ -34,4 +34,4 @@ class Archive(Protocol):
     def load_blob(self, name: str) -> Buffer: ...
 
     def retain_blobs(self, names: set[str]) -> None:
-        """Delete every blob whose name is not in `names`."""
+        """Delete every blob whose name is not in `names`, once the log is next synced."""

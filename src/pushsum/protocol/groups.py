@@ -199,7 +199,7 @@ class Groups:
         if group.owner is not None:
             group.owner.advance()
         if context.is_handing_over or context.is_due(group.request_deadline):
-            group.member.give_up_requests()
+            group.member.cancel_requests()
         is_returning = group.owner is not None and (not group.owner.is_finished or self._transfers.is_sending_stripe)
         if is_returning or not group.member.is_finished:
             return

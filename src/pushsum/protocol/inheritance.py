@@ -22,7 +22,7 @@ def archive_inheritance(context: Context, values: Float64Array, weight: int, sou
 
 
 def delete_unused_blobs(context: Context) -> None:
-    """Call only while the whole log is durable."""
+    """The archive defers the deletion until the log, whose saved state may still name those blobs, is synced."""
     context.archive.retain_blobs(_get_retained_names(context))
 
 

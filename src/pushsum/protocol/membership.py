@@ -253,7 +253,7 @@ class Membership:
                 continue
             if address in self._view:
                 self._view[address] = min(self._view[address], contact.age_rounds)
-            # Others' word does not revive a lost contact, or small swarms would pass the dead around forever.
+            # A shuffle does not restore a lost contact, or small swarms would circulate dead addresses forever.
             elif address not in self._lost:
                 while len(self._view) >= VIEW_SIZE and self._sent_addresses:
                     self._view.pop(self._sent_addresses.pop(), None)

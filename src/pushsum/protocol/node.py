@@ -197,7 +197,7 @@ class Node:
         if hello.schema_fingerprint != state.schema.fingerprint:
             raise ProtocolError(
                 f"the peer's model has schema {hello.schema_fingerprint:.80}, not {state.schema.fingerprint}: "
-                "tensor names and shapes must match"
+                "tensor names, shapes and dtypes must match"
             )
         if lineage.peer_id == state.ledger.peer_id:
             if lineage.head.incarnation == state.ledger.head.incarnation and connection.address is not None:

@@ -115,7 +115,7 @@ class Pairs:
     def handle_request(self, connection: Connection, request: Request) -> None:
         self._observe(connection, request.profile)
         can_donate = self._can_send(request.profile) and not self._context.is_handing_over
-        if can_donate and policy.wants_to_donate(self._standing, request):
+        if can_donate and policy.should_donate(self._standing, request):
             self._send_offer(connection, self._create_attempt(Purpose.DONATION), is_forced=True)
             if request.profile.is_leaf and request.profile.pace is not None and connection.address is not None:
                 due_at = self._context.now + _REFRESH_PACE_FRACTION * request.profile.pace * self._context.period_s
@@ -130,7 +130,7 @@ class Pairs:
         if offer.answers_request:
             self._end_attempt(connection, 0)
         is_possible = self._can_receive(offer) and transfers.is_new(connection, offer.number)
-        if not is_possible or not policy.wants_share(standing, offer, transfers.is_receiving):
+        if not is_possible or not policy.should_accept_share(standing, offer, transfers.is_receiving):
             self._decline(connection, offer.number)
             return
         own_sketch = None

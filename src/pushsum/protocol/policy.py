@@ -17,8 +17,8 @@ from pushsum.tensors import sketch
 
 # Stale mass enters an estimate at no more than 1/8 of the receiver's weight at a time.
 _STALE_WEIGHT_DIVISOR = 8
-# An heir refuses, unless it is the last candidate, above this multiple of its partners' weight.
-_HEIR_WEIGHT_CAP = 4
+# A peer declines a handover, unless it is the last candidate, above this multiple of its partners' weight.
+_MAX_HANDOVER_RECEIVER_WEIGHT_RATIO = 4
 # A peer takes a push only if it is this light relative to the sender, so weight flows to where it is missing.
 _MAX_RECEIVER_WEIGHT_RATIO = 0.7
 _MIN_LEAF_RECEIVER_WEIGHT_RATIO = 0.7
@@ -32,12 +32,12 @@ _FINE_STEP_RATIO = 1 / 32
 _LEAF_PUSH_STEP_RATIO = 1 / 256
 
 
-def wants_share(standing: Standing, offer: Offer, is_receiving: bool) -> bool:
+def should_accept_share(standing: Standing, offer: Offer, is_receiving: bool) -> bool:
     sender = offer.profile
     if offer.answers_request:
         return True
     if offer.is_handover:
-        is_light = standing.weight <= _HEIR_WEIGHT_CAP * standing.mean_partner_weight
+        is_light = standing.weight <= _MAX_HANDOVER_RECEIVER_WEIGHT_RATIO * standing.mean_partner_weight
         return offer.is_forced or (is_light and not standing.is_leaf)
     if standing.is_leaf:
         return False
@@ -49,7 +49,7 @@ def wants_share(standing: Standing, offer: Offer, is_receiving: bool) -> bool:
     return not is_receiving and standing.weight <= _MAX_RECEIVER_WEIGHT_RATIO * sender.weight
 
 
-def wants_to_donate(standing: Standing, request: Request) -> bool:
+def should_donate(standing: Standing, request: Request) -> bool:
     if standing.weight == 0:
         return False
     # A leaf has little weight and an old estimate, but a peer that is stale or has no weight may have no other donor.

@@ -29,7 +29,7 @@ from pushsum.protocol.witness import Witness
 _MAX_RETRY_PERIOD_ROUNDS = 8
 # An aborted or credited share has no weight in doubt. It is repeated only to spare the other end the doubt, so it
 # delays a handover for only a few timeouts, and is dropped once the other end counts as departed.
-_COURTESY_TIMEOUT_COUNT = 2
+_GRACE_TIMEOUT_COUNT = 2
 _MIN_EXPIRY_ROUNDS = 256
 # Each dormant incoming share keeps its mass in memory.
 _MAX_DORMANT_INCOMING_COUNT = 2
@@ -150,14 +150,14 @@ class Settlement:
     def find_unsettled(self, *, is_permanent: bool) -> Counterparty | None:
         """Return a peer with which a share must settle before a handover can finish."""
         context = self._context
-        courtesy_start = context.now - _COURTESY_TIMEOUT_COUNT * self._connections.timeout_s
+        grace_start = context.now - _GRACE_TIMEOUT_COUNT * self._connections.timeout_s
         departure_time = self._standing.clock.time - context.settings.departure_timeout_s
         for share in self._iterate_open_shares():
             retry = self._retries.get(share.share_id)
             sighting = context.state.ledger.sightings.get(share.counterparty.peer_id)
             # A suspended peer keeps its disk, so it can still settle with a departed peer that returns.
             must_settle = is_permanent or (sighting is not None and sighting.seen_at > departure_time)
-            if (share.is_in_doubt and must_settle) or retry is None or retry.first_seen_at > courtesy_start:
+            if (share.is_in_doubt and must_settle) or retry is None or retry.first_seen_at > grace_start:
                 return share.counterparty
         return None
 

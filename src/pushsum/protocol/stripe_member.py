@@ -91,7 +91,7 @@ class StripeMember:
         """Forget corrections that a restarted owner settled on another connection. No timeout would end them."""
         self._uploads = {connection: upload for connection, upload in self._uploads.items() if connection.waits}
 
-    def give_up_requests(self) -> None:
+    def cancel_requests(self) -> None:
         """Stop waiting for owners that have not made contact."""
         self._unrequested.clear()
         for connection in [each for each, upload in self._uploads.items() if upload.share_id is None]:
