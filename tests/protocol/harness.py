@@ -8,13 +8,15 @@ import numpy as np
 from pushsum.protocol.audit import build_ledger_report, compute_audit
 from pushsum.protocol.core import PeerCore
 from pushsum.protocol.messages import MESSAGE_SERIALIZER
-from pushsum.protocol.records import RECORD_SERIALIZER
+from pushsum.protocol.records import Record
 from pushsum.protocol.state import STATE_SERIALIZER, create_state
 from pushsum.protocol.transitions import apply_record
+from pushsum.serialization import Serializer
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import TensorSchema
 
 PERIOD_S = 10.0
+RECORD_SERIALIZER = Serializer(Record)
 
 
 def join_parts(parts):

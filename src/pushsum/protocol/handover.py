@@ -1,4 +1,4 @@
-"""`leave` and `suspend`: hand all mass to another peer, settle every open share, and for `leave` deposit the records."""
+"""`leave` and `suspend`: hand over all mass, settle every open share, and for `leave` deposit the records."""
 
 from pushsum.errors import PeerStateError
 from pushsum.protocol import policy

@@ -6,7 +6,6 @@ from pushsum.arrays import Array, Buffer, Float64Array
 from pushsum.protocol.ledger import Inheritance, Sighting
 from pushsum.protocol.shares import Content, Counterparty, Plan, ShareId
 from pushsum.results import Receipt
-from pushsum.serialization import Serializer
 from pushsum.tensors.sparse import SparseVector
 
 
@@ -187,4 +186,3 @@ Record = (
     | ProfileSaved
     | Left
 )
-RECORD_SERIALIZER: Serializer[Record] = Serializer(Record)
