@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from pushsum import read_holdings
+from pushsum import InvalidInputError, read_holdings
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import Store
 from tests.protocol.harness import create_swarm, stop_at
@@ -20,3 +20,8 @@ def test_several_directories_count_a_share_in_flight_once(step, tmp_path):
     assert total.weight == 3.0
     expected_mass = sum(weight * model for weight, model in swarm.contributions.values())
     np.testing.assert_allclose(total.mass["w"], expected_mass, rtol=0, atol=1e-12)
+
+
+def test_a_repeated_directory_is_refused(tmp_path):
+    with pytest.raises(InvalidInputError, match="repeated"):
+        read_holdings(tmp_path / "a", tmp_path / "b" / ".." / "a")

@@ -20,6 +20,9 @@ def read_holdings(data_directory: str | os.PathLike[str], *other_directories: st
     A share that its sender has committed and its receiver has not yet credited is on neither disk alone. It is
     included if both directories are given.
     """
+    directories = (data_directory, *other_directories)
+    if len({os.path.realpath(directory) for directory in directories}) < len(directories):
+        raise InvalidInputError("a data directory is repeated, so its mass would be counted twice")
     states = (read_state(LocalDirectory(directory)) for directory in other_directories)
     first = read_state(LocalDirectory(data_directory))
     schema, total_mass, weight_units = first.schema, np.zeros(first.schema.size), 0
