@@ -1,8 +1,13 @@
 """Arguments and options that several commands share."""
 
+import json
+from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 import click
+
+from pushsum.errors import InvalidInputError
 
 PATH_TYPE = click.Path(path_type=Path)
 
@@ -12,3 +17,18 @@ socket_argument = click.argument("socket_path", metavar="SOCKET", type=PATH_TYPE
 seeds_option = click.option(
     "--seed", "seeds", multiple=True, metavar="HOST:PORT", help="Any peer of the swarm. May be repeated."
 )
+
+
+def parse_assignments(assignments: Iterable[str]) -> dict[str, Any]:
+    """Return the values of repeated `--set NAME=VALUE` options, each a JSON literal or else a string."""
+    values: dict[str, Any] = {}
+    for assignment in assignments:
+        name, separator, text = assignment.partition("=")
+        if not separator:
+            raise InvalidInputError(f"--set expects NAME=VALUE, got {assignment!r}")
+        try:
+            values[name] = json.loads(text)
+        except ValueError:
+            # Choices such as `groups` need no quotes.
+            values[name] = text
+    return values

@@ -1,7 +1,6 @@
 """`pushsum simulate`: the fault search, and convergence at scale."""
 
 import dataclasses
-import json
 import os
 from collections import Counter
 from collections.abc import Callable
@@ -14,9 +13,8 @@ from rich.console import Console
 from rich.progress import track
 
 from pushsum.benchmark.workloads import WORKLOAD_NAMES
+from pushsum.cli.options import parse_assignments
 from pushsum.cli.output import format_fields, json_option, print_result
-from pushsum.errors import InvalidInputError
-from pushsum.settings import SwarmSettings
 from pushsum.simulation.convergence import ConvergenceConfig, simulate_convergence
 from pushsum.simulation.fault_search import run_seed, run_seeds
 from pushsum.simulation.swarm import FAULTS
@@ -68,7 +66,7 @@ def command(seed: int | None, **options: Any) -> None:
         is_successful = _search_seeds(seed, **search_options)
     else:
         _refuse_options(_SEARCH_PARAMETERS, "cannot be combined with --peers")
-        settings = _parse_assignments(options.pop("assignments"))
+        settings = parse_settings(parse_assignments(options.pop("assignments")), "--set")
         is_successful = _measure_convergence(ConvergenceConfig(seed=seed or 0, settings=settings, **options))
     if not is_successful:
         raise SystemExit(1)
@@ -79,20 +77,6 @@ def _refuse_options(names: set[str], reason: str) -> None:
     for parameter in context.command.params:
         if parameter.name in names and context.get_parameter_source(parameter.name) is ParameterSource.COMMANDLINE:
             raise click.UsageError(f"{parameter.opts[0]} {reason}")
-
-
-def _parse_assignments(assignments: tuple[str, ...]) -> SwarmSettings:
-    values: dict[str, Any] = {}
-    for assignment in assignments:
-        name, separator, text = assignment.partition("=")
-        if not separator:
-            raise InvalidInputError(f"--set expects NAME=VALUE, got {assignment!r}")
-        try:
-            values[name] = json.loads(text)
-        except ValueError:
-            # Choices such as `groups` need no quotes.
-            values[name] = text
-    return parse_settings(values, "--set")
 
 
 def _search_seeds(
