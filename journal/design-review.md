@@ -37,7 +37,7 @@ All but the first are from reading, and were not measured.
   and the following pull would also slow a leaf's trainer, so [guarantees](../docs/guarantees.md) states the limit instead.
 - A share in doubt with a destroyed peer is kept, and retried every eight rounds, for ever. A staged one holds a
   model-sized vector. Dropping it could lose mass if the peer returns, so any bound needs an operator's decision.
-- Each replaced anchor receives a join record, so `joins` and `join_holders` are bounded only by the number of peers that
-  ever joined. A few hundred thousand records would exceed the 16 MiB limit of a deposit or ledger report.
-- `mean_joined_weight` is gossiped and saved, but only reported. Removing it changes the disk and wire formats.
 - The benchmark sums disks itself, in threads, with the same rule for shares in flight as `read_holdings`.
+
+Two further findings were fixed after the review: copies of a join record now stop at 16, and a gossiped mean of the
+joined weights, which nothing used, was removed.

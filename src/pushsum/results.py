@@ -64,8 +64,7 @@ class Status:
     joined_weight: float
     weight: float
     owed_weight: float
-    # Running means over recent partners: their joined weight, and the weight that they hold.
-    mean_joined_weight: float
+    # A running mean of the weight that recent partners hold.
     mean_partner_weight: float
     # The joined weights of the last 64 distinct partners.
     partner_joined_weights: tuple[float, ...]

@@ -207,7 +207,6 @@ class PeerCore:
             joined_weight=to_float(state.joined_weight),
             weight=to_float(state.holding.weight),
             owed_weight=to_float(state.compute_owed_weight()),
-            mean_joined_weight=standing.mean_joined_weight,
             mean_partner_weight=standing.mean_partner_weight,
             partner_joined_weights=tuple(to_float(each.joined_weight) for each in recent if each.joined_weight),
             join_copy_count=len(state.ledger.join_holders),

@@ -17,6 +17,8 @@ VIEW_SIZE = 32
 _SHUFFLE_SIZE = 12
 _ANCHOR_COUNT = 4
 _ANCHOR_VISIT_PERIOD_ROUNDS = 4
+# Holders keep a join record for good, and hand it on when they leave, so copies to new anchors must end.
+_MAX_JOIN_COPY_COUNT = 16
 _MAX_LOST_COUNT = 32
 # With a full view most lost contacts are dead, and one peer's success is enough to start a reunion.
 _LOST_RETRY_PROBABILITY = 1 / 64
@@ -145,7 +147,8 @@ class Membership:
 
     def _copy_join(self, connection: Connection) -> None:
         ledger = self._context.state.ledger
-        if ledger.joined_weight and connection.peer.peer_id not in ledger.join_holders:
+        needs_copy = ledger.joined_weight and len(ledger.join_holders) < _MAX_JOIN_COPY_COUNT
+        if needs_copy and connection.peer.peer_id not in ledger.join_holders:
             self._connections.ask(connection, Deposit({ledger.peer_id: ledger.joined_weight}, (), False), _DEPOSIT)
 
     def keep_joins(self, connection: Connection, deposit: Deposit) -> None:

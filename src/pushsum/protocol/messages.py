@@ -19,7 +19,6 @@ class Profile:
     """What the sender's partners need to know to choose shares."""
 
     weight: float
-    mean_joined_weight: float
     # Seconds on the swarm clock, now and when the sender last mixed.
     clock: float
     mixed_at: float

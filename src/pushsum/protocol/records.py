@@ -147,13 +147,12 @@ class ContactsSaved:
 
 @dataclass(frozen=True, slots=True)
 class ProfileSaved:
-    """The swarm clock and the running means, so that a restart continues from about the same values."""
+    """The swarm clock and the running mean, so that a restart continues from about the same values."""
 
     clock: float
     # The clock at the peer's round 0; None until it has met another peer.
     clock_origin: float | None
     mixed_at: float | None
-    mean_joined_weight: float
     mean_partner_weight: float
 
 

@@ -8,9 +8,6 @@ from pushsum.protocol.records import ProfileSaved
 from pushsum.protocol.weights import to_float
 
 _PARTNER_WEIGHT_GAIN = 0.125
-# The mean joined weight is a consensus that leaks toward each active peer's own, so it forgets absent peers.
-_CONSENSUS_GAIN = 0.25
-_LEAK_PER_ROUND = 0.02
 _MIN_MIXING_WEIGHT_RATIO = 0.05
 
 
@@ -18,7 +15,6 @@ class Standing:
     def __init__(self, context: Context) -> None:
         self._context = context
         self.clock = SwarmClock(context)
-        self.mean_joined_weight = context.state.profile.mean_joined_weight
         self._mean_partner_weight = context.state.profile.mean_partner_weight
         self.has_caught_up = False
         self.mixed_update_index = 0
@@ -59,7 +55,7 @@ class Standing:
     def build_profile(self) -> Profile:
         is_comparable = self._context.address is not None and (self.pace.is_measured or self.is_leaf)
         pace = self.pace.rounds if is_comparable else None
-        return Profile(self.weight, self.mean_joined_weight, self.clock.time, self.clock.mixed_at, pace, self.is_leaf)
+        return Profile(self.weight, self.clock.time, self.clock.mixed_at, pace, self.is_leaf)
 
     def observe(self, profile: Profile) -> None:
         is_first_partner = self.clock.origin is None
@@ -71,7 +67,6 @@ class Standing:
         if profile.weight > 0 and not profile.is_leaf:
             gain = _PARTNER_WEIGHT_GAIN if self._mean_partner_weight else 1.0
             self._mean_partner_weight += gain * (profile.weight - self._mean_partner_weight)
-        self.mean_joined_weight += _CONSENSUS_GAIN * (profile.mean_joined_weight - self.mean_joined_weight)
 
     def record_mix(
         self, partner_mixed_at: float, *, replaces_estimate: bool = False, update_count: int | None = None
@@ -86,14 +81,10 @@ class Standing:
 
     def start_round(self) -> None:
         self.pace.start_round()
-        joined_weight = to_float(self._context.state.joined_weight)
-        self.mean_joined_weight += _LEAK_PER_ROUND * (joined_weight - self.mean_joined_weight)
         self.save()
 
     def save(self) -> None:
         clock = self.clock
         self._context.write(
-            ProfileSaved(
-                clock.time, clock.origin, clock.get_saved_mixed_at(), self.mean_joined_weight, self._mean_partner_weight
-            )
+            ProfileSaved(clock.time, clock.origin, clock.get_saved_mixed_at(), self._mean_partner_weight)
         )

@@ -12,7 +12,7 @@ from pushsum.protocol.ledger import Ledger
 from pushsum.protocol.receipts import Receipts
 from pushsum.protocol.records import ContactsSaved, ProfileSaved
 from pushsum.protocol.shares import HeldMass, IncomingShare, OutgoingShare, PartialShare, ShareId
-from pushsum.protocol.weights import to_float, to_units
+from pushsum.protocol.weights import to_units
 from pushsum.serialization import Serializer
 from pushsum.tensors import mass
 from pushsum.tensors.schema import TensorSchema
@@ -81,6 +81,6 @@ def create_state(swarm_id: str, schema: TensorSchema, model: Array, weight: floa
         joined_weight=units,
         holding=Holding(model.astype(np.float64), initial_weight),
         ledger=Ledger(initial_weight),
-        profile=ProfileSaved(0.0, None, None, to_float(units), 0.0),
+        profile=ProfileSaved(0.0, None, None, 0.0),
         is_joining=adopt,
     )

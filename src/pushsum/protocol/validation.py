@@ -44,7 +44,6 @@ def check_message(message: messages.Message) -> None:
 
 def _check_profile(profile: messages.Profile) -> None:
     _check_range("weight", profile.weight, 0, _MAX_WEIGHT)
-    _check_range("mean_joined_weight", profile.mean_joined_weight, 0, _MAX_WEIGHT)
     _check_time("clock", profile.clock)
     _check_time("mixed_at", profile.mixed_at)
     if profile.pace is not None and profile.pace < 1:
