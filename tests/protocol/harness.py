@@ -57,7 +57,7 @@ class Swarm:
         self.now = 0.0
         self.cores, self.disks, self.contributions = {}, {}, {}
         self.transcript = []
-        self.isolated = set()
+        self.isolated, self.dial_only = set(), set()
         # Called as intercept(sender, receiver, message) before each delivery; a true result cuts the connection.
         self.intercept = lambda *_: False
         self._rng = random.Random(0)
@@ -70,7 +70,7 @@ class Swarm:
         state = create_state("swarm", self.schema, model, weight, False)
         self.disks[name] = Disk(join_parts(STATE_SERIALIZER.encode(state)))
         self.contributions[name] = (weight, model)
-        self.start(name, seeds=[f"{other}:1" for other in self.cores])
+        self.start(name, seeds=[f"{other}:1" for other in self.cores if other not in self.dial_only])
 
     def start(self, name, seeds=()):
         disk = self.disks[name]
@@ -78,7 +78,7 @@ class Swarm:
             disk.read_state(),
             self.settings,
             disk,
-            address=f"{name}:1",
+            address=None if name in self.dial_only else f"{name}:1",
             seeds=seeds,
             rng=random.Random(self._rng.random()),
             now=self.now,

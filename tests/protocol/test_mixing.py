@@ -4,7 +4,7 @@ import pytest
 
 from pushsum.errors import StaleUpdateError
 from pushsum.protocol.messages import Payload, StripeUpload
-from tests.protocol.harness import create_swarm, stop_at
+from tests.protocol.harness import Swarm, create_swarm, stop_at
 
 
 def test_a_stale_peer_is_limited_visibly_and_its_mass_still_counts():
@@ -46,6 +46,18 @@ def test_a_share_that_ages_while_staged_is_released_in_installments():
     swarm.run_rounds(60)
     assert not swarm.cores[receiver].state.held
     assert swarm.compute_drift() < 1e-12
+    assert swarm.compute_error() < 1e-4
+
+
+def test_dial_only_peers_that_agree_with_each_other_still_mix_with_the_listeners():
+    swarm = Swarm(mixing="groups")
+    swarm.dial_only = set("xyz")
+    for name in "abxyz":
+        swarm.add_peer(name)
+    swarm.run_rounds(60)
+    # With one contact each the listeners join no group, and they cannot dial the others.
+    swarm.submit_update("a", "on a listener")
+    swarm.run_rounds(80)
     assert swarm.compute_error() < 1e-4
 
 

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from pushsum.errors import UpdateConflictError
 from pushsum.protocol import node, receipts
 from pushsum.protocol.lineage import Lineage, Link, find_fork
-from tests.protocol.harness import create_swarm, stop_at
+from tests.protocol.harness import Swarm, create_swarm, stop_at
 
 
 def restore_old_disk(swarm, name):
@@ -77,6 +77,59 @@ def test_an_update_saved_after_a_clone_was_taken_survives_the_fork():
     assert [swarm.get_status(name).rollback_count for name in "az"] == [0, 1]
     assert swarm.compute_drift() < 1e-12
     assert swarm.compute_error() < 1e-4
+
+
+def test_a_dial_only_witness_reports_a_dial_only_old_disk():
+    swarm = Swarm()
+    swarm.dial_only = {"b", "z"}
+    swarm.add_peer("a")
+    swarm.add_peer("b")
+    swarm.run_rounds(0.001)
+    backup = swarm.disks["a"].copy()
+    swarm.run_rounds(5)
+    swarm.cut_power("a")
+    swarm.disks["z"] = backup
+    swarm.start("z", seeds=["a:1"])
+    swarm.run_rounds(10)
+    assert swarm.get_status("z").phase == "active"
+    swarm.isolated = {"b"}
+    swarm.add_peer("a")
+    swarm.run_rounds(20)
+    swarm.isolated = set()
+    swarm.run_rounds(40)
+    assert swarm.get_status("z").rollback_count == 1
+
+
+def test_a_clone_rolls_back_although_its_original_moves_no_mass():
+    swarm = create_swarm("abc")
+    swarm.run_rounds(80)
+    swarm.disks["z"] = swarm.disks["a"].copy()
+    swarm.start("z")
+    swarm.run_rounds(40)
+    assert [swarm.get_status(name).rollback_count for name in "az"] == [0, 1]
+    assert swarm.audit().is_balanced
+    assert swarm.audit().live_weight == 6.0
+
+
+def test_a_copy_taken_before_a_rollback_repeats_it():
+    swarm = create_swarm("abc")
+    restore_old_disk(swarm, "a")
+    swarm.isolated = {"a"}
+    swarm.start("a")
+    swarm.run_rounds(5)
+    backup = swarm.disks["a"].copy()
+    swarm.isolated = set()
+    swarm.run_rounds(10)
+    old_peer_id = backup.read_state().ledger.peer_id
+    swarm.add_peer("d")
+    swarm.run_rounds(10)
+    for name in "abc":
+        swarm.cut_power(name)
+    assert old_peer_id not in swarm.cores["d"].state.ledger.sightings
+    swarm.disks["a"] = backup
+    swarm.start("a", seeds=["d:1"])
+    swarm.run_rounds(40)
+    assert swarm.cores["a"].state.ledger.peer_id == swarm.cores["a"].state.ledger.head.incarnation
 
 
 def test_a_whole_swarm_restarts_without_a_rollback():

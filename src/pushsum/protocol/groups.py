@@ -166,6 +166,9 @@ class Groups:
         if roster.has_agreed:
             context.counters["agreements"] += 1
             self._record_success(self._joined_update_count)
+            # Peers that nobody dials may form the same group every epoch, and agree only with each other.
+            if not self._connections.is_reachable and not context.is_handing_over:
+                self._pairs.start(Purpose.PULL)
         elif roster.owner_addresses and self._is_eligible():
             member, owner = StripeMember(context, self._connections, self._transfers, roster), None
             if roster.stripe_index is not None:

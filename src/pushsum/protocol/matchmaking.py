@@ -72,6 +72,7 @@ class Matchmaking:
         self._search: _Search | None = None
         self._pool: _Pool | None = None
         self._checked_epoch = -1
+        self._has_last_group_agreed = False
         self._max_group_size = context.settings.group_size
         if context.settings.mixing == "auto":
             size_limit = max(_MIN_GROUP_SIZE, context.state.schema.size // _MIN_AUTO_STRIPE_SIZE)
@@ -147,7 +148,7 @@ class Matchmaking:
         if connection is not None:
             connection.waits.pop(_JOIN, None)
         if isinstance(reply, GroupRoster):
-            self._search = None
+            self._search, self._has_last_group_agreed = None, reply.has_agreed
             self._on_roster(connection, reply)
         elif reply.address is None:
             self._exclude_and_ask_next(search)
@@ -251,7 +252,9 @@ class Matchmaking:
         sketches = np.array([join.sketch for join in joins.values()], np.float64)
         mean_sketch = np.average(sketches, axis=0, weights=weights if weights.sum() > 0 else None)
         distances = np.array([sketch.estimate_rms(each - mean_sketch, bounds) for each in sketches])
-        has_agreed = len(joins) > 1 and policy.is_agreement(context, 2 * distances.max(axis=0), mean_sketch)
+        # Hysteresis: each epoch's sketches have new noise, which would end an agreement just within the tolerance.
+        margin = 1 if self._has_last_group_agreed else 2
+        has_agreed = len(joins) > 1 and policy.is_agreement(context, margin * distances.max(axis=0), mean_sketch)
         mean_weight = float(weights.mean())
         owners = [
             connection

@@ -9,9 +9,9 @@ from collections.abc import Collection, Sequence
 
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.context import Context
-from pushsum.protocol.messages import Contact, Deposit, Deposited, Shuffle
+from pushsum.protocol.messages import Contact, Deposit, Deposited, Rumor, Shuffle
 from pushsum.protocol.records import ContactsSaved, JoinCopied, JoinsDeposited
-from pushsum.protocol.rumors import Rumors
+from pushsum.protocol.rumors import MAX_RUMOR_AGE_ROUNDS, Rumors
 
 VIEW_SIZE = 32
 _SHUFFLE_SIZE = 12
@@ -242,11 +242,21 @@ class Membership:
         others = [address for address in self._view if address != connection.address]
         self._sent_addresses = self._context.rng.sample(others, min(_SHUFFLE_SIZE - (not is_reply), len(others)))
         contacts = tuple(Contact(address, self._view[address]) for address in self._sent_addresses)
-        self._connections.send(connection, Shuffle(contacts, self._rumors.get_all(), is_reply, is_reunion))
+        rumors = self._rumors.get_all() + self._sample_sighting()
+        self._connections.send(connection, Shuffle(contacts, rumors, is_reply, is_reunion))
         if not is_reply:
             self._connections.expect(connection, _SHUFFLE)
             # The partner takes a fresh entry for this peer, so this peer gives up its entry for the partner.
             self._sent_addresses.append(connection.address or "")
+
+    def _sample_sighting(self) -> tuple[Rumor, ...]:
+        """Return a random sighting as an expired rumor, which its receiver checks but does not forward.
+
+        A witness and an old disk may never connect, for example if both are dial-only.
+        """
+        sightings = list(self._context.state.ledger.sightings.values())
+        sample = self._context.rng.sample(sightings, min(1, len(sightings)))
+        return tuple(Rumor(each.lineage, each.address, MAX_RUMOR_AGE_ROUNDS) for each in sample)
 
     def _merge(self, contacts: list[Contact]) -> None:
         """Add `contacts` in place of the entries that were sent, which keeps in-degrees even."""

@@ -22,6 +22,11 @@ class Thawed:
 
 
 @dataclass(frozen=True, slots=True)
+class SequenceAdvanced:
+    """Counts as a share of nothing, which decides a fork in favor of the running incarnation."""
+
+
+@dataclass(frozen=True, slots=True)
 class Adopted:
     # None if there was nobody to adopt from, so that the peer contributes its own model.
     values: Array | None
@@ -164,6 +169,7 @@ class Left:
 Record = (
     Started
     | Thawed
+    | SequenceAdvanced
     | Adopted
     | UpdateSaved
     | PendingMerged

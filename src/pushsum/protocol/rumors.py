@@ -4,7 +4,7 @@ from pushsum.protocol.lineage import Lineage, choose_lineage
 from pushsum.protocol.messages import Rumor
 
 _MAX_RUMOR_COUNT = 8
-_MAX_AGE_ROUNDS = 12
+MAX_RUMOR_AGE_ROUNDS = 12
 
 
 class Rumors:
@@ -26,5 +26,5 @@ class Rumors:
         self._by_peer_id = {
             peer_id: Rumor(rumor.lineage, rumor.address, rumor.age_rounds + 1)
             for peer_id, rumor in self._by_peer_id.items()
-            if rumor.age_rounds < _MAX_AGE_ROUNDS
+            if rumor.age_rounds < MAX_RUMOR_AGE_ROUNDS
         }

@@ -61,6 +61,8 @@ def apply_record(state: PeerState, record: records.Record) -> None:
             _start_incarnation(state, record)
         case records.Thawed():
             state.ledger.head.is_used = True
+        case records.SequenceAdvanced():
+            state.ledger.head.sequence += SHARE_INCREMENT
         case records.Adopted():
             _adopt(state, record)
         case records.RolledBack():

@@ -13,11 +13,11 @@ from pushsum.protocol import inheritance
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.context import Context
 from pushsum.protocol.ledger import Sighting
-from pushsum.protocol.lineage import Lineage, choose_lineage, find_fork
+from pushsum.protocol.lineage import SHARE_INCREMENT, Lineage, choose_lineage, find_fork
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.messages import Hello, Rumor, Verdict
-from pushsum.protocol.records import InstallmentReleased, PeerSighted, RolledBack, Thawed
-from pushsum.protocol.rumors import Rumors
+from pushsum.protocol.records import InstallmentReleased, PeerSighted, RolledBack, SequenceAdvanced, Thawed
+from pushsum.protocol.rumors import MAX_RUMOR_AGE_ROUNDS, Rumors
 from pushsum.protocol.standing import Standing
 from pushsum.protocol.weights import to_float
 
@@ -86,12 +86,16 @@ class Witness:
     def handle_rumor(self, rumor: Rumor) -> None:
         self.check_evidence(rumor.lineage)
         known = self._context.state.ledger.sightings.get(rumor.lineage.peer_id)
-        if known is None or find_fork(rumor.lineage, known.lineage) is None:
+        if known is not None and find_fork(rumor.lineage, known.lineage) is not None:
+            self._rumors.add(known.lineage, known.address)
+            if rumor.address is not None and rumor.address != self._context.address:
+                self._connections.send(self._connections.connect(rumor.address), Verdict(known.lineage))
+        elif known is not None and find_fork(known.lineage, rumor.lineage) is not None:
+            # This peer knows only the old disk, so it becomes a witness against it.
+            self._context.write(PeerSighted(replace(known, lineage=rumor.lineage, address=rumor.address)))
+            self._rumors.add(rumor.lineage, rumor.address)
+        elif rumor.age_rounds < MAX_RUMOR_AGE_ROUNDS:
             self._rumors.add(rumor.lineage, rumor.address, rumor.age_rounds)
-            return
-        self._rumors.add(known.lineage, known.address)
-        if rumor.address is not None and rumor.address != self._context.address:
-            self._connections.send(self._connections.connect(rumor.address), Verdict(known.lineage))
 
     def add_sighting(self, sighting: Sighting) -> Lineage | None:
         """Keep the stronger of `sighting` and what is known. Return the known lineage if it is an objection."""
@@ -127,12 +131,23 @@ class Witness:
         """Roll back if `evidence` proves that this peer resumed an old disk."""
         context, ledger = self._context, self._context.state.ledger
         if evidence.peer_id != ledger.peer_id:
+            # An incarnation becomes a peer id only by rolling back, so this disk was copied before that rollback.
+            if (depth := ledger.find_depth(evidence.peer_id)) is not None:
+                self._roll_back(depth)
             return
         own = ledger.build_lineage(len(ledger.chain))
-        fork_depth = find_fork(own, evidence)
+        if (fork_depth := find_fork(own, evidence)) is not None:
+            self._roll_back(fork_depth)
+        elif context.can_move_mass and not context.is_handing_over and _is_decided_by_next_share(own, evidence):
+            # A swarm in agreement sends no shares, so it would otherwise count both copies indefinitely.
+            context.write(SequenceAdvanced(), sync=True)
+            self._rumors.add(ledger.build_lineage(), context.address)
+
+    def _roll_back(self, fork_depth: int) -> None:
         # The first incarnation resumed nothing, so evidence against it is malformed and would unbalance the ledger.
-        if fork_depth is None or fork_depth == 0:
+        if fork_depth == 0:
             return
+        context, ledger = self._context, self._context.state.ledger
         # The accounts of retired incarnations are compacted together, so they can only be disowned together.
         fork_depth = max(fork_depth, ledger.retired_count)
         owed_mass, owed_weight = inheritance.compute_debt(context, fork_depth)
@@ -154,3 +169,9 @@ class Witness:
 
     def _is_awaiting_verdict(self) -> bool:
         return any(_VERDICT in each.waits and each.address in self._unanswered for each in self._connections)
+
+
+def _is_decided_by_next_share(own: Lineage, evidence: Lineage) -> bool:
+    """Return whether `evidence` is of another copy that loses only once `own` has moved more mass."""
+    advanced = own.advance(own.head.sequence + SHARE_INCREMENT)
+    return find_fork(evidence, own) is None and find_fork(evidence, advanced) is not None

@@ -11,9 +11,9 @@ from dataclasses import dataclass
 from pushsum.simulation.checker import PromiseViolationError
 from pushsum.simulation.final_checks import check_departed_weight, check_healed_swarm
 from pushsum.simulation.scheduler import Scheduler
-from pushsum.simulation.swarm import FAULTS, FIRST_SEED_NAME, Swarm
+from pushsum.simulation.swarm import FAULTS, Swarm
 
-# Every final check must pass within this many rounds of the common seed, through which all traffic may have to go.
+# Every final check must pass within this many rounds of the fastest listener, since dial-only peers depend on it.
 MAX_HEALING_ROUND_COUNT = 400
 _CHECK_INTERVAL_ROUNDS = 3
 _PROTOCOL_LOGGER = logging.getLogger("pushsum.protocol")
@@ -93,7 +93,10 @@ def _heal_swarm(swarm: Swarm) -> int:
         try:
             check_healed_swarm(swarm, due_share_ids)
         except PromiseViolationError:
-            if round_count >= MAX_HEALING_ROUND_COUNT * swarm.devices[FIRST_SEED_NAME].config.slowdown:
+            slowdown = min(
+                device.config.slowdown for device in swarm.devices.values() if not device.config.is_dial_only
+            )
+            if round_count >= MAX_HEALING_ROUND_COUNT * slowdown:
                 for device in swarm.devices.values():
                     swarm.scheduler.log_event(device.history.name, "final state", device.describe_state())
                 raise

@@ -7,7 +7,7 @@ import numpy as np
 from pushsum.protocol.audit import LedgerReport, build_ledger_report, compute_audit
 from pushsum.protocol.shares import ShareId
 from pushsum.simulation.checker import MASS_TOLERANCE, Amount, History, require
-from pushsum.simulation.swarm import FIRST_SEED_NAME, Swarm
+from pushsum.simulation.swarm import Swarm
 
 TARGET_ERROR = 1e-3
 _UNITS_PER_WEIGHT = 2**64
@@ -16,9 +16,8 @@ _UNITS_PER_WEIGHT = 2**64
 def check_healed_swarm(swarm: Swarm, due_share_ids: set[ShareId]) -> None:
     """Raise PromiseViolationError unless the swarm has reached its final state and `due_share_ids` have settled."""
     _check_settlement(swarm, due_share_ids)
-    if _is_connected(swarm):
-        _check_forks(swarm)
-        _check_convergence(swarm)
+    _check_forks(swarm)
+    _check_convergence(swarm)
     if not _has_undecidable_copies(swarm):
         audit = compute_audit(_build_reports(swarm))
         require(audit.is_balanced, "audit", f"{audit.mismatches} in {audit}")
@@ -50,21 +49,13 @@ def check_departed_weight(swarm: Swarm) -> None:
     require(is_correct, "audit", f"expected live and departed weights of {expected}, got {audit}")
 
 
-def _is_connected(swarm: Swarm) -> bool:
-    """Copies of one peer do not talk to each other, so a copy of the common seed may know nobody else."""
-    seed_id = swarm.devices[FIRST_SEED_NAME].history.current.peer_id
-    return sum(history.current.peer_id == seed_id for history in _get_live_histories(swarm)) == 1
-
-
 def _has_undecidable_copies(swarm: Swarm) -> bool:
     """Return whether two disks share an incarnation for good, which the audit rightly reports as a mismatch.
 
-    Either no witness saw one of two live copies spend, or a copy of a copy has continued as a new peer while its
-    source was lost before rolling back, and so the evidence against it is filed under another peer id.
+    A copy of a copy has continued as a new peer while its source was lost before rolling back, and so the evidence
+    against it is filed under another peer id.
     """
     live = _get_live_histories(swarm)
-    if len({history.current.peer_id for history in live}) < len(live):
-        return True
     return any(
         start.incarnation in copy.current.rollbacks - other.current.rollbacks
         for copy, other in itertools.product(live, swarm.checker.histories)
@@ -108,6 +99,8 @@ def _check_convergence(swarm: Swarm) -> None:
 def _check_forks(swarm: Swarm) -> None:
     """Of two copies of a disk one must roll back, if the other spent mass and a surviving peer received it."""
     live = _get_live_histories(swarm)
+    peer_ids = [history.current.peer_id for history in live]
+    require(len(set(peer_ids)) == len(live), "old disk", f"live disks share one of the peer ids {peer_ids}")
     for copy, original in itertools.product(live, swarm.checker.histories):
         if copy.current.peer_id != original.current.peer_id:
             continue
