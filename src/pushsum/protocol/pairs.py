@@ -284,7 +284,8 @@ class Pairs:
         context = self._context
         # A leaver that is in debt needs weight to pay with.
         is_refusing = context.is_handing_over and not context.state.compute_owed_weight()
-        # Light partners must not fill all the slots of the only peer to which a heavy one can push.
-        is_urgent = offer.is_forced and offer.profile.weight * _LIGHT_WEIGHT_RATIO > self._standing.weight
+        # Other partners must not fill all the slots of the only peer to which a heavy one or a leaf can push.
+        is_heavy = offer.profile.weight * _LIGHT_WEIGHT_RATIO > self._standing.weight
+        is_urgent = offer.is_forced and (is_heavy or offer.profile.is_leaf)
         has_slot = self._transfers.has_spare_slot if is_urgent else self._transfers.can_receive
         return context.can_move_mass and not is_refusing and has_slot
