@@ -255,7 +255,11 @@ class Swarm:
 
     def reinstall_phone(self, author, new_index):
         self.read_bytes_sent(author)
-        self.cluster.leave_peer(self.peer_indexes[author], timeout_s=60 * self.period_s)
+        try:
+            self.cluster.leave_peer(self.peer_indexes[author], timeout_s=60 * self.period_s)
+        except PeerTimeoutError:
+            self.run.counters["leave_timeouts"] += 1
+            self.cluster.stop_peer(self.peer_indexes[author])
         self.peer_indexes[author] = new_index
         self.start_peer(author, adopt=True)
         self.start_training(author)

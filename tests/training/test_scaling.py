@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from pushsum.errors import InvalidInputError
-from pushsum.training.scaling import compute_step_scale
+from pushsum.training.scaling import StepLimiter, compute_step_scale
 from pushsum.training.settings import TrainerSettings
 
 
@@ -26,6 +26,14 @@ def test_capped_scales_average_one(max_scale, sigma):
     assert np.mean(scales) == pytest.approx(1.0)
     assert max(scales) <= max_scale
     assert np.all(np.diff(scales) >= -1e-9)
+
+
+def test_an_outlier_is_clipped_and_a_lasting_rise_is_not():
+    limiter = StepLimiter()
+    scales = [limiter.compute_scale(norm) for norm in [0, 0, 0, 1, 1, 1, 1.5] + [100] * 6]
+    assert scales[:7] == [1] * 7
+    assert scales[7] == pytest.approx(0.02)
+    assert scales[-1] == 1
 
 
 @pytest.mark.parametrize(

@@ -194,6 +194,14 @@ def test_a_step_that_is_pending_outside_the_estimate_is_not_repeated(lone_peer):
     assert lone_peer.get_estimate().tensors["w"] == pytest.approx(1)
 
 
+def test_a_step_from_the_estimate_of_a_tiny_weight_barely_moves_a_large_one(lone_peer):
+    peer, model = FaultyPeer(lone_peer, contact_count=1, rounds_since_mix=10, weight=0.003), create_model()
+    trainer = Trainer(peer, model, UNPACED)
+    del peer.status_overrides["weight"]
+    take_steps(trainer, model, 5, 100.0)
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(2)
+
+
 def test_suspending_inside_the_with_block_hands_over_the_progress(tmp_path, swarm):
     arguments = {"weight": 1.0, "listen": LISTEN}
     model = create_model()

@@ -5,6 +5,8 @@ recomputed from the values that the model really holds after each write, so roun
 never mistaken for progress, and progress is never lost to that rounding.
 """
 
+import math
+
 import numpy as np
 
 from pushsum.arrays import Array, Tensors
@@ -49,6 +51,12 @@ class LocalModel:
         # Read back only after every write, because tied names share storage.
         for name in self._roles:
             self._origin[name] = self._adapter.read_tensor(name) - progress.get(name, 0)
+
+    def measure_progress(self) -> float:
+        """Return the L2 norm of the parameters' progress since the last step."""
+        progress = self._compute_progress()
+        vectors = [progress[name].ravel() for name, role in self._roles.items() if role is TensorRole.PARAMETER]
+        return math.sqrt(sum(np.einsum("i,i", vector, vector, dtype=np.float64) for vector in vectors))
 
     def take_step(self, scale: float, drift_decay: float) -> Tensors:
         """Return the scaled, drift-corrected progress as a delta for the peer, and start a new step.

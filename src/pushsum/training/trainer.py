@@ -23,7 +23,7 @@ from pushsum.results import Estimate, Receipt
 from pushsum.training.adapters import ModelAdapter, NumpyAdapter, copy_shared_tensors
 from pushsum.training.checkpoint import decode_checkpoint, encode_checkpoint
 from pushsum.training.local_model import LocalModel
-from pushsum.training.scaling import compute_step_scale
+from pushsum.training.scaling import StepLimiter, compute_step_scale
 from pushsum.training.settings import TrainerSettings
 
 logger = logging.getLogger(__name__)
@@ -36,6 +36,7 @@ _MAX_READ_COUNT = 5
 # A leaf's step is many rounds old, and lands undiluted on a single partner.
 _LEAF_STEP_SCALE = 0.5
 _LEAF_INTERVAL_ROUNDS = 5
+_MAX_WEIGHT_GROWTH = 4
 _UNMIXED_STEP_FRACTION = 0.5
 # Training this many times `steps_per_update` without mixing makes the estimate as harmful as a stale one.
 _MAX_UNMIXED_INTERVAL_COUNT = 8
@@ -81,6 +82,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         # The model to serve or evaluate: a moving average of estimates that held no unmixed step of this peer.
         self.mixed_estimate = estimate
         self._base = _drop_tensors(estimate)
+        self._base_weight = self._status.weight
+        self._step_limiter = StepLimiter()
         self._unsaved_update: _Update | None = None
         self._unmixed_receipt: Receipt | None = None
         # The delta and the scale of the last step, from its submission until the next load.
@@ -272,18 +275,12 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         if self._needs_rebase and (self._status.is_stale or not self._is_cut_off()) and self._rebase():
             return False
         checkpoint = encode_checkpoint(self.step_count, self.user_state)
-        status, settings = self._status, self.settings
-        scale = 1.0
-        if not self._is_alone():
-            scale = compute_step_scale(status.joined_weight, status.partner_joined_weights, settings.max_step_scale)
-            # Steps pile up while the peer is unavailable, and should not outweigh the other peers' steps.
-            scale /= max(1.0, (self.step_count - self._submitted_step_count) / settings.steps_per_update / 2)
-            scale *= _LEAF_STEP_SCALE if status.is_leaf else 1.0
-        if status.is_leaf or self._is_cut_off():
+        scale = 1.0 if self._is_alone() else self._choose_step_scale()
+        if self._status.is_leaf or self._is_cut_off():
             self._local_model.clear_drift()
         self._cycle_step_count = self._submitted_step_count = self.step_count
         try:
-            delta = self._local_model.take_step(scale, settings.drift_decay)
+            delta = self._local_model.take_step(scale, self.settings.drift_decay)
             self._last_step = delta, scale
             # With no other peer the estimate has not moved, so the base is never outdated.
             base = None if self._is_alone() else self._base
@@ -292,6 +289,18 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             # The progress is non-finite or over max_update_norm. Undo it, so that the caller can carry on.
             self._reset_model(self.peer.get_estimate())
             raise
+
+    def _choose_step_scale(self) -> float:
+        status, settings = self._status, self.settings
+        scale = compute_step_scale(status.joined_weight, status.partner_joined_weights, settings.max_step_scale)
+        # Steps pile up while the peer is unavailable, and should not outweigh the other peers' steps.
+        scale /= max(1.0, (self.step_count - self._submitted_step_count) / settings.steps_per_update / 2)
+        if status.is_leaf:
+            scale *= _LEAF_STEP_SCALE
+        elif status.weight > _MAX_WEIGHT_GROWTH * self._base_weight:
+            # A small weight magnifies noise in the estimate. A step from there must not move a much larger weight.
+            scale *= _MAX_WEIGHT_GROWTH * self._base_weight / status.weight
+        return scale * self._step_limiter.compute_scale(self._local_model.measure_progress())
 
     def _save_update(self, update: _Update) -> bool:
         """Return False if the peer refused `update` as stale. After PeerUnavailableError it stays unsaved."""
@@ -344,7 +353,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             step, scale = last_step
             offset = {name: (_UNMIXED_STEP_FRACTION / max(scale, 1.0) - 1) * values for name, values in step.items()}
         self._local_model.load_estimate(estimate.tensors, keep_progress=True, offset=offset)
-        self._base = _drop_tensors(estimate)
+        self._base, self._base_weight = _drop_tensors(estimate), self._status.weight
         return estimate
 
     def _update_mixed_estimate(self, estimate: Estimate) -> None:
@@ -360,7 +369,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._local_model.clear_drift()
         self._last_step = None
         self.mixed_estimate = estimate
-        self._base = _drop_tensors(estimate)
+        self._base, self._base_weight = _drop_tensors(estimate), self._status.weight
         self._submitted_step_count = self._mixed_step_count = self.step_count
 
     def _rebase(self) -> bool:
