@@ -31,7 +31,9 @@ def parse_assignments(_context, _parameter, assignments):
 
 
 def summarize_losses(losses):
-    return {"median": round(float(np.exp(np.median(losses))), 2), "worst": round(float(np.exp(max(losses))), 2)}
+    # Bounded, so that a diverged model still has a finite perplexity.
+    perplexities = np.exp(np.minimum(losses, 100))
+    return {"median": round(float(np.median(perplexities)), 2), "worst": round(float(perplexities.max()), 2)}
 
 
 def summarize_sample(round_index, bytes_sent, scores, peer_count):
@@ -51,8 +53,8 @@ def summarize_sample(round_index, bytes_sent, scores, peer_count):
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--task", "task_name", type=click.Choice(list(TASKS)), default="gemline")
 @click.option("--peers", "peer_count", default=32)
-@click.option("--rounds", default=100)
-@click.option("--round-period-s", default=3.0, help="Raise it if the machine cannot keep up.")
+@click.option("--rounds", default=120)
+@click.option("--round-period-s", default=2.0, help="Raise it if the machine cannot keep up.")
 @click.option("--scenario", type=click.Choice(SCENARIOS), default="churn")
 @click.option("--slow-fraction", default=0.1)
 @click.option("--jobs", "job_count", default=12, help="Processes that train.")
@@ -83,6 +85,7 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
         for total_bytes, loss in fedavg_samples
     ]
     summary = {
+        "peer_count": peer_count,
         "median_over_fedavg": round(samples[-1]["median"] / fedavg[-1]["perplexity"], 4),
         "worst_over_fedavg": round(samples[-1]["worst"] / fedavg[-1]["perplexity"], 4),
         "bytes_per_peer_round": (samples[-1]["bytes_per_peer"] - samples[0]["bytes_per_peer"]) // rounds,

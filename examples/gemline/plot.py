@@ -11,8 +11,8 @@ from matplotlib.figure import Figure
 @click.argument("image_path")
 def main(result_file, image_path):
     result = json.load(result_file)
-    # The first sample is the untrained model.
-    samples, fedavg = result["swarm"][1:], result["fedavg"]
+    # Round 0 is the untrained model.
+    samples, fedavg = [sample for sample in result["swarm"] if sample["round"]], result["fedavg"]
     figure = Figure(figsize=(7, 3.6), layout="constrained")
     axes = figure.add_subplot()
     swarm_bytes = [sample["bytes_per_peer"] / 1e6 for sample in samples]
@@ -25,11 +25,13 @@ def main(result_file, image_path):
         color="C1",
         label="central FedAvg, float32 uploads",
     )
-    title = f"{result['swarm'][0]['peer_count']} peers, equal local steps"
+    title = f"{result['peer_count']} peers, equal local steps"
     if result["alone"]:
         title += f"; training alone ends at {result['alone']['median']:.0f}"
-    axes.set(xlabel="MB sent per peer", ylabel="held-out perplexity", title=title, xlim=(0, None))
-    axes.grid(alpha=0.3)
+    axes.set(xlabel="MB sent per peer", ylabel="held-out perplexity", title=title, xlim=(0, None), yscale="log")
+    axes.yaxis.set_major_formatter("{x:.0f}")
+    axes.yaxis.set_minor_formatter("{x:.0f}")
+    axes.grid(alpha=0.3, which="both")
     axes.legend()
     figure.savefig(image_path, dpi=100)
 
