@@ -37,6 +37,7 @@ _MAX_READ_COUNT = 5
 _LEAF_STEP_SCALE = 0.5
 _LEAF_INTERVAL_ROUNDS = 5
 _MAX_WEIGHT_GROWTH = 4
+_MIN_WEIGHT_RATIO = 0.05
 _UNMIXED_STEP_FRACTION = 0.5
 # Training this many times `steps_per_update` without mixing makes the estimate as harmful as a stale one.
 _MAX_UNMIXED_INTERVAL_COUNT = 8
@@ -297,6 +298,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         scale /= max(1.0, (self.step_count - self._submitted_step_count) / settings.steps_per_update / 2)
         if status.is_leaf:
             scale *= _LEAF_STEP_SCALE
+        elif status.weight < _MIN_WEIGHT_RATIO * status.mean_partner_weight:
+            # The peer would save the step at its partners' weight, and later merge it into its own, far smaller one.
+            scale *= status.weight / status.mean_partner_weight
         elif status.weight > _MAX_WEIGHT_GROWTH * self._base_weight:
             # A small weight magnifies noise in the estimate. A step from there must not move a much larger weight.
             scale *= _MAX_WEIGHT_GROWTH * self._base_weight / status.weight
