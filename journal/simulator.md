@@ -50,9 +50,9 @@ All were in the protocol; none in the store or the codec.
 
 After these fixes, seeds 4000 to 6999, none of which had been run before, all passed.
 
-## Failures that are limits
+## Failures that looked like limits
 
-The final checks exempt these, because no surviving peer has the evidence or the debt:
+The final checks at first exempted these, because no surviving peer has the evidence or the debt:
 
 - Both copies of a disk have spent, and the one that loses the fork has left or been destroyed. The weight stays
   doubled. It needs a copy that thaws with no witness in reach and then wins, for example by a wall clock that is behind.
@@ -62,6 +62,33 @@ The final checks exempt these, because no surviving peer has the evidence or the
 One more exemption was added after seed 7982, the only failure of seeds 7000 to 9799. The sole survivor was a former
 leaf that kept mass pending and reported its estimate as not current. Merging that mass would satisfy the check, but
 would also magnify the update of any leaf that is merely cut off, so the behavior stays.
+
+## Independent review
+
+Someone who had not written the simulator diagnosed the 7 failures of 12,100 seeds at 0f77d9a, and judged each
+relaxation of the checks. Six failures were bugs in the protocol. The fixes change the random draws, so the old seeds no
+longer replay them; the first four rows have tests in `tests/protocol` that fail without their fix.
+
+| Seeds | Bug | Fix |
+|---|---|---|
+| 10187 | Three dial-only peers formed the same group every epoch, agreed, and so never mixed with anyone else. All reported a wrong estimate as current. | A peer that nobody has dialed pulls after an agreement. |
+| 610, 11661, 11857 | The witness and the old disk were both dial-only. Rumors started only at a frozen peer's Hello, so the evidence never moved. | Each shuffle shows one random sighting, and a peer that knows only the loser becomes a witness. |
+| 10853 | A clone spent while its original, in a swarm that agreed, did not. Neither lost, so the weight stayed doubled. | A running peer that sees such a copy advances its sequence number. |
+| 3118 | A backup from just before a rollback resumed the old peer id, and the evidence was filed under the new one. | A peer id that is a later incarnation of the own chain proves a rollback. |
+| 7982 | The sole survivor described above. | None. |
+
+The new random draws also failed `test_peers_that_agree_send_no_payload_until_an_update`: a group that had agreed since
+round 24 exchanged again in round 74, on sketch noise alone. Group agreement now has hysteresis, and the test is unchanged.
+
+| Relaxation | Verdict |
+|---|---|
+| A copy that knows only its own clone | Removed. It also skipped convergence, and the audit was skipped for any two live disks with one id, which hid doubled weight. Two such disks are now a failure. |
+| 4,000 rounds if the common seed is slow | Narrowed to swarms in which every listener is slow. Seed 22963, on a working copy, then showed a stall: two dial-only peers kept both slots of the only fast listener busy, and no leaf pushed after round 35. With the spare slot for a leaf's forced push it heals in 57 rounds. |
+| Only K = 40 with slow peers | Kept, as a stated limit. Of 300 seeds with 30% slow hosts and K of 6 or 12, none broke a safety check and one did not converge. With K = 6, peers that run every 10 rounds are always stale and their weights collapse. Withholding shares while most weight is held did not cure that, and was dropped. |
+| A sole survivor keeps mass pending | Kept. It reports that it is not current, and merging would magnify the update of every leaf that is only cut off. |
+| The loser of a fork has left or been destroyed | Kept. Nobody is left to owe the debt. |
+| A copy of an undetected copy | Kept. It skips only the audit, whose mismatch is true. Witnesses keep one lineage for each peer id, that of the first fork's winner. |
+| Only the weight for a fork over four starts old | Kept. Exact mass would take one model on disk for every start. |
 
 ## Wrong guesses
 

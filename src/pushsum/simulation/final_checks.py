@@ -93,7 +93,8 @@ def _check_convergence(swarm: Swarm) -> None:
                 return
             estimate = swarm.schema.flatten(served.tensors)
             distance = np.linalg.norm(estimate - target)
-            require(bool(distance <= tolerance), "convergence", f"{name} is {distance / tolerance:.3g} tolerances off")
+            details = f"{name} is off by {distance:.3g}, with a tolerance of {tolerance:.3g}"
+            require(bool(distance <= tolerance), "convergence", details)
 
 
 def _check_forks(swarm: Swarm) -> None:
