@@ -53,7 +53,7 @@ def test_run_that_does_not_converge_fails(tmp_path):
     ("arguments", "message"),
     [
         ("--set staleness=3", "unknown key 'staleness'"),
-        ("--set staleness", "KEY=VALUE"),
+        ("--set staleness", "NAME=VALUE"),
         ("--slow-fraction 2", "slow_fraction"),
         ("--round-period 0", "round_period_s"),
         ("--peers 0", "peer_count"),

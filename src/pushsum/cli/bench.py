@@ -2,7 +2,6 @@
 
 import dataclasses
 import functools
-import json
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -14,6 +13,7 @@ from pushsum.benchmark.config import LINKS, OPTIONAL_PHASES, BenchmarkConfig
 from pushsum.benchmark.machine import describe_machine
 from pushsum.benchmark.runner import run_benchmark, summarize_runs
 from pushsum.benchmark.workloads import WORKLOAD_NAMES
+from pushsum.cli.options import parse_assignments
 from pushsum.cli.output import format_fields, json_option, print_result
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -22,19 +22,6 @@ F = TypeVar("F", bound=Callable[..., Any])
 def _add_config_option(flag: str, field_name: str, description: str, **options: Any) -> Callable[[F], F]:
     default = getattr(BenchmarkConfig(), field_name)
     return click.option(flag, field_name, default=default, help=description, **options)
-
-
-def _parse_assignments(_context: click.Context, _parameter: click.Parameter, texts: tuple[str, ...]) -> dict[str, Any]:
-    values = {}
-    for text in texts:
-        name, separator, value = text.partition("=")
-        if not separator:
-            raise click.BadParameter(f"expected KEY=VALUE, got {text!r}")
-        try:
-            values[name] = json.loads(value)
-        except ValueError:
-            values[name] = value
-    return values
 
 
 @click.command()
@@ -69,8 +56,7 @@ def _parse_assignments(_context: click.Context, _parameter: click.Parameter, tex
     "--set",
     "settings",
     multiple=True,
-    metavar="KEY=VALUE",
-    callback=_parse_assignments,
+    metavar="NAME=VALUE",
     help="A swarm setting; repeatable.",
 )
 @click.option("--repeats", default=1, type=click.IntRange(min=1), help="Number of runs, each on a fresh swarm.")
@@ -80,13 +66,13 @@ def _parse_assignments(_context: click.Context, _parameter: click.Parameter, tex
     help="Where to put the temporary data directories. The default, TMPDIR, must be a real disk for disk figures.",
 )
 @json_option
-def command(repeats: int, directory: Path | None, **options: Any) -> None:
+def command(repeats: int, directory: Path | None, settings: tuple[str, ...], **options: Any) -> None:
     """Measure a swarm of real processes, and check its answer against receipts.
 
     Peers start equal, each saves one update, and the count runs until the worst peer is within 1e-3 of the target.
     The exit code is 1 if a check fails.
     """
-    config = BenchmarkConfig(**options)
+    config = BenchmarkConfig(settings=parse_assignments(settings), **options)
     # Unwinding deletes the data directories, which can take tens of gigabytes.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     results = [

@@ -86,6 +86,8 @@ class PeerHost:
         await asyncio.start_unix_server(self._answer_request, sock=listener, backlog=socket.SOMAXCONN)
         await self._stop_requested.wait()
         await asyncio.gather(*(self.close_peer(index) for index in list(self._tasks)))
+        # The loop closes its wakeup descriptor before it removes handlers; a SIGTERM in between would log an error.
+        asyncio.get_running_loop().remove_signal_handler(signal.SIGTERM)
 
 
 def run_host(listener: socket.socket, is_shared: bool) -> None:
