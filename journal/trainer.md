@@ -1,0 +1,105 @@
+# The trainer
+
+## Problem
+
+An update moves a peer's estimate by joined weight over held weight. With a loop that submits its raw progress, the
+small model on 32 real peers diverged (median perplexity 1e15 times FedAvg's; the machine was overloaded in that run).
+The trainer has to choose deltas that train well, with no change to what receipts mean.
+
+Two tools. An idealized simulation (arrays, synchronous rounds, no codec; not kept) picked the candidates.
+`examples/gemline/compare.py` then ran real peers. Ratios are held-out perplexity over that of central FedAvg with the
+same local steps, for the median / worst peer. All real runs shared a 32-core machine at a load of 25 to 470, and each
+is a single run. Repeats of the small case differ by about 3% in the median, so smaller differences mean nothing.
+
+## Measuring fairly
+
+- **Tune the baseline first.** At learning rate 1 the swarm "beat" FedAvg by 16%. The model was undertrained, so any
+  larger effective rate wins, and a trainer tends to submit just after a share has raised its weight. The small task now
+  uses FedAvg's best rate of 1, 2, 3, 4 and 6, which is 4. The large one uses the best of five pairs of rates.
+- **Score the right model.** A peer's estimate holds its own unmixed step for most of a round. Scoring it at a random
+  instant measures one phone's local model. The trainer therefore exposes `mixed_estimate`.
+- **Do not starve the baseline.** Binning updates by wall time gave FedAvg rounds with a few participants, and a spike
+  from 111 to 195. Each author's steps are now spread evenly over the rounds.
+- The final sample is taken while the peers still train. After they settle, median and worst are nearly equal.
+
+## Each rule by itself
+
+Small model, 32 real peers, pairs, churn, 10% slow, 150 rounds, before smoothing:
+
+| Variant | Median / worst |
+|---|---|
+| Defaults: cap 1.5, drift gain 0.05 and decay 0.95 | 0.99 / 1.04 |
+| No cap (100) | 1.65 / 2.23 |
+| Cap 2 | 1.02 / 1.07 |
+| Cap 1, which ignores data sizes | 1.06 / 1.10 |
+| No drift correction | 1.05 / 1.32 |
+| Drift gain 0.05, decay 0.99 | 1.03 / 1.07 |
+| Drift gain 0.1, decay 0.99 | 1.14 / 1.28 |
+| 30% crash for 65 rounds, with the rebase | 1.04 / 1.12 |
+| The same without it | 1.06 / 1.14 |
+
+The first guess was cap 2 and drift 0.1 / 0.99. The long memory is the worst setting here, probably because the
+correction outlives the learning rate that it was measured at. The rebase's gain is within the noise at the end of the
+run; on the first sample after the return, the worst peer was at 12 with it and at 90 without.
+
+**Renormalizing the cap.** `min(weight / mean, 2)` averages below 1 on log-normal weights, and so lowers the learning
+rate. Idealized held-out loss on synthetic text: FedAvg 2.548, capped 2.626, capped and renormalized 2.495. This is why
+`Status` carries a sample of partners' weights instead of their mean.
+
+**Overlap.** Idealized, 5M model, groups of 8, 24 rounds, FedAvg 96.4:
+
+| The next steps start from | Median perplexity |
+|---|---|
+| The mixed estimate (no overlap) | 97.5 |
+| The estimate with all of the own unmixed step | 102.8 |
+| With half of it (chosen) | 99.1 |
+| With none of it | 148.4 |
+
+With pairs, all of the step diverged for the worst peer (8,371), and half still cost 11% (119.7 against 107.5). So the
+trainer overlaps only if the local steps take a round or more. Overlap was not measured on real peers without overload.
+
+**Pacing.** At first a peer that had received no share for five rounds counted as cut off, and its loop ran unpaced on
+its own data: 163,530 local steps in a run that otherwise takes 38,880. Now only a peer with no contacts is unpaced.
+
+**The checkpoint** holds the step count and the caller's state. The drift buffer is model-sized and would double the flash
+writes, so it restarts from zero.
+
+**The rebase** first used `as_step`, and overshot by 0.9% in a test when a share arrived between reading the estimate and
+saving. It now scales by the weight that it read together with the estimate.
+
+## The worst peer
+
+The median was easy. The worst peer took five changes:
+
+| Symptom | Cause | Change | Gain |
+|---|---|---|---|
+| In groups, leaves 3 to 4 times worse than FedAvg mid-run | A leaf copies a donor that holds an unmixed step | The donor waits for its next group | Worst over 8 samples: from 148, 37, 26, 57, 17, 10, 16, 8.4 to 36, 15, 15, 38, 11, 8.7, 8.1, 8.4 |
+| 7 of 1,300 loaded estimates had a loss above 3.6 | A leaf's step lands on one light peer | Leaves take half steps | 2 of 1,300 |
+| Worst 2.29 at 1,000 peers | Some peer has always just been hit | `mixed_estimate` is a moving average | Worst loss of the last 12 rounds at 64 peers: from 2.49 to 2.12, and from 2.33 to 2.24 |
+| Worst 897 with two thirds of 1,000 peers suspended | A resumed peer saves a step at its partners' weight, then merges it into a tiny one | Scale such a step by the weight ratio | 1.04 at 150 peers; docs/training.md has 1,000 |
+| Repeated steps from an estimate that lacks the pending one | Found by reading the code | The model stays put until the step has mixed | None measured: 1.018 / 1.049 against 1.015 / 1.044 |
+
+FedAvg's model is not smoothed. Smoothing lags while the loss falls, and removes some noise at the end.
+
+## Unsolved: divergence under severe overload
+
+A default run diverged when the machine's load reached 470. To reproduce it, give 32 peers 0.2 s rounds on two busy
+cores, where a peer manages about one update in seven rounds:
+
+```sh
+taskset -c 0,1 python examples/gemline/compare.py --task small --peers 32 --rounds 300 --round-period-s 0.2 --jobs 2 --no-alone
+```
+
+| Variant | Median / worst |
+|---|---|
+| Before any change | 1.29 / 1.78 |
+| No repeated steps; leaves submit at most every 5 rounds | 1.82 / 2e5 |
+| Also clipping outlier steps, and steps from the estimate of a much smaller weight | 1.52 / 2.6 and 10 / 8e8 |
+| Also a finer lattice for much lighter receivers (dropped) | 1.62 / 9.8 and 2.6 / 2e9 |
+| Pending mass merged only from a quarter of the mean weight (dropped) | 7.6 / 30 |
+| The third row with `share_encoding=float32` | 1.15 / 1.19 and 1.15 / 1.19 |
+
+A trace shows estimates of 25 to 60 times the model's norm, and one step of 30 times the usual length, made from such an
+estimate and applied to four times the mean weight. The trainer's limits stop that step, and are kept for that reason,
+but they showed no gain in these runs. Float32 shares are stable, so the source is probably rounding remainders that stay
+with a sender of little weight. That is a guess; the codec also costs CPU, which makes the overload worse.
