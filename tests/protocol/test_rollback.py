@@ -111,27 +111,6 @@ def test_a_clone_rolls_back_although_its_original_moves_no_mass():
     assert swarm.audit().live_weight == 6.0
 
 
-def test_a_copy_taken_before_a_rollback_repeats_it():
-    swarm = create_swarm("abc")
-    restore_old_disk(swarm, "a")
-    swarm.isolated = {"a"}
-    swarm.start("a")
-    swarm.run_rounds(5)
-    backup = swarm.disks["a"].copy()
-    swarm.isolated = set()
-    swarm.run_rounds(10)
-    old_peer_id = backup.read_state().ledger.peer_id
-    swarm.add_peer("d")
-    swarm.run_rounds(10)
-    for name in "abc":
-        swarm.cut_power(name)
-    assert old_peer_id not in swarm.cores["d"].state.ledger.sightings
-    swarm.disks["a"] = backup
-    swarm.start("a", seeds=["d:1"])
-    swarm.run_rounds(40)
-    assert swarm.cores["a"].state.ledger.peer_id == swarm.cores["a"].state.ledger.head.incarnation
-
-
 def test_a_whole_swarm_restarts_without_a_rollback():
     swarm = create_swarm("abcd")
     for _ in range(12):

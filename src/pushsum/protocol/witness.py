@@ -131,9 +131,6 @@ class Witness:
         """Roll back if `evidence` proves that this peer resumed an old disk."""
         context, ledger = self._context, self._context.state.ledger
         if evidence.peer_id != ledger.peer_id:
-            # An incarnation becomes a peer id only by rolling back, so this disk was copied before that rollback.
-            if (depth := ledger.find_depth(evidence.peer_id)) is not None:
-                self._roll_back(depth)
             return
         own = ledger.build_lineage(len(ledger.chain))
         if (fork_depth := find_fork(own, evidence)) is not None:
