@@ -45,3 +45,23 @@ swarm that agreed, since no pull moved any weight; a peer with pending mass now 
 
 Peers also advertised a pace of 1 before they had measured any, so four equally slow peers all became leaves; and they
 remembered each other as leaves for 20 of their own rounds, which is 200 of the swarm's.
+
+## Training diverged on an overloaded machine
+
+With 32 peers on two cores, training in pairs ended at 183 times FedAvg's perplexity, though mass was conserved. float32
+shares were stable, so the codec's step was the suspect, and a finer step alone did not help. Logging every record that
+raised an estimate's norm by half showed a chain, which needs transfers that last long and peers whose leaf status flaps:
+
+1. An update saved during a transfer was scaled by weight that was about to leave, so the commit magnified it.
+2. Two open shares each carried all of the pending mass.
+3. A leaf's pending mass reached a peer that had just given its own weight away, and moved it 500 times too far.
+4. That light outlier then set the step of heavy senders, whose rounding error was a seventh of its distance.
+
+| Fixes | Median perplexity over FedAvg, two runs | Worst peer |
+|---|---|---|
+| None (one run) | 183 | 8.6e6 |
+| 1 and 2 | 2.2, 2.9 | overflow |
+| Also 3 (defer it) and 4 (the step shrinks with the receiver's weight) | 1.22, 1.25 | 1.23, 1.31 |
+
+The command was `taskset -c 0,1 python examples/gemline/compare.py --task small --peers 32 --rounds 300
+--round-period-s 0.2 --jobs 2 --no-alone`, on a busy machine. The remaining gap is not explained by these logs.

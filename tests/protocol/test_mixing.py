@@ -188,3 +188,18 @@ def test_a_pending_update_mixes_although_all_estimates_agree(mixing):
     assert light.pending is None
     swarm.run_rounds(60)
     assert swarm.compute_error() < 1e-3
+
+
+def test_a_step_saved_during_a_transfer_is_not_magnified_by_the_commit():
+    swarm = create_swarm("ab", share_encoding="float32")
+    estimates = []
+
+    def save_step_before_commit(sender, receiver, message):
+        if type(message).__name__ == "Staged" and not estimates:
+            estimates.append((receiver, swarm.cores[receiver].get_estimate(swarm.now).tensors["w"]))
+            swarm.submit_update(receiver, "step", as_step=True)
+
+    swarm.intercept = save_step_before_commit
+    swarm.run_rounds(3, until=lambda: estimates)
+    name, before = estimates[0]
+    assert swarm.cores[name].get_estimate(swarm.now).tensors["w"] == pytest.approx(before + 1, abs=1e-6)

@@ -199,7 +199,7 @@ class Pairs:
         if context.settings.share_encoding == "float32":
             self._transfers.send(connection, accept.number, weight, Float32Plan())
         else:
-            plan = LatticePlan(policy.choose_step_ratio(standing, receiver) * distances, attempt.sketch_seed)
+            plan = LatticePlan(policy.choose_step_ratio(standing, weight, receiver) * distances, attempt.sketch_seed)
             self._transfers.send(connection, accept.number, weight, plan, distances)
 
     def _defer_donation(self, connection: Connection, accept: Accept, attempt: _Attempt) -> bool:

@@ -3,6 +3,8 @@
 Nothing here affects conservation, only how fast peers converge.
 """
 
+import math
+
 import numpy as np
 
 from pushsum.arrays import Float32Array, Float64Array
@@ -28,6 +30,8 @@ _LEAF_WEIGHT_RATIO = 0.001
 # no later exchange would soon average away, or whose receiver is far from the rest of the swarm.
 _STEP_RATIO = 0.5
 _FINE_STEP_RATIO = 1 / 32
+# The ordinary step serves receivers down to about 1/8 of the share's weight.
+_BALANCED_WEIGHT_FACTOR = 8
 # What a leaf's push leaves behind disturbs the swarm again a whole slow period later, so it must be negligible.
 _LEAF_PUSH_STEP_RATIO = 1 / 256
 
@@ -64,21 +68,28 @@ def should_donate(standing: Standing, request: Request) -> bool:
 def choose_share_weight(context: Context, standing: Standing, receiver: Profile) -> int:
     free_weight = context.state.compute_free_weight()
     leaf_weight = min(free_weight // 2, int(_LEAF_WEIGHT_RATIO * standing.mean_partner_weight * UNITS_PER_WEIGHT))
-    # Pending mass leaves with the share. Only a leaf sends it, and only to a peer heavy enough to absorb it.
-    can_absorb = standing.is_leaf and receiver.weight + to_float(free_weight) >= standing.min_mixing_weight
-    if context.state.holding.pending is not None and not can_absorb and receiver.weight > 0:
-        return 0
     weight = free_weight // 2
     if receiver.is_leaf:
         weight = leaf_weight
     elif standing.is_leaf:
         weight = free_weight - leaf_weight
+    if context.state.holding.pending is not None and not _can_carry_pending(context, standing, receiver, weight):
+        return 0
     # The stale limit has a margin, so that the receiver's own push during the transfer does not breach it.
     limit = int(receiver.weight * UNITS_PER_WEIGHT) // (2 * _STALE_WEIGHT_DIVISOR)
     if standing.clock.is_too_old(standing.clock.mixed_at, receiver.mixed_at) and 0 < limit < weight:
         context.counters["stale_shares_limited"] += 1
         return limit
     return weight
+
+
+def _can_carry_pending(context: Context, standing: Standing, receiver: Profile, weight: int) -> bool:
+    """All pending mass leaves with a share, so two open shares would each take it and leave its opposite behind."""
+    if context.state.has_reserved_share():
+        return False
+    # Only a leaf sends it, and only to a peer heavy enough to absorb it, or to one that may have no other donor.
+    can_absorb = standing.is_leaf and receiver.weight + to_float(weight) >= standing.min_mixing_weight
+    return can_absorb or receiver.weight == 0
 
 
 def measure_distances(context: Context, weight: int, receiver_sketch: Float32Array, seed: int) -> Float64Array:
@@ -102,11 +113,15 @@ def compute_influence(standing: Standing, weight: int, receiver: Profile) -> flo
     return min(1.0, 2 * share_weight / (share_weight + receiver.weight)) if standing.is_leaf else 1.0
 
 
-def choose_step_ratio(standing: Standing, receiver: Profile) -> float:
+def choose_step_ratio(standing: Standing, weight: int, receiver: Profile) -> float:
     if standing.is_leaf:
         return _LEAF_PUSH_STEP_RATIO
     is_far = receiver.weight == 0 or standing.clock.is_too_old(receiver.mixed_at, standing.clock.mixed_at)
-    return _FINE_STEP_RATIO if is_far or receiver.is_leaf else _STEP_RATIO
+    # The share removes error in proportion to the lighter side's weight, and adds rounding error in proportion to its
+    # own. At the ordinary step, a light outlier would pass its error on to a heavy sender, amplified.
+    balance = math.sqrt(_BALANCED_WEIGHT_FACTOR * receiver.weight / (receiver.weight + to_float(weight)))
+    ratio = _FINE_STEP_RATIO if is_far or receiver.is_leaf else _STEP_RATIO
+    return min(ratio, max(balance * _STEP_RATIO, _LEAF_PUSH_STEP_RATIO)) if receiver.weight else ratio
 
 
 def estimate_spreads(distances: Float64Array, weights: Float64Array) -> Float64Array:
@@ -122,12 +137,19 @@ def choose_credit_mode(holding: Holding, standing: Standing, share: IncomingShar
     is_stale = standing.clock.is_too_old(share.mixed_at, standing.clock.mixed_at)
     if is_stale and holding.weight and share.weight > holding.weight // _STALE_WEIGHT_DIVISOR:
         return "hold"
-    return "replace" if holding.weight == 0 or (standing.is_leaf and not is_stale) else "mix"
+    if holding.weight == 0 or (standing.is_leaf and not is_stale):
+        return "replace"
+    # The share may carry a leaf's pending mass, and the receiver may have given its weight away since it accepted.
+    stays_light = standing.weight + to_float(share.weight) < standing.min_mixing_weight
+    return "defer" if stays_light and not standing.is_leaf else "mix"
 
 
 def merge_pending_if_safe(context: Context, standing: Standing) -> None:
     holding = context.state.holding
-    if holding.pending is not None and not standing.defers_mass and not context.is_handing_over:
+    if holding.pending is None or standing.defers_mass or context.is_handing_over:
+        return
+    # An open share may be carrying the pending mass away.
+    if not context.state.has_reserved_share():
         context.write(PendingMerged())
 
 

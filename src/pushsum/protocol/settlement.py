@@ -59,7 +59,7 @@ class Settlement:
 
     def commit(self, connection: Connection, share_id: ShareId, staged_sequence: int) -> None:
         self._witness.observe_sequence(connection, staged_sequence)
-        keeps_estimate = self._standing.is_leaf or self._context.state.holding.pending is not None
+        keeps_estimate = self._standing.defers_mass or self._context.state.holding.pending is not None
         self._context.write(ShareCommitted(share_id, staged_sequence, keeps_estimate), sync=True)
         policy.merge_pending_if_safe(self._context, self._standing)
         self._context.counters["shares_sent"] += 1

@@ -59,6 +59,9 @@ class PeerState:
         """Return the weight that is not reserved for an open share."""
         return self.holding.weight - sum(share.weight for share in self.outgoing.values() if share.mass is not None)
 
+    def has_reserved_share(self) -> bool:
+        return any(share.mass is not None and share.weight for share in self.outgoing.values())
+
     def verify(self) -> None:
         """Raise CorruptDataError unless the ledger explains the weight and the estimate is finite."""
         balance, weight = self.ledger.compute_balance(), self.compute_weight()

@@ -39,7 +39,8 @@ def save_update(
     round_index = standing.clock.round_index
     _check_limits(context, delta, 0 if base_round_index is None else round_index - base_round_index)
     is_pending = standing.defers_mass
-    mixing_weight = standing.mean_partner_weight if is_pending else to_float(state.holding.weight)
+    # Reserved weight is about to leave without this update, so counting it would magnify the step at the commit.
+    mixing_weight = standing.mean_partner_weight if is_pending else standing.weight
     scale = mixing_weight / to_float(state.joined_weight) if as_step else 1.0
     receipt = Receipt(update_id, state.receipts.count + 1, round_index, scale, digest)
     standing.save()
