@@ -337,7 +337,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         if self._has_mixed():
             self._unmixed_receipt = None
             self._mixed_step_count = self._submitted_step_count
-        if self._has_mixed() or self._is_cut_off():
+        # A leaf's steps are pending outside its estimate.
+        if self._has_mixed() or self._is_cut_off() or self._status.is_leaf:
             self._update_mixed_estimate(estimate)
         last_step, self._last_step = self._last_step, None
         is_delayed = self._status.is_leaf or (self._is_cut_off() and not self._is_alone())
