@@ -39,3 +39,20 @@ emulation saturated the CPU, so the table flatters the baseline.
 | | Syncs a second, and the disk's limit | 7,028 of 11,360; 6,987 of 10,740 |
 
 A third run with 1,000 peers was stopped at a time limit of 85 s.
+
+These runs alternated with `ec1518b`, but all three of that commit's runs exceeded the same limits, which I had sized
+for the baseline, and printed nothing. The later commit was measured again by itself, so the two columns in
+`docs/performance.md` are not from alternating runs. The codec's CPU is a likely cause: at 1,000 peers an exchange
+costs 13.6 ms against 7.3 ms, and the run takes over 90 s.
+
+## Commits behind the other figures
+
+| Figures | Commit |
+|---|---|
+| 1,000 peers with 1M parameters, the other workloads, 16 peers with the phone link | `6c9f66f` |
+| Groups with 10% slow, pairs with 30% slow | `2935eb1` |
+| 1,000 peers in pairs, throughput, hivemind, faults, churn, 50M, idle groups | `70a45ca` |
+
+At `6c9f66f` idle groups sent 193 kB a round, because of one late exchange near the agreement tolerance. At `70a45ca`,
+where agreement has hysteresis, they sent 4.7 kB. The peak RSS of groups under load, 241 MB, predates a change that
+reduced a stripe owner's memory, and was not measured again.
