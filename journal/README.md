@@ -1,0 +1,28 @@
+# Journal
+
+One entry for each key design decision: the problem, the options tried with their numbers, the wrong guesses, and the
+choice. Entries describe the commits that they name. The current figures are in [the docs](../docs/performance.md).
+
+| Area | Entry | Question |
+|---|---|---|
+| Reference | [Baseline](baseline.md) | What do float32 shares and textbook push-sum cost? |
+| Exactness | [Exchange protocol](exchange-protocol.md) | How does a share arrive exactly once? |
+| | [Number formats](number-formats.md) | How are weight and mass represented? |
+| | [Storage](storage.md) | What is logged, and how is damage told from a torn tail? |
+| | [Ledger and old disks](ledger-and-old-disks.md) | How is weight audited, and a restored backup caught? |
+| | [Staleness](staleness.md) | How old is a share, without a wall clock? |
+| Convergence | [Membership](membership.md) | Whom does a peer know, and how does a partition heal? |
+| | [Pairwise policy](pairwise-policy.md) | Who pushes to whom? |
+| | [Slow peers](slow-peers.md) | How do stragglers keep up? |
+| | [Trainer](trainer.md) | How does exact averaging train well? |
+| Cost | [Share codec](share-codec.md) | How few bits does a share need? |
+| | [Group mixing](group-mixing.md) | Do groups beat pairs? |
+| | [Exchange roofline](exchange-roofline.md) | Where do CPU and memory go? |
+| Runtime | [Transport](transport.md) | How do TLS and the driver stay small and responsive? |
+| | [Local API](local-api.md) | How do other programs call a peer? |
+| | [Credentials](credentials.md) | How are devices enrolled and revoked? |
+| Evidence | [Simulator](simulator.md) | What did seeded faults find? |
+| | [Promise checker](promise-checker.md) | How are real runs judged? |
+| | [Process launcher](process-launcher.md) | How are 1,000 processes started and observed? |
+| | [Independent check](independent-check.md) | What did a separate harness find? |
+| | [Design review](design-review.md) | What did a separate reading find? |
