@@ -1,0 +1,48 @@
+# Runs on several machines
+
+The figures are in [the guide](../docs/multi-machine-runs.md). This is how the runs were designed and what they found.
+
+## No coordinator
+
+A controller that sends commands to an agent on each machine would be simpler to script, but it is a remote-execution
+service that users must secure, and it dies in the very faults under test. Instead, the schedule is a pure function of
+the scenario file, each machine performs its share by the wall clock, and the history is the only state. Resuming after
+power loss is then the same command again. The cost: a run cannot stop early, and actions that need every disk at one
+instant work on one machine only.
+
+A destroyed machine takes its history with it, and then the departed weight could only be compared with itself. So the
+power is cut first, `--abandon` reads the dead disks without starting a peer, and then the machine is destroyed.
+
+## Rehearsals, on 4 machines with 2 cores
+
+| Rehearsal, on the float32 baseline | What it showed |
+|---|---|
+| 24 peers, 11 power cuts, 32,301 updates | Nothing lost; drift 3e-15. |
+| The same without `fdatasync` | Fails at the first cut, with an empty state file. So the cuts do drop unsynced writes. |
+| 8 peers a machine, 5M parameters | 30 to 50% CPU, 2.1 GB of memory and 1.1 GB of disk: 125 machines are enough. |
+| 160 peers a machine, 1,000 parameters | 25% CPU and 2.3 GB. We had planned to share processes, and did not need to. |
+| Summaries of that run | 2.3 kB a peer after 21 rounds. We estimated 150 MB for 20,000 peers with the ledgers, hence `checks.audit = false`. |
+
+## What the runs found
+
+1. **Groups stalled in a silent partition.** On one machine a partition resets connections, and every test passed.
+   Between real sites the packets just vanish. At `2cbf5aa`, the peers of one machine sent 0.4 MB a round instead of
+   2.4 MB for the whole 110 s split, and their spread did not fall: half of their contacts each cost a full timeout.
+   After the fix they resume within about four rounds. The run had passed, because no check covers a split that the
+   scenario does not know about.
+2. **An acknowledged update was lost on an intact disk** (`everything.toml` in groups, seed 11). The mass was off by
+   7e-3 with the weight exact. Regressing the residual on every recorded vector gave one update, times its peer's
+   weight, to 3e-12. That peer had been cloned, saved the update, was killed before any exchange, and lost the fork to
+   its clone. Updates now advance the sequence number.
+3. **A stalled host wrecked a training run.** In the first soak, at `10f4ef1` on an overloaded machine, one peer's weight
+   fell to 9e-5 of its joined weight. Estimates grew from a norm of 102 to 6e6 in 5 s, the trainers trained on them, and
+   the held-out loss went from 1.8 to 547. Weight and mass were conserved throughout. It matches a bug in leaf
+   classification that was fixed meanwhile: at `2935eb1`, 12 training runs under bursts of 60 busy processes on 2 cores
+   never exceeded their initial loss.
+4. **The busiest of 20,000 peers sends almost 4 times the median.** The first guess was that seeds stay everyone's
+   anchors. But the busiest peer of each of six machines was not a seed, and the ratio only went from 3.95 to 3.67 with
+   that fixed. The cause is unknown.
+5. **Handshakes dominate a small model.** The 20,000 peers dialed 2.3 times a round, and 4% of their bytes were payload.
+   The machines that we looked at were 75 to 85% busy.
+6. **Transient errors are large** after a whole site restarts: 1,900 at `2cbf5aa` and 620 at `90a8f63`, for the worst
+   of 1,000 peers. Not diagnosed.
