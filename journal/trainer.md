@@ -79,6 +79,12 @@ The median was easy. The worst peer took five changes:
 | Worst 897 with two thirds of 1,000 peers suspended | A resumed peer saves a step at its partners' weight, then merges it into a tiny one | Scale such a step by the weight ratio | 1.04 at 150 peers; docs/training.md has 1,000 |
 | Repeated steps from an estimate that lacks the pending one | Found by reading the code | The model stays put until the step has mixed | None measured: 1.018 / 1.049 against 1.015 / 1.044 |
 
+One more was a plain bug: a leaf whose step stayed pending kept serving one old estimate (perplexity 212.6 for 45 rounds).
+
+With the 5M model in groups, five runs gave 1.000 / 1.15, 1.010 / 1.15 and 1.007 / 1.03 before smoothing, then
+1.18 / 1.69 at a load of 200 and 1.012 / 1.023 on a nearly quiet machine. In the overloaded run the peers saved only 22
+updates each, and the settled median was 1.06, so most of that gap is the lag of smoothing.
+
 FedAvg's model is not smoothed. Smoothing lags while the loss falls, and removes some noise at the end.
 
 ## Unsolved: divergence under severe overload
