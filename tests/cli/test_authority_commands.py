@@ -1,10 +1,15 @@
-from dataclasses import asdict, fields
+import io
+from dataclasses import asdict, fields, replace
 
+import numpy as np
 import pytest
 from click.testing import CliRunner
+from rich.console import Console
 
+from pushsum import InvalidInputError, Peer
 from pushsum.cli.main import main
 from pushsum.cli.output import convert_to_json, format_fields
+from pushsum.cli.status import build_live_view
 from pushsum.network.credentials import load_credentials
 from pushsum.settings import SwarmSettings
 
@@ -42,6 +47,7 @@ def test_init_has_an_option_for_every_setting():
         (["enroll", "swarm", "a", "b", "--output", "file"], "single NAME"),
         (["revoke", "swarm", "a"], "not enrolled"),
         (["status", "absent.sock"], "no response from a peer"),
+        (["status", "swarm"], "swarm.sock by default"),
         (["submit", "absent.sock", "swarm/swarm.toml", "--update-id", "1"], "another format"),
         (["export", "absent.sock", "swarm/authority.pem"], "--overwrite"),
         (["peer", "data", "--credentials", "swarm/swarm.toml", "--dial-only"], "`pushsum enroll` writes them"),
@@ -54,6 +60,27 @@ def test_errors_are_one_line_and_change_nothing(run_command, tmp_path, arguments
     result = CliRunner().invoke(main, arguments, catch_exceptions=False)
     assert (result.exit_code, result.stdout, result.stderr.count("\n")) == (1, "", 1)
     assert set(tmp_path.rglob("*")) == paths
+
+
+def test_peer_refuses_the_swarm_directory_as_its_data_directory(run_command, tmp_path):
+    run_command("init", "swarm")
+    run_command("enroll", "swarm", "a")
+    paths = set(tmp_path.rglob("*"))
+    with pytest.raises(InvalidInputError, match="is a swarm directory"):
+        Peer("swarm", credentials="a.credentials", model={"w": np.zeros(3)}, listen=None)
+    assert set(tmp_path.rglob("*")) == paths
+
+
+def test_live_status_fits_a_standard_terminal(run_command):
+    run_command("init", "swarm")
+    run_command("enroll", "swarm", "a")
+    with Peer("data", credentials="a.credentials", model={"w": np.zeros(3)}, listen="127.0.0.1:0") as peer:
+        status = replace(peer.get_status(), last_refusal="127.0.0.1:7400: the remote peer's certificate (b) is revoked")
+    console = Console(width=80, file=io.StringIO())
+    console.print(build_live_view(convert_to_json(status)))
+    text = console.file.getvalue()
+    assert len(text.splitlines()) <= 24
+    assert all(expected in text for expected in (status.last_refusal, "connection_count", "disk_bytes_written"))
 
 
 def test_output_is_valid_json_and_printable_text():

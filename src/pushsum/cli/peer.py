@@ -28,7 +28,7 @@ from pushsum.tensors.safetensors_io import read_safetensors
 @click.argument("data_directory", type=PATH_TYPE)
 @click.option("--credentials", type=PATH_TYPE, required=True, help="This device's file from `pushsum enroll`.")
 @click.option("--model", "model_path", type=PATH_TYPE, help="A safetensors file. Needed only on the first start.")
-@click.option("--weight", type=float, help="The weight to join with, such as the number of training examples.")
+@click.option("--weight", type=float, help="The weight to join with, such as the number of examples.  [default: 1]")
 @click.option("--adopt", is_flag=True, help="Contribute the swarm's current estimate instead of the model's values.")
 @click.option("--join-timeout-s", default=DEFAULT_TIMEOUT_S, help="How long --adopt waits for an estimate.")
 @seeds_option
@@ -86,7 +86,8 @@ async def _run_peer(
             "metrics_address": format_address(*metrics_listener.getsockname()[:2]) if metrics_listener else None,
             "pid": os.getpid(),
         }
-        text = f"Peer is ready at {driver.address or 'no address (dial-only)'}, with its local API on {socket_path}."
+        reachability = f"at {driver.address}" if driver.address else "(dial-only)"
+        text = f"Peer is ready {reachability}, with its local API on {socket_path}."
         await serve_driver(
             driver, socket_path, metrics_listener=metrics_listener, on_ready=lambda: print_result(result, text)
         )

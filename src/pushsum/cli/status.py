@@ -4,10 +4,12 @@ import contextlib
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import click
-from rich.columns import Columns
+from rich.console import Group
 from rich.live import Live
+from rich.table import Table
 from rich.text import Text
 
 from pushsum.cli.options import socket_argument
@@ -16,6 +18,7 @@ from pushsum.errors import InvalidInputError, PeerUnavailableError
 from pushsum.peer.client import Client
 
 _MAX_INTERVAL_S = 86400
+_FIELDS_HIDDEN_IN_LIVE_VIEW = ("round_period_s", "staleness_limit_rounds", "parameter_count", "partner_joined_weights")
 
 
 @click.command()
@@ -42,10 +45,21 @@ def command(socket_path: Path, watch: bool, interval_s: float) -> None:
         else:
             with live:
                 for fields in _poll_status(client, interval_s):
-                    # Counters go in a second column, or the display would be taller than a terminal.
-                    counters = fields.pop("counters", {})
-                    columns = [Text(format_fields(fields)), Text(format_fields(counters))]
-                    live.update(Columns(columns, padding=(0, 4)), refresh=True)
+                    live.update(build_live_view(fields), refresh=True)
+
+
+def build_live_view(fields: dict[str, Any]) -> Group:
+    """Lay out a status for a terminal of 80 by 24 characters, with the counters in a second column."""
+    fields = {name: value for name, value in fields.items() if name not in _FIELDS_HIDDEN_IN_LIVE_VIEW}
+    if "counters" not in fields:
+        return Group(Text(format_fields(fields)))
+    counters = fields.pop("counters")
+    # A refusal is wider than a column, and comes first so that a long list of counters cannot push it off the screen.
+    refusal = fields.pop("last_refusal")
+    header = [Text(format_fields({"last_refusal": refusal}))] if refusal else []
+    grid = Table.grid(padding=(0, 2))
+    grid.add_row(Text(format_fields(fields)), Text(format_fields(counters)))
+    return Group(*header, grid)
 
 
 def _poll_status(client: Client, interval_s: float) -> Iterator[dict[str, object]]:

@@ -20,7 +20,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.network.credentials import compute_swarm_id, format_credentials, read_credentials
+from pushsum.network.credentials import AUTHORITY_FILE_NAME, compute_swarm_id, format_credentials, read_credentials
 from pushsum.network.revocations import REVOCATION_FILE_NAME, RevocationList, parse_revocation_list
 from pushsum.private_files import write_private_file
 from pushsum.settings import SwarmSettings
@@ -31,7 +31,6 @@ DEFAULT_VALIDITY_DAYS = 365
 MAX_VALIDITY_DAYS = 3650
 # Certificates are backdated by this much, so that a device whose clock is behind accepts a new one.
 CLOCK_TOLERANCE = timedelta(days=7)
-_AUTHORITY_FILE_NAME = "authority.pem"
 _DEVICES_DIRECTORY_NAME = "devices"
 # RFC 5280's value for "no expiry". The swarm id is a hash of the authority's certificate, so it cannot be renewed.
 _NO_EXPIRY = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
@@ -65,7 +64,7 @@ class Enrollment:
 def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
     """Create an authority and `swarm.toml` in `swarm_directory`, and return the swarm id."""
     directory = Path(swarm_directory)
-    for name in (_AUTHORITY_FILE_NAME, SETTINGS_FILE_NAME, REVOCATION_FILE_NAME):
+    for name in (AUTHORITY_FILE_NAME, SETTINGS_FILE_NAME, REVOCATION_FILE_NAME):
         if os.path.lexists(directory / name):
             raise InvalidInputError(f"{directory / name} already exists; a swarm is never overwritten")
     _create_directory(directory)
@@ -80,7 +79,7 @@ def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
         .sign(key, hashes.SHA256())
     )
     header = "# `pushsum enroll` and `pushsum renew` copy these settings into each device's credentials.\n\n"
-    write_private_file(directory / _AUTHORITY_FILE_NAME, [certificate.public_bytes(_PEM), _encode_key(key)])
+    write_private_file(directory / AUTHORITY_FILE_NAME, [certificate.public_bytes(_PEM), _encode_key(key)])
     write_private_file(directory / REVOCATION_FILE_NAME, [_sign_revocation_list(key, certificate, 0, [])])
     write_private_file(directory / SETTINGS_FILE_NAME, [(header + format_settings(settings)).encode()])
     return compute_swarm_id(certificate.public_bytes(_DER))
@@ -97,7 +96,7 @@ def open_authority(swarm_directory: StrPath) -> Iterator["Authority"]:
     """Load the authority, holding a lock that serializes changes across threads and processes."""
     directory = Path(swarm_directory)
     try:
-        with open(directory / _AUTHORITY_FILE_NAME, "rb") as file:
+        with open(directory / AUTHORITY_FILE_NAME, "rb") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             yield Authority(directory, file.read())
     except OSError as error:
@@ -117,7 +116,7 @@ class Authority:
             if not isinstance(key, ec.EllipticCurvePrivateKey):
                 raise TypeError("expected an elliptic-curve key")
         except (TypeError, ValueError) as error:
-            raise CredentialsError(f"{directory / _AUTHORITY_FILE_NAME} is damaged: {error}") from error
+            raise CredentialsError(f"{directory / AUTHORITY_FILE_NAME} is damaged: {error}") from error
         self._key = key
         self.revocation_list = parse_revocation_list((directory / REVOCATION_FILE_NAME).read_bytes())
 

@@ -23,6 +23,7 @@ from pushsum.settings import SwarmSettings
 from pushsum.toml_files import check_keys, format_settings, parse_settings, read_toml
 
 FORMAT_VERSION = 1
+AUTHORITY_FILE_NAME = "authority.pem"
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
 _KEYS = ("format_version", "authority", "revocation_list", "certificate", "private_key", "settings")
 # OpenSSL constants that the ssl module does not name.

@@ -144,7 +144,10 @@ class Client(PeerInterface):
             with connect_unix_socket(self.socket_path, min(socket_timeout_s, _MAX_SOCKET_TIMEOUT_S)) as connection:
                 status, body = _exchange_request(connection, request, parts)
         except (OSError, h11.RemoteProtocolError) as error:
-            raise PeerUnavailableError(f"no response from a peer at {self.socket_path}: {error}") from error
+            reason = str(error)
+            if os.path.isdir(self.socket_path):
+                reason = f"it is a directory; `pushsum peer` listens on {self.socket_path}.sock by default"
+            raise PeerUnavailableError(f"no response from a peer at {self.socket_path}: {reason}") from error
         if status < HTTPStatus.BAD_REQUEST:
             return status, body
         content = _parse_json(body)

@@ -2,12 +2,13 @@
 
 import contextlib
 import logging
+import os
 import socket
 from pathlib import Path
 
 from pushsum.errors import InvalidInputError, PeerStateError
 from pushsum.network.addresses import format_address, open_listener, parse_address
-from pushsum.network.credentials import Credentials
+from pushsum.network.credentials import AUTHORITY_FILE_NAME, Credentials
 from pushsum.peer.config import PeerConfig
 from pushsum.protocol.state import PeerState, create_state
 from pushsum.protocol.weights import to_float, to_units
@@ -37,6 +38,12 @@ def validate_join(config: PeerConfig) -> TensorSchema | None:
 
 def open_store(config: PeerConfig, resources: contextlib.ExitStack) -> Store:
     """Lock the data directory until `resources` is closed."""
+    # A data directory is deleted after `leave`, and the authority's key cannot be replaced.
+    if os.path.exists(Path(config.data_directory) / AUTHORITY_FILE_NAME):
+        raise InvalidInputError(
+            f"data directory {config.data_directory} is a swarm directory: it contains {AUTHORITY_FILE_NAME}; "
+            "pass a new directory for this peer's state"
+        )
     return resources.enter_context(contextlib.closing(Store(LocalDirectory(config.data_directory))))
 
 
@@ -51,6 +58,8 @@ def load_state(config: PeerConfig, credentials: Credentials, schema: TensorSchem
     weight = _DEFAULT_WEIGHT if config.weight is None else config.weight
     state = create_state(credentials.swarm_id, schema, schema.flatten(config.model), weight, config.adopt)
     store.create(state)
+    if config.adopt and not config.seeds:
+        _logger.warning("adopt has no effect without seeds: the peer joined with the values of model")
     return state
 
 
