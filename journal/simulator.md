@@ -66,15 +66,15 @@ would also magnify the update of any leaf that is merely cut off, so the behavio
 ## Independent review
 
 Someone who had not written the simulator diagnosed the 7 failures of 12,100 seeds at 0f77d9a, and judged each
-relaxation of the checks. Six failures were bugs in the protocol. The fixes change the random draws, so the old seeds no
-longer replay them; the first four rows have tests in `tests/protocol` that fail without their fix.
+relaxation of the checks. Five failures were bugs that could be fixed. The fixes change the random draws, so the old seeds no
+longer replay them; the first three rows have tests in `tests/protocol` that fail without their fix.
 
 | Seeds | Bug | Fix |
 |---|---|---|
 | 10187 | Three dial-only peers formed the same group every epoch, agreed, and so never mixed with anyone else. All reported a wrong estimate as current. | A peer that nobody has dialed pulls after an agreement. |
 | 610, 11661, 11857 | The witness and the old disk were both dial-only. Rumors started only at a frozen peer's Hello, so the evidence never moved. | Each shuffle shows one random sighting, and a peer that knows only the loser becomes a witness. |
 | 10853 | A clone spent while its original, in a swarm that agreed, did not. Neither lost, so the weight stayed doubled. | A running peer that sees such a copy advances its sequence number. |
-| 3118 | A backup from just before a rollback resumed the old peer id, and the evidence was filed under the new one. | A peer id that is a later incarnation of the own chain proves a rollback. |
+| 3118 | A backup from just before a rollback resumed the old peer id, and the evidence was filed under the new one. | None; see the wrong guesses. |
 | 7982 | The sole survivor described above. | None. |
 
 The new random draws also failed `test_peers_that_agree_send_no_payload_until_an_update`: a group that had agreed since
@@ -92,6 +92,9 @@ round 24 exchanged again in round 74, on sketch noise alone. Group agreement now
 
 ## Wrong guesses
 
+- For seed 3118, a peer rolled back whenever a later incarnation of its chain appeared as a peer id. Seed 201641 at
+  30576e5 showed that a copy can lose a fork that its original wins, so all three disks wrote off the same weight. The
+  rule was removed.
 - Scaling the whole link down to a tiny model made a Hello outlast its timeout, and looked like a membership bug. Only
   model data is scaled now.
 - "Every committed share is credited" is never true of a running swarm. It applies to shares at least 3 rounds old.
