@@ -160,15 +160,14 @@ class Pairs:
         self._observe(connection, decline.profile)
         attempt = self._end_attempt(connection, decline.number)
         if attempt is not None and not self._try_next(attempt) and attempt.may_retry:
-            # Rounds keep their phase, so the same partner may be busy at this moment of every round.
-            retry_at = self._context.now + self._context.rng.uniform(0.1, 0.6) * self._context.period_s
-            self._retries[attempt.purpose] = retry_at
-            self._context.schedule(retry_at)
+            self._schedule_retry(attempt.purpose)
 
     def handle_withdraw(self, connection: Connection, withdraw: Withdraw) -> None:
         was_expected = self._transfers.cancel((connection.peer.incarnation, withdraw.number))
         if was_expected and withdraw.agreed_mixed_at is not None:
             self._standing.record_mix(withdraw.agreed_mixed_at, replaces_estimate=True)
+        elif was_expected and self._standing.clock.is_stale:
+            self._schedule_retry(Purpose.PULL)
 
     def abandon(self, connection: Connection) -> None:
         """Move the attempts on a closed or late connection to other candidates."""
@@ -213,6 +212,11 @@ class Pairs:
         if connection.address not in self._deferred_leaves:
             self._deferred_leaves.append(connection.address)
         return True
+
+    def _schedule_retry(self, purpose: Purpose) -> None:
+        """Rounds keep their phase, so the same partner may be busy at this moment of every round."""
+        self._retries[purpose] = self._context.now + self._context.rng.uniform(0.1, 0.6) * self._context.period_s
+        self._context.schedule(self._retries[purpose])
 
     def _create_attempt(self, purpose: Purpose, *, is_retry: bool = False) -> _Attempt:
         may_retry = not is_retry and purpose in (Purpose.PUSH, Purpose.PULL)

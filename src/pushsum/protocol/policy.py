@@ -19,6 +19,8 @@ from pushsum.tensors import sketch
 
 # Stale mass enters an estimate at no more than 1/8 of the receiver's weight at a time.
 _STALE_WEIGHT_DIVISOR = 8
+# Each installment of a debt can double the estimate's error, so a debtor keeps this fraction of a partner's weight.
+_DEBTOR_WEIGHT_DIVISOR = 1024
 # A peer declines a handover, unless it is the last candidate, above this multiple of its partners' weight.
 _MAX_HANDOVER_RECEIVER_WEIGHT_RATIO = 4
 # A peer takes a push only if it is this light relative to the sender, so weight flows to where it is missing.
@@ -131,7 +133,7 @@ def estimate_spreads(distances: Float64Array, weights: Float64Array) -> Float64A
     return spreads
 
 
-def choose_credit_mode(holding: Holding, standing: Standing, share: IncomingShare) -> str:
+def choose_credit_mode(holding: Holding, standing: Standing, share: IncomingShare, *, is_debtor: bool) -> str:
     if share.weight == 0 and standing.defers_mass:
         return "defer"
     is_stale = standing.clock.is_too_old(share.mixed_at, standing.clock.mixed_at)
@@ -141,7 +143,8 @@ def choose_credit_mode(holding: Holding, standing: Standing, share: IncomingShar
         return "replace"
     # The share may carry a leaf's pending mass, and the receiver may have given its weight away since it accepted.
     stays_light = standing.weight + to_float(share.weight) < standing.min_mixing_weight
-    return "defer" if stays_light and not standing.is_leaf else "mix"
+    # A debtor's estimate can be huge, and deferring would cancel it against pending mass at a loss of precision.
+    return "defer" if stays_light and not standing.is_leaf and not is_debtor else "mix"
 
 
 def merge_pending_if_safe(context: Context, standing: Standing) -> None:
@@ -160,7 +163,8 @@ def release_installment(context: Context) -> None:
         return
     weight, free_weight = state.held[0].weight, state.compute_free_weight()
     if weight < 0:
-        installment = -min(-weight, free_weight // 2)
+        floor = min(-weight, int(state.profile.mean_partner_weight * UNITS_PER_WEIGHT)) // _DEBTOR_WEIGHT_DIVISOR
+        installment = -min(-weight, free_weight // 2) if free_weight >= floor else 0
     elif context.is_handing_over or free_weight == 0:
         installment = weight
     else:

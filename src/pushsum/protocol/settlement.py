@@ -215,7 +215,7 @@ class Settlement:
         if share.mass is not None and depth is not None and depth < len(state.ledger.chain) - 1:
             values = share.mass.expand(state.schema.size)
             inherited = inheritance.archive_inheritance(context, values, share.weight, depth)
-        mode = policy.choose_credit_mode(state.holding, standing, share)
+        mode = policy.choose_credit_mode(state.holding, standing, share, is_debtor=state.compute_owed_weight() > 0)
         context.write(ShareCredited(share_id, mode, inherited), sync=True)
         context.counters["shares_received"] += 1
         if standing.clock.is_too_old(share.mixed_at, standing.clock.mixed_at):

@@ -160,6 +160,7 @@ class Transfers:
             return
         del self._outbound[share_id]
         self._connections.fulfil(connection, share_id)
+        self._abort_overtaken(transfer)
         share = self._context.state.outgoing.get(share_id)
         # A Query may have aborted the share meanwhile.
         if share is not None and share.mass is not None:
@@ -175,6 +176,15 @@ class Transfers:
         connection.waits.clear()
         for share_id in [key for key, transfer in self._inbound.items() if transfer.connection is connection]:
             self.cancel(share_id)
+
+    def _abort_overtaken(self, staged: _Transfer) -> None:
+        """Abort much older transfers on the same connection. Its other traffic keeps them from timing out."""
+        cutoff = staged.started_at - self._connections.timeout_s
+        for share_id, transfer in list(self._outbound.items()):
+            if transfer.connection is staged.connection and transfer.started_at < cutoff:
+                del self._outbound[share_id]
+                transfer.connection.waits.pop(share_id, None)
+                self._settlement.abort(share_id)
 
     def _answer_payload(self, connection: Connection, share_id: ShareId) -> None:
         context = self._context

@@ -161,8 +161,10 @@ class Network:
         source.counters["handshakes"] += 1
         socket.remote = Socket(destination, source, destination.listener, remote=socket, is_sending=False)
         destination.listener.handle_connected(socket.remote)
-        socket.process.handle_connected(socket)
-        self._send_queued(socket)
+        # A process that dials itself may have crashed while accepting.
+        if socket.process is not None:
+            socket.process.handle_connected(socket)
+            self._send_queued(socket)
 
     def _enqueue(self, socket: Socket, packet: _Packet) -> None:
         socket.queue.append(packet)
