@@ -24,7 +24,8 @@ A swarm that restarts as a whole resumes its saved clock, so nobody is stale. Th
 - Age is relative to the partners' last mix, not to the clock. Otherwise peers that paused together would limit each
   other.
 - One pull does not make a stale peer fresh, since its own old mass still dominates a heavy peer. Each pull halves its
-  age, from at most 8 K, so catching up takes up to four pulls.
+  age, starting between 3 K and 8 K, so catching up takes two to four pulls. Without the lower bound, a peer just past K
+  pulled once and then pushed half of its mostly old mass, with no counter showing it.
 - A share to a stale or weightless receiver is coded 16 times more finely. The step follows the distance between the two,
   and the rounding error stays with the donor, so a coarse step would put the old estimate's error into a current peer.
 - A share that ages while it is staged is held and released in installments, by the mechanism that pays debts. The

@@ -87,7 +87,10 @@ updates each, and the settled median was 1.06, so most of that gap is the lag of
 
 FedAvg's model is not smoothed. Smoothing lags while the loss falls, and removes some noise at the end.
 
-## Unsolved: divergence under severe overload
+## Divergence under severe overload
+
+The causes were in the protocol, and are fixed: see [slow peers](slow-peers.md#training-diverged-on-an-overloaded-machine).
+This is what was known before that.
 
 A default run diverged when the machine's load reached 470. To reproduce it, give 32 peers 0.2 s rounds on two busy
 cores, where a peer manages about one update in seven rounds:

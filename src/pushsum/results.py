@@ -96,6 +96,8 @@ class AuditReport:
     # Derived from the audited disks' records of everyone else, never as joined minus live.
     departed_weight: float
     in_flight_weight: float
+    # Committed and not yet credited. A group's stripes count here, although they carry mass without weight.
+    in_flight_share_count: int
     # Shares that are unsettled with a disk outside the audit. They are part of `departed_weight`.
     in_doubt_weight: float
     in_doubt_share_count: int

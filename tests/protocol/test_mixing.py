@@ -117,6 +117,7 @@ def test_a_stripe_in_doubt_is_audited_and_settles_after_a_restart():
         ),
     )
     swarm.cut_power(owner)
+    assert swarm.audit().in_flight_share_count > 0
     disk = swarm.disks.pop(owner)
     assert swarm.audit().in_doubt_share_count > 0
     assert swarm.audit().is_balanced

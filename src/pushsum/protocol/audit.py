@@ -138,6 +138,7 @@ def compute_audit(
         live_weight=to_float(live),
         departed_weight=to_float(departed),
         in_flight_weight=to_float(max(in_flight, 0)),
+        in_flight_share_count=len(totals.committed & totals.staged),
         in_doubt_weight=to_float(sum(share.weight for share in in_doubt)),
         in_doubt_share_count=len(in_doubt),
         owed_weight=to_float(sum(report.owed_weight for report in reports)),

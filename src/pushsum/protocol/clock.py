@@ -6,7 +6,8 @@ from its partners how long it was away, a swarm that restarts as a whole loses n
 
 from pushsum.protocol.context import Context
 
-# A stale peer's age is capped at this many staleness limits, then halved by each share that it receives.
+# A stale peer's age starts between these multiples of the staleness limit, and each received share halves it.
+_MIN_AGE_FACTOR = 3
 _MAX_AGE_FACTOR = 8
 
 
@@ -19,6 +20,7 @@ class SwarmClock:
         self._mixed_at = saved.mixed_at
         self._newest_partner_mixed_at = 0.0
         self.has_heard_partner = False
+        self._is_catching_up = False
 
     @property
     def time(self) -> float:
@@ -58,9 +60,12 @@ class SwarmClock:
     def record_mix(self, partner_mixed_at: float, *, replaces_estimate: bool) -> None:
         """Note that the estimate has mixed with, or been found equal to, a partner's."""
         if not self.is_stale:
-            self._mixed_at = self.time
+            self._mixed_at, self._is_catching_up = self.time, False
         elif not self.is_too_old(partner_mixed_at, self._newest_partner_mixed_at):
             age_s = min(self.time - self.mixed_at, _MAX_AGE_FACTOR * self._limit_s)
+            # A peer just past the limit would be fresh after one share, with most of its estimate still old.
+            if not self._is_catching_up:
+                age_s, self._is_catching_up = max(age_s, _MIN_AGE_FACTOR * self._limit_s), True
             self._mixed_at = self.time - (0.0 if replaces_estimate else age_s / 2)
 
     @property
