@@ -34,6 +34,7 @@ _FALLBACK_EPOCH_COUNT = 2.5
 # A member above this multiple of its group's mean weight pushes half away, since uneven groups average fewer peers.
 _HEAVY_WEIGHT_RATIO = 1.5
 _MAX_EARLY_REQUEST_COUNT = 128
+_MAX_GROUP_TIMEOUT_COUNT = 8
 
 
 @dataclass(slots=True)
@@ -90,6 +91,7 @@ class Groups:
         self._has_started_round = True
         if self._group is not None:
             self._group.member.drop_unawaited_uploads()
+            self._close_if_overdue(self._group)
             self._advance()
         # A jump of the swarm clock moves the start of the next epoch.
         self._join_if_due()
@@ -138,6 +140,13 @@ class Groups:
             if self._group.owner is not None:
                 self._group.owner.handle_closed(connection)
             self._context.schedule(self._context.now)
+
+    def _close_if_overdue(self, group: _Group) -> None:
+        """Other traffic on a connection extends its waits, so one lost message could keep the group open forever."""
+        if self._context.now > group.request_deadline + _MAX_GROUP_TIMEOUT_COUNT * self._connections.timeout_s:
+            for connection in self._connections:
+                if connection.waits:
+                    self._connections.close(connection)
 
     def _is_eligible(self) -> bool:
         context, standing = self._context, self._standing
