@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import Any
@@ -26,6 +27,8 @@ from pushsum.protocol.witness import Witness
 
 # Above this many accounts, those of the oldest incarnations are compacted into one total.
 MAX_ACCOUNT_COUNT = 20_000
+# A refusal that is among this many recent ones is not logged again.
+_LOGGED_REFUSAL_COUNT = 64
 _WILDCARD_HOSTS = ("0.0.0.0", "[::]")
 logger = logging.getLogger(__name__)
 
@@ -34,6 +37,7 @@ class Node:
     def __init__(self, context: Context, seeds: Sequence[str], wall_time: float) -> None:
         self._context = context
         self.last_refusal: str | None = None
+        self._logged_refusals: deque[str] = deque(maxlen=_LOGGED_REFUSAL_COUNT)
         self._start_incarnation(wall_time)
         self.standing = standing = Standing(context)
         self.connections = connections = Connections(
@@ -141,7 +145,8 @@ class Node:
         remote = connection and (connection.address or connection.remote_host)
         refusal = f"{remote or 'a peer that dialed'}: {reason}"
         self._context.counters["connections_refused"] += 1
-        if refusal != self.last_refusal:
+        if refusal not in self._logged_refusals:
+            self._logged_refusals.append(refusal)
             logger.warning("Refused the connection with %s", refusal)
         self.last_refusal = refusal
 
