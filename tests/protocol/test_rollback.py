@@ -44,7 +44,8 @@ def test_an_old_disk_spends_nothing_twice_and_keeps_its_new_update(are_witnesses
     assert swarm.compute_error(compute_remaining_target(swarm, lost)) < 1e-4
 
 
-def test_a_late_objection_becomes_a_debt_that_is_paid():
+def create_swarm_with_debtor():
+    """Return a swarm in which peer "a" has just rolled back after spending, and the state that it lost."""
     swarm = create_swarm("abc")
     lost = restore_old_disk(swarm, "a")
     swarm.cut_power("b")
@@ -57,6 +58,19 @@ def test_a_late_objection_becomes_a_debt_that_is_paid():
     swarm.start("c")
     swarm.run_rounds(3, until=lambda: swarm.get_status("a").rollback_count)
     assert swarm.audit().owed_weight > 0
+    return swarm, lost
+
+
+def test_a_debtor_that_is_cut_off_keeps_its_estimate_bounded():
+    swarm, _ = create_swarm_with_debtor()
+    swarm.isolated = {"a"}
+    swarm.run_rounds(80)
+    assert swarm.get_status("a").owed_weight > 0
+    assert np.abs(swarm.cores["a"].state.holding.estimate).max() < 1e5
+
+
+def test_a_late_objection_becomes_a_debt_that_is_paid():
+    swarm, lost = create_swarm_with_debtor()
     swarm.run_rounds(60)
     assert swarm.audit().owed_weight == 0
     assert swarm.audit().is_balanced
