@@ -36,7 +36,7 @@ power is cut first, `--abandon` reads the dead disks without starting a peer, an
    its clone. Updates now advance the sequence number.
 3. **A stalled host wrecked a training run.** In the first soak, at `10f4ef1` on an overloaded machine, one peer's weight
    fell to 9e-5 of its joined weight. Estimates grew from a norm of 102 to 6e6 in 5 s, the trainers trained on them, and
-   the held-out loss went from 1.8 to 547. Weight and mass were conserved throughout. It matches a bug in leaf
+   the held-out loss went from 1.8 to 547, and later to 1e5. Weight and mass were conserved throughout. It matches a bug in leaf
    classification that was fixed meanwhile: at `2935eb1`, 12 training runs under bursts of 60 busy processes on 2 cores
    never exceeded their initial loss.
 4. **The busiest of 20,000 peers sends almost 4 times the median.** The first guess was that seeds stay everyone's
@@ -46,3 +46,8 @@ power is cut first, `--abandon` reads the dead disks without starting a peer, an
    The machines that we looked at were 75 to 85% busy.
 6. **Transient errors are large** after a whole site restarts: 1,900 at `2cbf5aa` and 620 at `90a8f63`, for the worst
    of 1,000 peers. Not diagnosed.
+7. **Rare simulator failures need the full 100,000 seeds.** 20 of 100,200 failed at `fec43a2`: 7 on convergence, 4 on the
+   audit, 3 on mass, 3 on an old disk and 3 with an exception. The fixes removed the mass errors and the exceptions, but
+   the same seeds at `0ed3176` gave 19 failures, 11 of them new convergence failures.
+8. **Lost contacts are redialed without end.** In the second soak, 99% of 163,908 dials failed, nearly all retries of lost
+   contacts: about one per peer and round.
