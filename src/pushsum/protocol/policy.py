@@ -20,7 +20,8 @@ from pushsum.tensors import sketch
 # Stale mass enters an estimate at no more than 1/8 of the receiver's weight at a time.
 _STALE_WEIGHT_DIVISOR = 8
 # Each installment of a debt can double the estimate's error, so a debtor keeps this fraction of a partner's weight.
-_DEBTOR_WEIGHT_DIVISOR = 1024
+# With much less, it could take only tiny stale shares and give none, which keeps its partners stale.
+_DEBTOR_WEIGHT_DIVISOR = 4
 # A peer declines a handover, unless it is the last candidate, above this multiple of its partners' weight.
 _MAX_HANDOVER_RECEIVER_WEIGHT_RATIO = 4
 # A peer takes a push only if it is this light relative to the sender, so weight flows to where it is missing.
@@ -70,6 +71,9 @@ def should_donate(standing: Standing, request: Request) -> bool:
 def choose_share_weight(context: Context, standing: Standing, receiver: Profile) -> int:
     free_weight = context.state.compute_free_weight()
     leaf_weight = min(free_weight // 2, int(_LEAF_WEIGHT_RATIO * standing.mean_partner_weight * UNITS_PER_WEIGHT))
+    # Stale mass is released in proportion to the free weight, which shares would otherwise halve faster than it grows.
+    if receiver.weight > 0 and sum(max(held.weight, 0) for held in context.state.held) > free_weight:
+        return 0
     weight = free_weight // 2
     if receiver.is_leaf:
         weight = leaf_weight
