@@ -84,11 +84,28 @@ round 24 exchanged again in round 74, on sketch noise alone. Group agreement now
 |---|---|
 | A copy that knows only its own clone | Removed. It also skipped convergence, and the audit was skipped for any two live disks with one id, which hid doubled weight. Two such disks are now a failure. |
 | 4,000 rounds if the common seed is slow | Narrowed to swarms in which every listener is slow. Seed 22963, on a working copy, then showed a stall: two dial-only peers kept both slots of the only fast listener busy, and no leaf pushed after round 35. With the spare slot for a leaf's forced push it heals in 57 rounds. |
-| Only K = 40 with slow peers | Kept, as a stated limit. Of 300 seeds with 30% slow hosts and K of 6 or 12, none broke a safety check and one did not converge. With K = 6, peers that run every 10 rounds are always stale and their weights collapse. Withholding shares while most weight is held did not cure that, and was dropped. |
+| Only K = 40 with slow peers | Kept, as a stated limit. Of 300 seeds with 30% slow hosts and K of 6 or 12, none broke a safety check and one did not converge. With K = 6, peers that run every 10 rounds are always stale and their weights collapse. Withholding shares while most weight is held did not cure that. |
 | A sole survivor keeps mass pending | Kept. It reports that it is not current, and merging would magnify the update of every leaf that is only cut off. |
 | The loser of a fork has left or been destroyed | Kept. Nobody is left to owe the debt. |
 | A copy of an undetected copy | Kept. It skips only the audit, whose mismatch is true. Witnesses keep one lineage for each peer id, that of the first fork's winner. |
 | Only the weight for a fork over four starts old | Kept. Exact mass would take one model on disk for every start. |
+
+## 100,000 seeds
+
+At fec43a2, 20 of 100,200 seeds failed.
+
+| Seeds | Bug | Fix |
+|---|---|---|
+| 112309, 120611, 169511, 194495 | A debtor paid half its weight each round, down to one unit, and its estimate reached 1e31. Deferring a share against such an estimate lost up to 0.3% of the largest mass. | A debtor keeps a minimum weight, and never defers a share with weight. |
+| 149214, 194284 | A stale peer's pull was withdrawn by a busy donor in every round. | Retry at a random time. |
+| 114637, 180750 | Other traffic extended the wait for a lost message forever, in a group and in a handover. | A group has a deadline, and an overtaken transfer is aborted. |
+| 101299, 126241 | The simulated network failed on a process that crashed while accepting its own dial. | In the simulator. |
+
+The repeat at 0ed3176 failed 19, among them 11 new convergence failures. My minimum weight, 1/1024 of a partner's, is the
+likely cause of several: such a debtor stays fresh on tiny stale shares and sends none, so its partners stay stale. In
+three, stale mass was held by a peer whose weight had collapsed. A minimum of 1/4, together with withholding shares while
+most weight is held, passes 8 of the 11; I did not measure the two apart. A fix also changes a seed's later random draws,
+so one passing seed is weak evidence. The remaining failures are listed in `docs/simulator.md`.
 
 ## Wrong guesses
 
