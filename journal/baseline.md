@@ -41,18 +41,26 @@ emulation saturated the CPU, so the table flatters the baseline.
 A third run with 1,000 peers was stopped at a time limit of 85 s.
 
 These runs alternated with `ec1518b`, but all three of that commit's runs exceeded the same limits, which I had sized
-for the baseline, and printed nothing. The later commit was measured again by itself, so the two columns in
-`docs/performance.md` are not from alternating runs. The codec's CPU is a likely cause: at 1,000 peers an exchange
-costs 13.6 ms against 7.3 ms, and the run takes over 90 s.
+for the baseline, and printed nothing. With longer limits, `fcbd58c` and `8dd7c9f` alternated three times; those are the
+two comparison tables in `docs/performance.md`.
+
+At 1,000 peers, `8dd7c9f` made 1,754, 2,227 and 1,961 exchanges a second, and `70a45ca` made 1,708 in one run. The codec's
+CPU sets that limit: offered 2,857 a second, the same protocol makes 1,977 with the codec and 2,855 with float32 shares.
 
 ## Commits behind the other figures
 
 | Figures | Commit |
 |---|---|
-| 1,000 peers with 1M parameters, the other workloads, 16 peers with the phone link | `6c9f66f` |
+| Baseline with 10% slow | `b9dc51c` |
+| 1,000 peers with 1M parameters, the other workloads, 16 peers in pairs with the phone link | `6c9f66f` |
 | Groups with 10% slow, pairs with 30% slow | `2935eb1` |
-| 1,000 peers in pairs, throughput, hivemind, faults, churn, 50M, idle groups | `70a45ca` |
+| 1,000 peers in pairs, hivemind and pairs at 16 peers, faults at 40 peers, churn, 50M, idle groups | `70a45ca` |
+| Against the baseline; hivemind and groups at 32 and 64 peers | `8dd7c9f` |
+| Pairs with 10% slow and 100,000 parameters, float32 shares, 0.35 s rounds, 16 peers in groups with the phone link | `0ed3176` |
 
 At `6c9f66f` idle groups sent 193 kB a round, because of one late exchange near the agreement tolerance. At `70a45ca`,
-where agreement has hysteresis, they sent 4.7 kB. The peak RSS of groups under load, 241 MB, predates a change that
-reduced a stripe owner's memory, and was not measured again.
+where agreement has hysteresis, they sent 4.7 kB. The peak RSS of groups under load fell from 241 MB at `6c9f66f` to 212 MB
+at `0ed3176`, after a change that reduced a stripe owner's memory.
+
+Two runs at `0ed3176` reached a time limit of 260 s during their final checks and printed nothing: pairs under load, and
+faults with 200 peers, which had been in its checks for about three minutes.
