@@ -105,7 +105,10 @@ The repeat at 0ed3176 failed 19, among them 11 new convergence failures. My mini
 likely cause of several: such a debtor stays fresh on tiny stale shares and sends none, so its partners stay stale. In
 three, stale mass was held by a peer whose weight had collapsed. A minimum of 1/4, together with withholding shares while
 most weight is held, passes 8 of the 11; I did not measure the two apart. A fix also changes a seed's later random draws,
-so one passing seed is weak evidence. The remaining failures are listed in `docs/simulator.md`.
+so one passing seed is weak evidence. The same seeds at bf4cf83 bore that out: 21 failed, 10 of them new or returned
+convergence failures. Three full runs gave 20, 19 and 21, so tuning the debtor's minimum weight moves the failures
+without removing them. Paying a debt by subtracting an old estimate from a light holding extrapolates that holding, and
+probably needs another design. The failures are listed in `docs/simulator.md`.
 
 ## Wrong guesses
 
