@@ -57,6 +57,7 @@ CPU sets that limit: offered 2,857 a second, the same protocol makes 1,977 with 
 | 1,000 peers in pairs, hivemind and pairs at 16 peers, faults at 40 peers, churn, 50M, idle groups | `70a45ca` |
 | Against the baseline; hivemind and groups at 32 and 64 peers | `8dd7c9f` |
 | Pairs with 10% slow and 100,000 parameters, float32 shares, 0.35 s rounds, 16 peers in groups with the phone link | `0ed3176` |
+| Faults at 100 peers | `bf4cf83`; seed 8 a few commits later |
 
 At `6c9f66f` idle groups sent 193 kB a round, because of one late exchange near the agreement tolerance. At `70a45ca`,
 where agreement has hysteresis, they sent 4.7 kB. The peak RSS of groups under load fell from 241 MB at `6c9f66f` to 212 MB
@@ -64,3 +65,5 @@ at `0ed3176`, after a change that reduced a stripe owner's memory.
 
 Two runs at `0ed3176` reached a time limit of 260 s during their final checks and printed nothing: pairs under load, and
 faults with 200 peers, which had been in its checks for about three minutes.
+With 100 peers, the checks took 195 s, spent replaying logs in 16 threads that contended for the GIL. In one thread
+they took under 20 s, so the drift check now uses one thread for models under 1M parameters. That threshold was not tuned.

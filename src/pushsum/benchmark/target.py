@@ -18,6 +18,7 @@ from pushsum.tensors.schema import TensorSchema
 
 T = TypeVar("T")
 _MAX_THREAD_COUNT = 16
+_MIN_THREADED_REPLAY_SIZE = 1_000_000
 
 
 class Target:
@@ -59,7 +60,10 @@ class Target:
                 committed.update([key for key, share in state.outgoing.items() if share.is_committed])
             return total
 
-        mass = sum(map_in_threads(sum_disks, _split_work(list(data_directories))))
+        # Replay of a small model is many short NumPy calls; threads contend for the GIL and run ten times slower.
+        paths = list(data_directories)
+        batches = _split_work(paths) if self._schema.size >= _MIN_THREADED_REPLAY_SIZE else [paths]
+        mass = sum(map_in_threads(sum_disks, batches))
         # A share that its sender has debited and its receiver has not credited is in neither's mass.
         for key in staged.keys() & committed:
             mass += staged[key].expand(self._schema.size)
