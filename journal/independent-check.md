@@ -47,7 +47,7 @@ last crossing; it rose to 1.5e-3 for one round. Tensors below 1e-27 moved into a
 | 2 | A `base` 3K rounds old was accepted just after a restart. | Fixed, rechecked |
 | 3 | A listener with only dial-only partners could not leave. | Fixed, rechecked |
 | 4 | Summed holdings missed shares in flight, in 5 of 12 stops. | Fixed, rechecked |
-| 5 | `Cluster.suspend_peer` and `leave_peer` sometimes log a harmless traceback about the signal wakeup descriptor. | Open |
+| 5 | `Cluster.suspend_peer` and `leave_peer` sometimes log a harmless traceback about the signal wakeup descriptor. | Fixed, rechecked |
 | 6 | A former leaf divided updates by its tiny weight: current estimates of 4.7e6 where the true values were about 5. | Fixed, rechecked |
 | 7 | Slow peers that had marked each other as leaves stayed apart for 170 rounds. | Fixed, rechecked |
 | 8 | A tensor below about 1e-27 never converges. | Documented |
@@ -56,7 +56,7 @@ last crossing; it rose to 1.5e-3 for one round. Tensors below 1e-27 moved into a
 | 11 | Caused by the fix of 6: a former leaf's update stayed pending for ever in a swarm that agreed. All peers were current at 2.0, and the target was 4.0. | Fixed, rechecked |
 | 12 | On a leaf, `wait_for_estimate(mixed_after=...)` returned an estimate with none of that update in it. | Documented |
 | 13 | Found by a scenario run and reproduced here: an original that loses a fork to its clone loses the updates that it saved after the copy, but keeps their receipts. | Fixed, rechecked |
-| 14 | With one slow listener and otherwise dial-only peers, convergence takes 112 to 156 rounds. | Open |
+| 14 | With one slow listener and otherwise dial-only peers, convergence takes 112 to 156 rounds. | Documented |
 
 The last full pass, of 80 cases, came after the fixes of 1 to 7 and before those of 11 and 13. Seven cases failed: six on
 finding 5, and one on finding 14, against the 120 rounds that this case allows. After each of the two later fixes, its
@@ -66,3 +66,17 @@ diagnosed separately.
 
 The worst findings, 6 and 11, left the weight exact. Finding 6 showed only in the estimates read during the faults, and 11
 only with a single update after the swarm had gone quiet; a check of the final state under steady load sees neither.
+
+## After the last fixes
+
+The harness ran again at fec43a2 and found two more things. A peer just past the staleness limit pushed with no limit after
+one pull, which was fixed. And summed disks were off by 4e-6 in groups: a stripe was between commit and credit, and the
+audit, which showed only weight in flight, gave no sign of it. The audit now counts such shares, and the harness waits for
+that count to be zero, as it did for the weight; its bound of 1e-12 is unchanged. The protocol's author made that change.
+
+At bf4cf83, the last change to the protocol, 125 of 127 cases and programs passed. The two that failed are findings 12
+and 14 (124 rounds), which [guarantees](../docs/guarantees.md) states as limits.
+
+Two test changes were read by someone other than their authors, and accepted. The scenario checker keeps a clone open when
+its original is lost; the balance must still match exactly. The trainer's rebase test on real peers became an exact
+deterministic test and a bounded real one, because a stale peer may send limited shares before it rebases.
