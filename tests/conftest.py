@@ -1,12 +1,16 @@
 """Fixtures shared by all test packages."""
 
 import itertools
+import signal
 import socket
 
 import pytest
 
 from pushsum.network.authority import create_swarm, enroll_device
 from pushsum.settings import SwarmSettings
+
+# A shell starts background jobs with SIGINT ignored, and the processes that tests interrupt would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 class SwarmFixture:
