@@ -6,7 +6,7 @@ from its partners how long it was away, a swarm that restarts as a whole loses n
 
 from pushsum.protocol.context import Context
 
-# A stale peer's age starts between these multiples of the staleness limit, and each received share halves it.
+# A returning peer's age starts between these multiples of the staleness limit, and each received share halves it.
 _MIN_AGE_FACTOR = 3
 _MAX_AGE_FACTOR = 8
 
@@ -21,6 +21,9 @@ class SwarmClock:
         self._newest_partner_mixed_at = 0.0
         self.has_heard_partner = False
         self._is_catching_up = False
+        self._heard_at = self.mixed_at
+        # When this peer last heard a partner after more than the staleness limit without one.
+        self._returned_at = -float("inf")
 
     @property
     def time(self) -> float:
@@ -55,11 +58,16 @@ class SwarmClock:
         self.has_heard_partner = True
         if self.origin is None:
             self.origin, self._mixed_at = jump, self.time
+        if self.is_too_old(self._heard_at, self.time):
+            self._returned_at = self.time
+        self._heard_at = self.time
         self._newest_partner_mixed_at = max(self._newest_partner_mixed_at, partner_mixed_at)
 
     def record_mix(self, partner_mixed_at: float, *, replaces_estimate: bool) -> None:
         """Note that the estimate has mixed with, or been found equal to, a partner's."""
-        if not self.is_stale:
+        # Only a peer that has just returned needs several fresh shares. Without that bound, a light fresh peer could
+        # keep all heavy ones stale for ever, since it takes too little from them to have shares to give.
+        if not self.is_stale or self.is_too_old(self._returned_at, self.time):
             self._mixed_at, self._is_catching_up = self.time, False
         elif not self.is_too_old(partner_mixed_at, self._newest_partner_mixed_at):
             age_s = min(self.time - self.mixed_at, _MAX_AGE_FACTOR * self._limit_s)

@@ -105,6 +105,7 @@ class Node:
             self.record_refusal(connection, str(error))
             self.connections.close(connection, has_failed=True)
         self._groups.handle_activity(connection)
+        self._pairs.serve_waitlists()
         self.handover.advance()
 
     def handle_timer(self) -> None:

@@ -1,7 +1,7 @@
 """Pairwise push-sum: finding a partner and agreeing on a share before any payload moves.
 
 A push is Offer, then Accept or Decline. A pull is a Request, which the donor answers with an Offer. A declined or
-failed attempt moves on to another candidate at once, and nothing is ever queued.
+failed attempt moves on to another candidate at once. If the last one has no free slot, it puts the peer on a waitlist.
 """
 
 from dataclasses import dataclass, field
@@ -16,6 +16,7 @@ from pushsum.protocol.messages import Accept, Decline, Offer, Profile, Request, 
 from pushsum.protocol.shares import Float32Plan, HandoverPlan, LatticePlan
 from pushsum.protocol.standing import Standing
 from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.waitlist import Waitlist
 from pushsum.tensors import sketch
 
 _MAX_CANDIDATE_COUNT = 4
@@ -43,6 +44,7 @@ class _Attempt:
     sketch_seed: int
     may_retry: bool
     was_deferred: bool = False
+    serves_waitlist: bool = False
     tried: set[str | None] = field(default_factory=set)
 
 
@@ -70,6 +72,8 @@ class Pairs:
         # Addresses of leaves whose donation waits until a group has mixed this peer's last update.
         self._deferred_leaves: list[str] = []
         self._group_mixed_at = -float("inf")
+        # This peer pulls from a waiting peer that offered, and donates to one that asked.
+        self._waitlists = {purpose: Waitlist(connections) for purpose in (Purpose.PULL, Purpose.DONATION)}
 
     def start_round(self, preferred: Connection | None) -> None:
         context, standing = self._context, self._standing
@@ -93,6 +97,18 @@ class Pairs:
                 return
         self._try_next(self._create_attempt(purpose), preferred)
 
+    def serve_waitlists(self) -> None:
+        """Give each free slot to the peer that has waited longest. Called after every message."""
+        if not self._context.can_move_mass or self._context.is_handing_over:
+            return
+        for purpose, waitlist in self._waitlists.items():
+            connection = waitlist.find_next()
+            if connection is not None and self._has_slot(purpose) and not self._is_serving(purpose):
+                waitlist.remove(connection)
+                attempt = _Attempt(purpose, self._context.now, self._context.rng.getrandbits(32), may_retry=False)
+                attempt.serves_waitlist = True
+                self._send_attempt(connection, attempt, is_forced=True)
+
     def handle_timer(self) -> None:
         for purpose in [purpose for purpose, retry_at in self._retries.items() if self._context.is_due(retry_at)]:
             del self._retries[purpose]
@@ -102,7 +118,7 @@ class Pairs:
             del self._refreshes[address]
             if not self._context.is_handing_over:
                 connection = self._connections.connect(address)
-                self._send_offer(connection, self._create_attempt(Purpose.DONATION), is_forced=True)
+                self._send_attempt(connection, self._create_attempt(Purpose.DONATION), is_forced=True)
 
     def handle_group_mixed(self) -> None:
         self._group_mixed_at = self._context.now
@@ -110,13 +126,17 @@ class Pairs:
         for address in addresses:
             attempt = self._create_attempt(Purpose.DONATION)
             attempt.was_deferred = True
-            self._send_offer(self._connections.connect(address), attempt, is_forced=True)
+            self._send_attempt(self._connections.connect(address), attempt, is_forced=True)
 
     def handle_request(self, connection: Connection, request: Request) -> None:
         self._observe(connection, request.profile)
-        can_donate = self._can_send(request.profile) and not self._context.is_handing_over
-        if can_donate and policy.should_donate(self._standing, request):
-            self._send_offer(connection, self._create_attempt(Purpose.DONATION), is_forced=True)
+        would_donate = not self._context.is_handing_over and policy.should_donate(self._standing, request)
+        if (
+            would_donate
+            and self._take_turn(connection, Purpose.DONATION, may_wait=request.is_forced)
+            and self._can_send(request.profile)
+        ):
+            self._send_attempt(connection, self._create_attempt(Purpose.DONATION), is_forced=True)
             if request.profile.is_leaf and request.profile.pace is not None and connection.address is not None:
                 due_at = self._context.now + _REFRESH_PACE_FRACTION * request.profile.pace * self._context.period_s
                 self._refreshes[connection.address] = due_at
@@ -129,8 +149,8 @@ class Pairs:
         self._observe(connection, offer.profile)
         if offer.answers_request:
             self._end_attempt(connection, 0)
-        is_possible = self._can_receive(offer) and transfers.is_new(connection, offer.number)
-        if not is_possible or not policy.should_accept_share(standing, offer, transfers.is_receiving):
+        would_accept = policy.should_accept_share(standing, offer, transfers.is_receiving)
+        if not (would_accept and transfers.is_new(connection, offer.number) and self._can_receive(connection, offer)):
             self._decline(connection, offer.number)
             return
         own_sketch = None
@@ -224,7 +244,7 @@ class Pairs:
 
     def _try_next(self, attempt: _Attempt, connection: Connection | None = None) -> bool:
         """Ask the next candidate. Return False if there is none."""
-        if attempt.purpose is Purpose.DONATION or len(attempt.tried) >= _MAX_CANDIDATE_COUNT:
+        if attempt.purpose is Purpose.DONATION or attempt.serves_waitlist or len(attempt.tried) >= _MAX_CANDIDATE_COUNT:
             return False
         leaves = self._membership.get_leaf_addresses()
         if connection is None or connection.address in leaves:
@@ -239,14 +259,14 @@ class Pairs:
         attempt.tried.add(connection.address)
         remaining_count = self._membership.count_partners(attempt.tried | leaves)
         is_forced = len(attempt.tried) == _MAX_CANDIDATE_COUNT or remaining_count == 0
+        self._send_attempt(connection, attempt, is_forced=is_forced)
+        return True
+
+    def _send_attempt(self, connection: Connection, attempt: _Attempt, *, is_forced: bool) -> None:
         if attempt.purpose is Purpose.PULL:
             self._attempts[connection, 0] = attempt
             self._connections.ask(connection, Request(self._standing.build_profile(), is_forced), _REQUEST)
-        else:
-            self._send_offer(connection, attempt, is_forced=is_forced)
-        return True
-
-    def _send_offer(self, connection: Connection, attempt: _Attempt, *, is_forced: bool) -> None:
+            return
         number = self._transfers.allocate_number()
         self._attempts[connection, number] = attempt
         offer = Offer(
@@ -281,15 +301,39 @@ class Pairs:
         # A stripe's correction is sized for the weight that its member had at the upload. A leaf takes too little
         # of that weight to matter.
         is_weight_free = not self._context.is_in_group or receiver.is_leaf
-        transfers = self._transfers
-        return self._context.can_move_mass and is_weight_free and transfers.can_send and transfers.budget.has_room
+        return self._context.can_move_mass and is_weight_free and self._has_slot(Purpose.DONATION)
 
-    def _can_receive(self, offer: Offer) -> bool:
-        context = self._context
+    def _can_receive(self, connection: Connection, offer: Offer) -> bool:
+        context, standing = self._context, self._standing
         # A leaver that is in debt needs weight to pay with.
-        is_refusing = context.is_handing_over and not context.state.compute_owed_weight()
+        if not context.can_move_mass or (context.is_handing_over and not context.state.compute_owed_weight()):
+            return False
         # Other partners must not fill all the slots of the only peer to which a heavy one or a leaf can push.
-        is_heavy = offer.profile.weight * _LIGHT_WEIGHT_RATIO > self._standing.weight
-        is_urgent = offer.is_forced and (is_heavy or offer.profile.is_leaf)
-        has_slot = self._transfers.has_spare_slot if is_urgent else self._transfers.can_receive
-        return context.can_move_mass and not is_refusing and has_slot
+        is_heavy = offer.profile.weight * _LIGHT_WEIGHT_RATIO > standing.weight
+        is_stale = standing.clock.is_too_old(offer.profile.mixed_at, standing.clock.mixed_at)
+        if offer.is_forced and ((is_heavy and not is_stale) or offer.profile.is_leaf):
+            return self._transfers.has_spare_slot
+        if offer.is_handover or offer.answers_request:
+            return self._transfers.can_receive
+        # A stale peer's share is limited, so it needs a donation first.
+        return self._take_turn(connection, Purpose.PULL, may_wait=offer.is_forced and not is_stale)
+
+    def _take_turn(self, connection: Connection, purpose: Purpose, *, may_wait: bool) -> bool:
+        """Return whether a slot is free that no earlier peer waits for. If not, the peer may join the waitlist."""
+        waitlist = self._waitlists[purpose]
+        if self._has_slot(purpose) and waitlist.find_next() in (None, connection) and not self._is_serving(purpose):
+            waitlist.remove(connection)
+            return True
+        if may_wait:
+            waitlist.add(connection)
+        return False
+
+    def _has_slot(self, purpose: Purpose) -> bool:
+        transfers = self._transfers
+        return transfers.can_receive if purpose is Purpose.PULL else transfers.can_send and transfers.budget.has_room
+
+    def _is_serving(self, purpose: Purpose) -> bool:
+        return any(
+            attempt.serves_waitlist and attempt.purpose is purpose and not self._connections.is_unresponsive(connection)
+            for (connection, _), attempt in self._attempts.items()
+        )

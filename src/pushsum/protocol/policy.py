@@ -71,14 +71,15 @@ def should_donate(standing: Standing, request: Request) -> bool:
 def choose_share_weight(context: Context, standing: Standing, receiver: Profile) -> int:
     free_weight = context.state.compute_free_weight()
     leaf_weight = min(free_weight // 2, int(_LEAF_WEIGHT_RATIO * standing.mean_partner_weight * UNITS_PER_WEIGHT))
-    # Stale mass is released in proportion to the free weight, which shares would otherwise halve faster than it grows.
-    if receiver.weight > 0 and sum(max(held.weight, 0) for held in context.state.held) > free_weight:
-        return 0
     weight = free_weight // 2
     if receiver.is_leaf:
         weight = leaf_weight
     elif standing.is_leaf:
         weight = free_weight - leaf_weight
+    # Stale mass is released in proportion to the free weight, which shares would otherwise halve faster than it grows.
+    elif receiver.weight > 0 and sum(max(held.weight, 0) for held in context.state.held) > free_weight:
+        is_behind = standing.clock.is_too_old(receiver.mixed_at, standing.clock.mixed_at)
+        weight = free_weight // (2 * _STALE_WEIGHT_DIVISOR) if is_behind else 0
     if context.state.holding.pending is not None and not _can_carry_pending(context, standing, receiver, weight):
         return 0
     # The stale limit has a margin, so that the receiver's own push during the transfer does not breach it.
@@ -93,8 +94,8 @@ def _can_carry_pending(context: Context, standing: Standing, receiver: Profile, 
     """All pending mass leaves with a share, so two open shares would each take it and leave its opposite behind."""
     if context.state.has_reserved_share():
         return False
-    # Only a leaf sends it, and only to a peer heavy enough to absorb it, or to one that may have no other donor.
-    can_absorb = standing.is_leaf and receiver.weight + to_float(weight) >= standing.min_mixing_weight
+    # It goes only to a peer heavy enough to absorb it, or to one that may have no other donor.
+    can_absorb = not receiver.is_leaf and receiver.weight + to_float(weight) >= standing.min_mixing_weight
     return can_absorb or receiver.weight == 0
 
 
@@ -161,11 +162,13 @@ def merge_pending_if_safe(context: Context, standing: Standing) -> None:
 
 
 def release_installment(context: Context) -> None:
-    """Move part of the first held mass into the holding: a stale share slowly, a debt as weight allows."""
+    """Move part of the held mass into the holding: stale shares slowly, and then a debt as weight allows."""
     state = context.state
     if not state.held:
         return
-    weight, free_weight = state.held[0].weight, state.compute_free_weight()
+    # A debt that came first would drain the whole swarm if the weight to pay it with is held behind it.
+    weight = next((held.weight for held in state.held if held.weight >= 0), state.held[0].weight)
+    free_weight = state.compute_free_weight()
     if weight < 0:
         floor = min(-weight, int(state.profile.mean_partner_weight * UNITS_PER_WEIGHT)) // _DEBTOR_WEIGHT_DIVISOR
         installment = -min(-weight, free_weight // 2) if free_weight >= floor else 0

@@ -109,7 +109,7 @@ class ShareMadeDormant:
 
 @dataclass(frozen=True, slots=True)
 class InstallmentReleased:
-    """Moves `weight` of the first held mass, and its part of that mass, into the holding."""
+    """Moves `weight` of the first held mass of that sign, and its part of that mass, into the holding."""
 
     weight: int
 

@@ -16,6 +16,7 @@ class Standing:
         self._context = context
         self.clock = SwarmClock(context)
         self._mean_partner_weight = context.state.profile.mean_partner_weight
+        self._fast_partner_seen_at = context.now
         self.has_caught_up = False
         self.mixed_update_index = 0
         self.pace = Pace(context)
@@ -67,6 +68,10 @@ class Standing:
         if profile.weight > 0 and not profile.is_leaf:
             gain = _PARTNER_WEIGHT_GAIN if self._mean_partner_weight else 1.0
             self._mean_partner_weight += gain * (profile.weight - self._mean_partner_weight)
+            self._fast_partner_seen_at = self._context.now
+        elif self.needs_weight_to_merge and self.clock.is_too_old(self._fast_partner_seen_at, self._context.now):
+            # Only leaves and empty peers are left, so the weight that the pending mass waits for will not come.
+            self._mean_partner_weight = self.weight
 
     def record_mix(
         self, partner_mixed_at: float, *, replaces_estimate: bool = False, update_count: int | None = None

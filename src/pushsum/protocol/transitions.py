@@ -201,9 +201,10 @@ def _credit_share(state: PeerState, record: records.ShareCredited) -> None:
 
 
 def _release_installment(state: PeerState, weight: int) -> None:
-    held = state.held[0]
+    index = next(index for index, held in enumerate(state.held) if (held.weight < 0) == (weight < 0))
+    held = state.held[index]
     if weight == held.weight:
-        state.holding.add(ShareMass(state.held.pop(0).mass, 1.0), weight)
+        state.holding.add(ShareMass(state.held.pop(index).mass, 1.0), weight)
     else:
         fraction = weight / held.weight
         state.holding.add(ShareMass(held.mass, fraction), weight)
