@@ -9,8 +9,8 @@ import psutil
 import pytest
 
 from pushsum.cluster import Cluster
-from pushsum.cluster.cluster import map_in_threads
 from pushsum.errors import InvalidInputError, PeerStateError, PeerUnavailableError
+from pushsum.threads import map_in_threads
 
 TIMEOUT_S = 120
 

@@ -7,7 +7,7 @@ from pushsum.benchmark import probes
 from pushsum.benchmark.convergence import measure_recovery
 from pushsum.benchmark.swarm import BenchmarkSwarm
 from pushsum.benchmark.usage import Figures, UsageInterval
-from pushsum.cluster.cluster import map_in_threads
+from pushsum.threads import map_in_threads
 
 _ROUNDS_BEFORE_FAULT = 2
 _TRANSFER_TIMEOUT_ROUNDS = 2

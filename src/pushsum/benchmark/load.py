@@ -14,10 +14,10 @@ from pushsum.benchmark.faults import restart_peers
 from pushsum.benchmark.steady_state import observe_rounds
 from pushsum.benchmark.swarm import BenchmarkSwarm
 from pushsum.benchmark.usage import Figures, UsageInterval
-from pushsum.cluster.cluster import map_in_threads
 from pushsum.cluster.swarm_directory import issue_credentials
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.peer import Peer
+from pushsum.threads import map_in_threads
 
 _CALLS_PER_ROUND = 5
 

@@ -11,8 +11,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from pushsum.cluster.cluster import map_in_threads
 from pushsum.storage.files import LocalDirectory
+from pushsum.threads import count_usable_cores, map_in_threads
 
 _SYNC_WRITER_COUNT = 64
 _SYNC_DURATION_S = 3.0
@@ -22,7 +22,7 @@ def describe_machine() -> dict[str, str | int]:
     model_name = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
     return {
         "cpu": model_name[1] if model_name else platform.machine(),
-        "core_count": len(os.sched_getaffinity(0)),
+        "core_count": count_usable_cores(),
         "memory_bytes": psutil.virtual_memory().total,
         "system": platform.platform(),
         "python": platform.python_version(),

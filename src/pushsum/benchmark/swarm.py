@@ -12,8 +12,9 @@ from pushsum.benchmark import probes
 from pushsum.benchmark.config import ROUNDS_PER_HOUR, BenchmarkConfig
 from pushsum.benchmark.target import Target
 from pushsum.benchmark.workloads import Workload
-from pushsum.cluster.cluster import Cluster, map_in_threads
+from pushsum.cluster import Cluster
 from pushsum.errors import PeerTimeoutError, PushsumError
+from pushsum.threads import map_in_threads
 
 _FAULT_FRACTION = 0.1
 _LEAVE_TIMEOUT_ROUNDS = 10

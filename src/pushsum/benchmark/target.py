@@ -1,6 +1,5 @@
 """The answer that a run must reach, computed outside the peers from receipts."""
 
-import os
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import TypeVar
@@ -9,12 +8,12 @@ import numpy as np
 
 from pushsum.arrays import Float64Array
 from pushsum.benchmark.workloads import Workload
-from pushsum.cluster.cluster import map_in_threads
 from pushsum.protocol.holding import ShareMass
 from pushsum.protocol.shares import ShareId
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import read_state
 from pushsum.tensors.schema import TensorSchema
+from pushsum.threads import count_usable_cores, map_in_threads
 
 T = TypeVar("T")
 _MAX_THREAD_COUNT = 16
@@ -73,5 +72,5 @@ class Target:
 
 def _split_work(items: list[T]) -> list[list[T]]:
     """Return one batch per thread. Each thread holds a few model-sized arrays."""
-    count = min(len(items), os.cpu_count() or 1, _MAX_THREAD_COUNT)
+    count = min(len(items), count_usable_cores(), _MAX_THREAD_COUNT)
     return [items[start::count] for start in range(count)]

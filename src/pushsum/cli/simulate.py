@@ -1,7 +1,6 @@
 """`pushsum simulate`: the fault search, and convergence at scale."""
 
 import dataclasses
-import os
 from collections import Counter
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -18,6 +17,7 @@ from pushsum.cli.output import format_fields, json_option, print_result
 from pushsum.simulation.convergence import ConvergenceConfig, simulate_convergence
 from pushsum.simulation.fault_search import run_seed, run_seeds
 from pushsum.simulation.swarm import FAULTS
+from pushsum.threads import count_usable_cores
 from pushsum.toml_files import parse_settings
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -91,7 +91,7 @@ def _search_seeds(
     if seed is None:
         _refuse_options({"is_traced"}, "needs --seed")
         seeds = range(first_seed, first_seed + search_seed_count)
-        results = run_seeds(seeds, job_count or os.cpu_count() or 1, fault_names)
+        results = run_seeds(seeds, min(job_count or count_usable_cores(), len(seeds)), fault_names)
     else:
         _refuse_options({"search_seed_count", "first_seed"}, "cannot be combined with --seed")
         seeds = range(seed, seed + 1)

@@ -11,7 +11,6 @@ import threading
 import weakref
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -31,12 +30,12 @@ from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.protocol.audit import LedgerReport, compute_audit
 from pushsum.results import AuditReport
 from pushsum.tensors.schema import convert_to_arrays
+from pushsum.threads import map_in_threads
 
 T = TypeVar("T")
 _SEED_COUNT = 4
 # Seeds are the best of a sample, so that starting a peer does not cost more in a larger cluster.
 _SEED_CANDIDATE_COUNT = 64
-_THREAD_COUNT = 64
 _PROBE_BATCH_SIZE = 1024
 
 
@@ -412,12 +411,6 @@ class Cluster:
 @functools.lru_cache(maxsize=1)
 def _format_peer_names(indexes: frozenset[int]) -> frozenset[str]:
     return frozenset(map(format_peer_name, indexes))
-
-
-def map_in_threads(function: Callable[[Any], T], items: Iterable[Any], thread_count: int = _THREAD_COUNT) -> list[T]:
-    """Return `function(item)` for each item, computed concurrently. The first exception cancels the rest."""
-    with ThreadPoolExecutor(thread_count) as executor:
-        return list(executor.map(function, items))
 
 
 def _check_integer(name: str, value: int, minimum: int) -> None:

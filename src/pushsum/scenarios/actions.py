@@ -8,12 +8,12 @@ from typing import Any, Literal, TypeVar
 
 from pushsum.arrays import Float64Array
 from pushsum.cluster import Cluster
-from pushsum.cluster.cluster import map_in_threads
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError, PushsumError
 from pushsum.scenarios import history
 from pushsum.scenarios.disks import has_left, read_disk
 from pushsum.scenarios.schedule import Event, PeerState
 from pushsum.scenarios.session import PeerSession, RunContext
+from pushsum.threads import map_in_threads
 
 T = TypeVar("T")
 # These pause peers or change the network, so no other action may run beside them.

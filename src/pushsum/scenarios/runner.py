@@ -18,7 +18,6 @@ import numpy as np
 
 from pushsum.benchmark.workloads import create_workload
 from pushsum.cluster import Cluster
-from pushsum.cluster.cluster import map_in_threads
 from pushsum.errors import InvalidInputError
 from pushsum.scenarios import accounting, history
 from pushsum.scenarios.actions import EXCLUSIVE_ACTIONS, THREAD_COUNT, ActionPerformer
@@ -28,6 +27,7 @@ from pushsum.scenarios.projection import Projection
 from pushsum.scenarios.schedule import Event, assign_device_options, build_schedule
 from pushsum.scenarios.session import PeerSession, RunContext
 from pushsum.scenarios.training_load import TrainingSession, TrainingWorkload
+from pushsum.threads import map_in_threads
 
 _logger = logging.getLogger(__name__)
 _ACTION_THREAD_COUNT = 256

@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-import os
 import tempfile
 import threading
 import time
@@ -19,6 +18,7 @@ from pushsum.errors import PeerUnavailableError
 from pushsum.report.timeline import Timeline
 from pushsum.results import Receipt
 from pushsum.tensors.schema import TensorSchema
+from pushsum.threads import count_usable_cores
 from pushsum.training import next_word
 from pushsum.training.corpus import Dataset
 from pushsum.training.settings import TrainerSettings
@@ -252,4 +252,4 @@ class Demo:
 
 def choose_round_period(peer_count: int) -> float:
     """Leave each peer 25 ms of a core per round. The trainers share one interpreter, so a third core adds little."""
-    return max(0.3, round(peer_count * 0.025 / min(2, os.cpu_count() or 1), 2))
+    return max(0.3, round(peer_count * 0.025 / min(2, count_usable_cores()), 2))
