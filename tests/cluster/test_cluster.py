@@ -1,5 +1,6 @@
 """Real peer processes. Timeouts only bound a failing test; nothing here asserts a duration."""
 
+import os
 import random
 import shutil
 import time
@@ -8,8 +9,10 @@ import numpy as np
 import psutil
 import pytest
 
-from pushsum.cluster import Cluster
+from pushsum.cluster import Cluster, managed_peer
 from pushsum.errors import InvalidInputError, PeerStateError, PeerUnavailableError
+from pushsum.peer.holdings import read_ledger_report
+from pushsum.storage.store import STATE_NAME
 from pushsum.threads import map_in_threads
 
 TIMEOUT_S = 120
@@ -117,6 +120,31 @@ def test_audit_counts_intact_disks_as_live_and_destroyed_ones_as_departed(cluste
     start_peers(cluster, [3])
     assert cluster.get_running_indexes() == [0, 1, 3, 4, 6]
     assert cluster.audit().joined_weight == 32
+
+
+def test_audit_replays_a_stopped_disk_only_when_its_content_changes(cluster, monkeypatch):
+    replayed_directories = []
+
+    def record_replay(directory):
+        replayed_directories.append(directory)
+        return read_ledger_report(directory)
+
+    monkeypatch.setattr(managed_peer, "read_ledger_report", record_replay)
+    start_peers(cluster, range(3))
+    directory = cluster.get_data_directory(0)
+    for kill_count in (1, 2):
+        cluster.restart_peer(0)
+        wait_for_average(cluster, range(3))
+        cluster.kill_peer(0)
+        assert_all_live(cluster, 6)
+        assert_all_live(cluster, 6)
+        assert replayed_directories == [directory] * kill_count
+    path = directory / STATE_NAME
+    data, metadata = bytearray(path.read_bytes()), path.stat()
+    data[100] ^= 1
+    path.write_bytes(data)
+    os.utime(path, ns=(metadata.st_atime_ns, metadata.st_mtime_ns))
+    assert cluster.audit().unreachable == (str(directory),)
 
 
 def test_audit_is_exact_during_joins_and_restarts(tmp_path):

@@ -6,12 +6,12 @@ import click
 
 from pushsum.cli.options import PATH_TYPE, seeds_option
 from pushsum.cli.output import convert_to_json, json_option, print_result
-from pushsum.errors import InvalidInputError
 from pushsum.network.audit_client import DEFAULT_REQUEST_TIMEOUT_S, audit_swarm
 from pushsum.network.credentials import load_credentials
 from pushsum.peer.config import check_timeout
-from pushsum.peer.holdings import read_ledger_report
+from pushsum.peer.holdings import check_distinct_directories, count_replay_threads, read_ledger_report
 from pushsum.protocol.audit import compute_audit
+from pushsum.threads import map_in_threads
 
 # 1 is any other error and 2 is a usage error.
 MISMATCH_EXIT_CODE = 3
@@ -36,9 +36,8 @@ def command(
     if bool(seeds) != bool(credentials_path):
         raise click.UsageError("--seed and --credentials must be used together")
     check_timeout("--timeout-s", timeout_s)
-    if len({directory.resolve() for directory in data_directories}) < len(data_directories):
-        raise InvalidInputError("a DATA_DIRECTORY is repeated")
-    stopped_reports = [read_ledger_report(directory) for directory in data_directories]
+    check_distinct_directories(data_directories)
+    stopped_reports = map_in_threads(read_ledger_report, data_directories, count_replay_threads(data_directories))
     if credentials_path:
         credentials = load_credentials(credentials_path)
         report = audit_swarm(credentials, seeds, stopped_reports=stopped_reports, timeout_s=timeout_s)

@@ -26,6 +26,7 @@ from pushsum.network.addresses import format_address, parse_address
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S, Shaping
 from pushsum.peer.client import Client
 from pushsum.peer.config import PeerConfig
+from pushsum.peer.holdings import count_replay_threads
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.protocol.audit import LedgerReport, compute_audit
 from pushsum.results import AuditReport
@@ -395,7 +396,10 @@ class Cluster:
 
     def _read_ledgers(self) -> tuple[dict[int, LedgerReport], list[str]]:
         """Return the reports by index, and the data directories that are damaged."""
-        reports, unreadable = {}, []
+        peers = self._list_peers()
+        answers = zip(peers, map_in_threads(ManagedPeer.request_ledger_report, peers), strict=True)
+        reports = {peer.index: report for peer, report in answers if report}
+        unreadable = []
 
         def read_ledger(peer: ManagedPeer) -> None:
             try:
@@ -404,7 +408,9 @@ class Cluster:
             except PushsumError:
                 unreadable.append(str(peer.data_directory))
 
-        map_in_threads(read_ledger, self._list_peers())
+        # Requests only wait, but replays compute, so they get fewer threads.
+        stopped_peers = [peer for peer in peers if peer.index not in reports]
+        map_in_threads(read_ledger, stopped_peers, count_replay_threads(peer.data_directory for peer in stopped_peers))
         return reports, unreadable
 
 
