@@ -75,6 +75,8 @@ class Version:
     committed_ids: frozenset[ShareId] = frozenset()
     credited_ids: frozenset[ShareId] = frozenset()
     starts: tuple[Start, ...] = ()
+    # The peer drops a start at which it did nothing.
+    is_start_used: bool = False
     # The incarnations that were found to have resumed an old disk.
     rollbacks: frozenset[int] = frozenset()
 
@@ -214,9 +216,10 @@ class Checker:
         match record:
             case records.Started():
                 start = Start(record.incarnation, record.started_at, version.held, version.staged_ids)
-                # The peer drops starts at which it did nothing.
-                chain = {link.incarnation for link in state.ledger.chain}
-                version.starts = (*(each for each in version.starts if each.incarnation in chain), start)
+                kept = version.starts if version.is_start_used or len(version.starts) == 1 else version.starts[:-1]
+                version.starts, version.is_start_used = (*kept, start) if version.has_joined else (start,), False
+            case records.Thawed():
+                version.is_start_used = True
             case records.Adopted():
                 require(not version.has_joined, "weight", f"{history.name} joined twice")
                 version.held += member.compute_contribution(member.model if record.values is None else record.values)
@@ -224,6 +227,7 @@ class Checker:
             case records.UpdateSaved():
                 update_id = record.receipt.update_id
                 require(update_id not in version.receipts, "saved", f"{history.name} applied {update_id} twice")
+                version.is_start_used = True
                 version.receipts = version.receipts | {update_id: record.receipt}
                 version.held += Amount(
                     0, member.compute_contribution(member.updates[update_id]).mass * record.receipt.scale
@@ -237,7 +241,7 @@ class Checker:
             case records.ShareCredited():
                 self._credit_share(history, record.share_id)
             case records.RolledBack():
-                self._roll_back(history, record, state)
+                self._roll_back(history, record)
 
     def _stage_share(self, version: Version, share_id: ShareId, state: PeerState) -> None:
         version.staged_ids |= {share_id}
@@ -267,22 +271,23 @@ class Checker:
             for start in version.starts
         )
 
-    def _roll_back(self, history: History, record: records.RolledBack, state: PeerState) -> None:
-        version, member, incarnation = history.current, history.member, state.ledger.chain[0].incarnation
-        version.rollbacks |= {incarnation}
+    def _roll_back(self, history: History, record: records.RolledBack) -> None:
+        version, member = history.current, history.member
+        branch = version.starts[record.fork_depth :]
+        version.rollbacks |= {branch[0].incarnation}
+        version.is_start_used |= len(branch) > 1
         rollbacks = {fork for other in self.histories if other.member is member for fork in other.current.rollbacks}
         require(
             len(rollbacks) <= member.started_copy_count,
             "honest restart",
             f"{history.name} makes {len(rollbacks)} rollbacks for {member.started_copy_count} copies of its disk",
         )
-        index = [start.incarnation for start in version.starts].index(incarnation)
-        owed = version.starts[index].owed
-        if len(state.ledger.chain) > _EXACT_DEBT_START_COUNT:
+        owed = branch[0].owed
+        if len(branch) > _EXACT_DEBT_START_COUNT:
             owed = Amount(owed.weight, record.owed_mass.copy())
         version.held -= owed
         # What is written off now cannot be owed again for a later fork.
-        version.starts = tuple(dataclasses.replace(start, owed=start.owed - owed) for start in version.starts[index:])
+        version.starts = tuple(dataclasses.replace(start, owed=start.owed - owed) for start in branch)
 
 
 def _compute_digest(state: PeerState) -> int:
