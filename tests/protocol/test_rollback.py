@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 from pushsum.errors import UpdateConflictError
 from pushsum.protocol import node, receipts
 from pushsum.protocol.lineage import Lineage, Link, find_fork
+from pushsum.protocol.messages import Staged
 from tests.protocol.harness import Swarm, create_swarm, stop_at
 
 
@@ -178,3 +179,90 @@ def test_an_update_whose_receipt_has_expired_does_not_apply_again(monkeypatch):
         swarm.cores["a"].submit_update(np.ones(64), "0", swarm.now)
     assert swarm.cores["a"].submit_update(np.ones(64), "9", swarm.now).update_index == 10
     assert swarm.compute_drift() < 1e-12
+
+
+def destroy_disk(swarm, name):
+    swarm.cut_power(name)
+    del swarm.disks[name]
+
+
+def test_a_losing_branch_remains_evidence_against_its_own_copy():
+    swarm = create_swarm("abc")
+    restore_old_disk(swarm, "a")
+    swarm.cut_power("b")
+    swarm.cut_power("c")
+    swarm.start("a")
+    swarm.add_peer("d")
+    swarm.run_rounds(5)
+    backup = swarm.disks["a"].copy()
+    swarm.submit_update("d", "keeps the shares moving")
+    swarm.run_rounds(3)
+    destroy_disk(swarm, "a")
+    # The only witness of the second fork learns of the first one, and files its winner under the same peer id.
+    swarm.start("b", seeds=["d:1"])
+    swarm.start("c")
+    swarm.run_rounds(20)
+    swarm.disks["a"] = backup
+    swarm.start("a")
+    swarm.run_rounds(40)
+    assert swarm.get_status("a").rollback_count == 2
+    assert swarm.audit().is_balanced
+
+
+def test_a_copy_that_rolls_back_shares_no_accounts_with_a_copy_that_does_not():
+    swarm = create_swarm("ab")
+    restore_old_disk(swarm, "a")
+    swarm.isolated = {"a"}
+    swarm.start("a")
+    swarm.submit_update("a", "keeps the incarnation in the chain")
+    backup = swarm.disks["a"].copy()
+    swarm.isolated = set()
+    swarm.add_peer("c")
+    swarm.run_rounds(10)
+    assert swarm.get_status("a").rollback_count == 1
+    # Peer "c" has traded with the copy that rolled back, but the audit reads the one that has not.
+    destroy_disk(swarm, "a")
+    destroy_disk(swarm, "b")
+    swarm.disks["a"] = backup
+    assert swarm.audit().is_balanced
+
+
+def test_a_loser_keeps_the_evidence_against_its_other_copies():
+    swarm = create_swarm("ab")
+    restore_old_disk(swarm, "a")
+    swarm.disks["z"] = swarm.disks["a"].copy()
+    swarm.start("a")
+    swarm.run_rounds(5, until=lambda: swarm.get_status("a").rollback_count)
+    destroy_disk(swarm, "b")
+    swarm.start("z", seeds=["a:1"])
+    swarm.add_peer("c")
+    swarm.run_rounds(40)
+    assert [swarm.get_status(name).rollback_count for name in "az"] == [1, 1]
+
+
+def test_a_share_is_credited_after_clones_of_both_ends_have_settled_it():
+    swarm = create_swarm("ab")
+    backups = {}
+
+    def copy_disks_and_drop_commit(sender, receiver, message):
+        if isinstance(message, Staged) and not backups:
+            backups.update(y=(sender, swarm.disks[sender].copy()), z=(receiver, swarm.disks[receiver].copy()))
+        return bool(backups) and not isinstance(message, Staged)
+
+    swarm.intercept = copy_disks_and_drop_commit
+    swarm.run_rounds(10, until=lambda: backups)
+    (receiver, swarm.disks["y"]), (sender, swarm.disks["z"]) = backups["y"], backups["z"]
+    swarm.submit_update(receiver, "makes the original the later disk")
+    # The receiver's clone credits the share, and the sender's clone aborts it.
+    swarm.intercept = lambda *ends: set(ends[:2]) not in ({sender, "y"}, {receiver, "z"})
+    swarm.start("y")
+    swarm.start("z")
+    swarm.run_rounds(6)
+    destroy_disk(swarm, "y")
+    destroy_disk(swarm, "z")
+    assert swarm.audit().is_balanced
+    assert swarm.audit().in_flight_share_count == 1
+    swarm.intercept = lambda *_: False
+    swarm.run_rounds(40)
+    assert swarm.audit().is_balanced
+    assert swarm.audit().in_flight_share_count == 0

@@ -74,18 +74,19 @@ def build_ledger_report(
         held_weight=state.compute_weight(),
         owed_weight=state.compute_owed_weight(),
         retired_outflow=ledger.retired_outflow,
-        incarnations=tuple(link.incarnation for link in ledger.chain[ledger.retired_count :]),
+        incarnations=ledger.list_audited_incarnations() if ledger.chain else (),
         accounts=tuple((*key, account.debited, account.credited) for key, account in ledger.accounts.items()),
         joins={format_peer_id(peer_id): weight for peer_id, weight in joins.items() if weight},
+        # Dormant shares are included: another copy of the other end may still have them open.
         committed=tuple(
             OpenShare(share_id, share.receiver.incarnation, share.weight)
             for share_id, share in state.outgoing.items()
-            if share.is_committed and share.dormant_since is None
+            if share.is_committed
         ),
         staged=tuple(
             OpenShare(share_id, share.receiver_incarnation, share.weight)
             for share_id, share in state.incoming.items()
-            if share.mass is not None and share.dormant_since is None
+            if share.mass is not None
         ),
     )
 

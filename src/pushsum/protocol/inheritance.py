@@ -5,6 +5,7 @@ import numpy as np
 from pushsum.arrays import Float64Array
 from pushsum.protocol.context import Context
 from pushsum.protocol.ledger import Inheritance
+from pushsum.protocol.records import Started, Thawed
 from pushsum.protocol.weights import to_float
 from pushsum.tensors import mass
 
@@ -21,9 +22,22 @@ def archive_inheritance(context: Context, values: Float64Array, weight: int, sou
     return Inheritance(name, weight, source_depth)
 
 
-def delete_unused_blobs(context: Context) -> None:
-    """The archive defers the deletion until the log, whose saved state may still name those blobs, is synced."""
+def start_incarnation(context: Context, started_at: int) -> None:
+    state = context.state
+    # The archive defers the deletion until the log, whose saved state may still name those blobs, is synced.
     context.archive.retain_blobs(_get_retained_names(context))
+    resumed = None
+    if state.ledger.chain and not state.is_joining:
+        depth = len(state.ledger.chain) - 1
+        resumed = archive_inheritance(context, state.compute_mass(), state.compute_weight(), depth)
+    context.write(Started(context.rng.getrandbits(63), started_at, resumed), sync=True)
+
+
+def renew_incarnation(context: Context) -> None:
+    """Start an incarnation in a running peer. The caller must close all connections, which name the previous one."""
+    start_incarnation(context, context.state.ledger.head.started_at)
+    if not context.is_frozen:
+        context.write(Thawed(), sync=True)
 
 
 def compute_debt(context: Context, fork_depth: int) -> tuple[Float64Array, int]:

@@ -4,8 +4,9 @@ Invariant: joined weight + credits - debits - retired outflow equals the weight 
 """
 
 from dataclasses import dataclass, field
+from itertools import dropwhile
 
-from pushsum.protocol.lineage import Lineage, Link
+from pushsum.protocol.lineage import SHARE_INCREMENT, Lineage, Link
 
 # The number of links that a peer tells others. Older forks are still detected, by depth alone.
 LINEAGE_LENGTH = 8
@@ -85,6 +86,18 @@ class Ledger:
         recent = self.chain[-length:]
         links = tuple(Link(link.incarnation, link.sequence, link.started_at) for link in recent)
         return Lineage(self.peer_id, len(self.chain) - len(recent), links)
+
+    def list_audited_incarnations(self) -> tuple[int, ...]:
+        """Return the incarnations for which this disk has the complete accounts.
+
+        A branch can lose a fork because it has spent nothing, while a copy of it that has spent wins. The incarnations
+        that the two share then belong to that copy.
+        """
+        *past, head = self.chain
+        past = past[self.retired_count :]
+        if self.rollback_count:
+            past = list(dropwhile(lambda link: link.sequence < SHARE_INCREMENT, past))
+        return tuple(link.incarnation for link in (*past, head))
 
     def find_depth(self, incarnation: int) -> int | None:
         depths = reversed(range(len(self.chain)))

@@ -46,6 +46,11 @@ class Lineage:
         head = Link(self.head.incarnation, sequence, self.head.started_at)
         return replace(self, links=(*self.links[:-1], head))
 
+    def cut_at(self, depth: int) -> "Lineage":
+        """Return the lineage that this one becomes by a rollback at `depth`."""
+        links = self.links[depth - self.first_depth :]
+        return Lineage(links[0].incarnation, 0, links)
+
     def has_spent_since(self, depth: int) -> bool:
         return any(link.sequence >= SHARE_INCREMENT for link in self.links[max(0, depth - self.first_depth) :])
 

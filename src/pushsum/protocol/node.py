@@ -16,7 +16,7 @@ from pushsum.protocol.groups import Groups
 from pushsum.protocol.handover import Handover
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.pairs import Pairs, Purpose
-from pushsum.protocol.records import AccountsRetired, PeerSighted, Started, Thawed
+from pushsum.protocol.records import AccountsRetired, PeerSighted
 from pushsum.protocol.rumors import Rumors
 from pushsum.protocol.settlement import Settlement
 from pushsum.protocol.shares import Counterparty
@@ -38,7 +38,7 @@ class Node:
         self._context = context
         self.last_refusal: str | None = None
         self._logged_refusals: deque[str] = deque(maxlen=_LOGGED_REFUSAL_COUNT)
-        self._start_incarnation(wall_time)
+        inheritance.start_incarnation(context, int(wall_time))
         self.standing = standing = Standing(context)
         self.connections = connections = Connections(
             context, self._build_hello, self._handle_late_dial, self._handle_closed
@@ -124,6 +124,7 @@ class Node:
         self.refresh_if_alone()
         self.standing.start_round()
         self._rumors.start_round()
+        self._witness.start_round()
         self.adoption.start_round()
         if not self._groups.is_busy:
             self.connections.close_idle()
@@ -151,16 +152,6 @@ class Node:
             logger.warning("Refused the connection with %s", refusal)
         self.last_refusal = refusal
 
-    def _start_incarnation(self, wall_time: float) -> None:
-        context, state = self._context, self._context.state
-        ledger = state.ledger
-        inheritance.delete_unused_blobs(context)
-        resumed = None
-        if ledger.chain and not state.is_joining:
-            depth = len(ledger.chain) - 1
-            resumed = inheritance.archive_inheritance(context, state.compute_mass(), state.compute_weight(), depth)
-        context.write(Started(context.rng.getrandbits(63), int(wall_time), resumed), sync=True)
-
     def _compact_ledger(self) -> None:
         """Bound the accounts. Only past incarnations can be retired, so a peer that never restarts starts new ones."""
         context, ledger = self._context, self._context.state.ledger
@@ -170,8 +161,7 @@ class Node:
         if ledger.retired_count < len(ledger.chain) - 2:
             context.write(AccountsRetired(ledger.retired_count + 1))
             return
-        self._start_incarnation(ledger.head.started_at)
-        context.write(Thawed(), sync=True)
+        inheritance.renew_incarnation(context)
         self.connections.close_all()
 
     def _resume(self) -> None:

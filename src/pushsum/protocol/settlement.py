@@ -10,11 +10,13 @@ repeats its last message, on any connection to the other, until it is answered. 
 has not committed it, because it forgets a commit only after the Ack.
 
 An Abort or Ack from a later incarnation of the other end may come from a clone, while the original goes on to commit
-or to ask. The share then stays dormant for a while: nothing is repeated for it, but a Commit or Query is honored.
+or to ask. The share then stays dormant for a while: nobody is dialed for it, but a Commit or Query is honored, and the
+Commit is repeated to each other copy of the receiver that is connected.
 """
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import product
 
 from pushsum.protocol import inheritance, policy
 from pushsum.protocol.connections import Connection, Connections
@@ -56,6 +58,8 @@ class Settlement:
         self._witness = witness
         self._standing = standing
         self._retries: dict[ShareId, _Retry] = {}
+        # For each dormant commit, the incarnations that have acknowledged it since this peer started.
+        self._acknowledgers: dict[ShareId, set[int]] = {}
 
     def commit(self, connection: Connection, share_id: ShareId, staged_sequence: int) -> None:
         self._witness.observe_sequence(connection, staged_sequence)
@@ -111,6 +115,8 @@ class Settlement:
             # If this record is lost, the sender asks again. It cannot ask a receiver that accepts no connections.
             is_final = not share.is_committed or connection.peer.incarnation == share.receiver.incarnation
             self._close_share(ack.share_id, is_final=is_final, sync=connection.peer.address is None)
+            if not is_final:
+                self._acknowledgers.setdefault(ack.share_id, set()).add(connection.peer.incarnation)
         self._connections.send(connection, Forgotten(ack.share_id))
 
     def handle_forgotten(self, connection: Connection, forgotten: Forgotten) -> None:
@@ -133,6 +139,7 @@ class Settlement:
         context, now = self._context, self._context.now
         expiry_s = max(context.settings.departure_timeout_s, _MIN_EXPIRY_ROUNDS * context.period_s)
         self._expire_dormant_shares(expiry_s)
+        self._repeat_dormant_commits()
         retries, self._retries = self._retries, {}
         # Other traffic on a connection extends its waits, so an awaited reply is trusted for only one timeout.
         awaited = {key for connection in self._connections for key in connection.waits}
@@ -172,6 +179,16 @@ class Settlement:
         for share_id, share in (state.incoming | state.outgoing).items():
             if share.dormant_since is not None and (share.dormant_since < cutoff or share_id in excess_ids):
                 self._context.write(ShareClosed(share_id))
+
+    def _repeat_dormant_commits(self) -> None:
+        """Reach a copy of the receiver that never asks, because a copy of this peer has told it of an abort."""
+        dormant = {key: share for key, share in self._context.state.outgoing.items() if share.dormant_since is not None}
+        self._acknowledgers = {share_id: self._acknowledgers.get(share_id, set()) for share_id in dormant}
+        for (share_id, share), connection in product(dormant.items(), self._connections):
+            links = connection.lineage.links if connection.lineage else ()
+            is_receiver = any(link.incarnation == share.receiver.incarnation for link in links)
+            if is_receiver and connection.peer.incarnation not in self._acknowledgers[share_id]:
+                self._connections.send(connection, self._describe_outcome(share_id))
 
     def _reach(self, share: _OpenShare) -> None:
         counterparty = share.counterparty

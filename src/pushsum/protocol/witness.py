@@ -3,6 +3,9 @@
 A restarted peer is frozen until its saved contacts have checked its lineage, or for a few rounds. An objection, early
 or late, turns the mass that the peer resumed into a debt. A frozen peer can pay that at once, which discards the
 resumed mass and keeps the updates saved since. The accused checks the evidence itself, so a stale rumor is harmless.
+
+A rollback changes the peer id, and a losing branch may have copies of its own. So no evidence is lost at a fork: a
+witness files the losing branch under the id that it takes, and the loser keeps the evidence against its former id.
 """
 
 import logging
@@ -66,6 +69,12 @@ class Witness:
             self._standing.has_caught_up |= not self._has_verdict and self._standing.clock.origin is not None
             self._on_thawed()
 
+    def start_round(self) -> None:
+        """Check the evidence that this peer holds as the witness of another copy of its own branch."""
+        ledger = self._context.state.ledger
+        if (sighting := ledger.sightings.get(ledger.peer_id)) is not None:
+            self.check_evidence(sighting.lineage)
+
     def handle_hello(self, connection: Connection, hello: Hello) -> None:
         connection.lineage = hello.lineage
         sighting = Sighting(hello.lineage, hello.joined_weight, connection.peer.address, self._standing.clock.time)
@@ -87,12 +96,13 @@ class Witness:
         self.check_evidence(rumor.lineage)
         known = self._context.state.ledger.sightings.get(rumor.lineage.peer_id)
         if known is not None and find_fork(rumor.lineage, known.lineage) is not None:
+            self.add_sighting(replace(known, lineage=rumor.lineage, address=rumor.address))
             self._rumors.add(known.lineage, known.address)
             if rumor.address is not None and rumor.address != self._context.address:
                 self._connections.send(self._connections.connect(rumor.address), Verdict(known.lineage))
         elif known is not None and find_fork(known.lineage, rumor.lineage) is not None:
             # This peer knows only the old disk, so it becomes a witness against it.
-            self._context.write(PeerSighted(replace(known, lineage=rumor.lineage, address=rumor.address)))
+            self.add_sighting(replace(known, lineage=rumor.lineage, address=rumor.address))
             self._rumors.add(rumor.lineage, rumor.address)
         elif rumor.age_rounds < MAX_RUMOR_AGE_ROUNDS:
             self._rumors.add(rumor.lineage, rumor.address, rumor.age_rounds)
@@ -102,10 +112,10 @@ class Witness:
         claim = sighting.lineage
         known = self._context.state.ledger.sightings.get(claim.peer_id)
         if known is not None and choose_lineage(known.lineage, claim) is not claim:
+            self._keep_losing_branch(sighting, known.lineage)
             return known.lineage if find_fork(claim, known.lineage) is not None else None
         if known is not None:
-            fork_depth = find_fork(known.lineage, claim)
-            if fork_depth is not None and known.lineage.has_spent_since(fork_depth):
+            if self._keep_losing_branch(known, claim):
                 self._rumors.add(claim, sighting.address)
             sighting = replace(sighting, joined_weight=sighting.joined_weight or known.joined_weight)
         self._context.write(PeerSighted(sighting))
@@ -134,13 +144,25 @@ class Witness:
             return
         own = ledger.build_lineage(len(ledger.chain))
         if (fork_depth := find_fork(own, evidence)) is not None:
-            self._roll_back(fork_depth)
+            self._roll_back(fork_depth, evidence)
         elif context.can_move_mass and not context.is_handing_over and _is_decided_by_next_share(own, evidence):
             # A swarm in agreement sends no shares, so it would otherwise count both copies indefinitely.
             context.write(SequenceAdvanced(), sync=True)
             self._rumors.add(ledger.build_lineage(), context.address)
 
-    def _roll_back(self, fork_depth: int) -> None:
+    def _keep_losing_branch(self, sighting: Sighting, winner: Lineage) -> bool:
+        """Return whether `sighting` loses to `winner` after it has spent. It is then evidence against its copies."""
+        fork_depth = find_fork(sighting.lineage, winner)
+        if not fork_depth or not sighting.lineage.has_spent_since(fork_depth):
+            return False
+        branch = sighting.lineage.cut_at(fork_depth)
+        known = self._context.state.ledger.sightings.get(branch.peer_id)
+        # With no depth in common, `sighting` is usually just an old view of an honest peer.
+        if winner.first_depth <= sighting.lineage.depth and (known is None or known.lineage != branch):
+            self.add_sighting(Sighting(branch, 0, sighting.address, sighting.seen_at))
+        return True
+
+    def _roll_back(self, fork_depth: int, evidence: Lineage) -> None:
         # The first incarnation resumed nothing, so evidence against it is malformed and would unbalance the ledger.
         if fork_depth == 0:
             return
@@ -154,6 +176,10 @@ class Witness:
         context.write(RolledBack(fork_depth, owed_mass, owed_weight, write_off), sync=True)
         if owed_weight <= context.state.compute_free_weight():
             context.write(InstallmentReleased(-owed_weight))
+        # A copy of this branch may keep the former id, so no incarnation may move mass under both.
+        inheritance.renew_incarnation(context)
+        self.add_sighting(Sighting(evidence, 0, None, self._standing.clock.time))
+        self._rumors.add(evidence, None)
         self._standing.has_caught_up = False
         self._has_verdict = True
         logger.warning(
