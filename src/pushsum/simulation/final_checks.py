@@ -18,9 +18,8 @@ def check_healed_swarm(swarm: Swarm, due_share_ids: set[ShareId]) -> None:
     _check_settlement(swarm, due_share_ids)
     _check_forks(swarm)
     _check_convergence(swarm)
-    if not _has_undecidable_copies(swarm):
-        audit = compute_audit(_build_reports(swarm))
-        require(audit.is_balanced, "audit", f"{audit.mismatches} in {audit}")
+    audit = compute_audit(_build_reports(swarm))
+    require(audit.is_balanced, "audit", f"{audit.mismatches} in {audit}")
 
 
 def check_departed_weight(swarm: Swarm) -> None:
@@ -47,20 +46,6 @@ def check_departed_weight(swarm: Swarm) -> None:
     audit, expected = compute_audit(reports), (live_weight / _UNITS_PER_WEIGHT, lost_weight / _UNITS_PER_WEIGHT)
     is_correct = audit.is_balanced and (audit.live_weight, audit.departed_weight) == expected
     require(is_correct, "audit", f"expected live and departed weights of {expected}, got {audit}")
-
-
-def _has_undecidable_copies(swarm: Swarm) -> bool:
-    """Return whether two disks share an incarnation for good, which the audit rightly reports as a mismatch.
-
-    A copy of a copy has continued as a new peer while its source was lost before rolling back, and so the evidence
-    against it is filed under another peer id.
-    """
-    live = _get_live_histories(swarm)
-    return any(
-        start.incarnation in copy.current.rollbacks - other.current.rollbacks
-        for copy, other in itertools.product(live, swarm.checker.histories)
-        for start in other.current.starts
-    )
 
 
 def _build_reports(swarm: Swarm) -> list[LedgerReport]:
