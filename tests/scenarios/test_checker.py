@@ -2,15 +2,19 @@
 
 import ast
 import dataclasses
+import math
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from pushsum.errors import InvalidInputError
+from pushsum.protocol.audit import compute_audit
 from pushsum.scenarios import accounting, history
 from pushsum.scenarios.checker import check_summaries
-from pushsum.scenarios.definition import Scenario
+from pushsum.scenarios.definition import Checks, Scenario
 from pushsum.scenarios.history import Amount
+from pushsum.scenarios.ledger_reports import decode_report
 from pushsum.scenarios.runner import Machine, run_scenario
 from pushsum.scenarios.summary import summarize_history
 
@@ -121,6 +125,45 @@ def test_peer_that_never_catches_up_is_caught(records, find_broken_promises):
     sample = select_records(records, history.Sampled)[-1]
     records[-1:-1] = [sample.model_copy(update={"is_current": False})] * 61
     assert find_broken_promises() == {"progress"}
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "expected_violations"),
+    [
+        ("memory_bytes", [50, 52, 54, 53, 54, 54], []),
+        ("memory_bytes", [50, 52, 54, 56, 58, 60], ["limit: memory_bytes grew from 50 to 60"]),
+        ("loss", [5, 2, 2, 2, 2, 2], []),
+        ("loss", [5, 2, 547, 2, 2, 2], ["limit: loss reached 547"]),
+        ("loss", [5, 2, 2, 2, 2, math.inf], ["limit: loss reached inf"]),
+        ("loss", [5, 2, 2], ["limit: loss has a limit, but was not measured in both"]),
+    ],
+)
+def test_exceeded_limit_fails_a_run_that_keeps_every_promise(history_path, name, values, expected_violations):
+    summary = summarize_history(history_path)
+    limits = {"max_values": {name: 3}} if name == "loss" else {"max_growth": {name: 8}}
+    summary.scenario.checks = Checks(**limits)
+    summary.measurements = [
+        history.Measured(time_s=index * SCENARIO.duration_s / 6, series={name: value})
+        for index, value in enumerate(values, 1)
+    ]
+    verdict, _ = check_summaries([summary])
+    assert all(verdict.promises_kept.values())
+    assert verdict.passed == (not expected_violations)
+    for violation, prefix in zip(verdict.violations, expected_violations, strict=True):
+        assert violation.startswith(prefix)
+
+
+def test_summary_lists_each_join_once_and_gives_the_same_audit(history_path, records):
+    originals = [decode_report(disk.ledger_report) for disk in records[-1].disks]
+    reports = [decode_report(report) for report in summarize_history(history_path).ledger_reports]
+    assert sum(len(report.joins) for report in originals) > SCENARIO.peer_count
+    assert sum(len(report.joins) for report in reports) == SCENARIO.peer_count
+    assert compute_audit(reports) == compute_audit(originals)
+
+
+def test_unwritable_history_path_is_invalid_input(history_path):
+    with pytest.raises(InvalidInputError, match="cannot write the history"):
+        history.HistoryWriter(history_path / "history.jsonl")
 
 
 @pytest.mark.parametrize(("missing_fraction", "is_accepted"), [(0, True), (1, True), (0.5, False), (2, False)])

@@ -12,10 +12,11 @@ import numpy as np
 
 from pushsum.arrays import Float64Array
 from pushsum.errors import InvalidInputError
-from pushsum.protocol.audit import LEDGER_REPORT_SERIALIZER, compute_audit
+from pushsum.protocol.audit import compute_audit
 from pushsum.report.timeline import Timeline
-from pushsum.scenarios import accounting
+from pushsum.scenarios import accounting, limits
 from pushsum.scenarios.accounting import UNITS_PER_WEIGHT, Reconciliation
+from pushsum.scenarios.ledger_reports import decode_report
 from pushsum.scenarios.projection import compute_norms
 from pushsum.scenarios.summary import MachineSummary, Promise
 
@@ -46,6 +47,7 @@ class Verdict:
     weight_error: float
     mass_drift: float
     promises_kept: dict[str, bool]
+    trends: dict[str, limits.Trend]
     violation_count: int
     violations: list[str]
     counters: dict[str, int]
@@ -76,13 +78,16 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timel
     round_period_s = scenario.settings.round_period_s
     rounds = None if converged is None else round((converged.time_s - quiet_time_s) / round_period_s, 1)
 
-    violations = [violation for summary in summaries for violation in summary.violations]
+    violations: list[tuple[str, str]] = [violation for summary in summaries for violation in summary.violations]
     for text in [*result.list_violations(), *(_check_audit(summaries, result) if scenario.checks.audit else [])]:
         violations.append(("conservation", text))
     if rounds is None or rounds > scenario.checks.convergence_rounds:
         outcome = f"it ended at {points[-1].errors.max():.3g}" if rounds is None else f"it took {rounds:g}"
-        limits = f"{scenario.checks.target_error:g} in {scenario.checks.convergence_rounds} rounds"
-        violations.append(("convergence", f"the worst tensor's error did not settle within {limits}: {outcome}"))
+        goal = f"{scenario.checks.target_error:g} in {scenario.checks.convergence_rounds} rounds"
+        violations.append(("convergence", f"the worst tensor's error did not settle within {goal}: {outcome}"))
+    maxima = _merge_measurements(summaries)
+    trends = limits.compute_trends(maxima, scenario.duration_s)
+    violations += [("limit", text) for text in limits.list_violations(trends, scenario.checks)]
 
     peer_count = points[-1].peer_count
     bytes_sent = [count for summary in summaries for count in summary.bytes_sent_by_peer]
@@ -110,11 +115,12 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timel
         weight_error=abs(result.excess_weight_units) / UNITS_PER_WEIGHT,
         mass_drift=result.mass_drift,
         promises_kept={name: all(name != broken for broken, _ in violations) for name in get_args(Promise)},
+        trends=trends,
         violation_count=len(violations),
         violations=[f"{promise}: {text}" for promise, text in violations[:MAX_LISTED_VIOLATION_COUNT]],
         counters=dict(sorted(sum((Counter(summary.counters) for summary in summaries), Counter()).items())),
     )
-    return verdict, _build_timeline(summaries, points, verdict)
+    return verdict, _build_timeline(summaries, points, maxima, verdict)
 
 
 def _check_completeness(summaries: Sequence[MachineSummary]) -> None:
@@ -131,9 +137,7 @@ def _check_completeness(summaries: Sequence[MachineSummary]) -> None:
 
 def _check_audit(summaries: Sequence[MachineSummary], result: Reconciliation) -> list[str]:
     """Compare the product's audit, which sees only the survivors' ledgers, with the checker's totals."""
-    audit = compute_audit(
-        [LEDGER_REPORT_SERIALIZER.decode(report) for summary in summaries for report in summary.ledger_reports]
-    )
+    audit = compute_audit([decode_report(report) for summary in summaries for report in summary.ledger_reports])
     violations = [f"the audit reports that {text}" for text in audit.mismatches]
     for name, reported, amount in (
         ("live", audit.live_weight, result.live),
@@ -187,7 +191,19 @@ def _find_convergence(points: Sequence[_Point], quiet_time_s: float, target_erro
     return converged
 
 
-def _build_timeline(summaries: Sequence[MachineSummary], points: Sequence[_Point], verdict: Verdict) -> Timeline:
+def _merge_measurements(summaries: Sequence[MachineSummary]) -> limits.Measurements:
+    """Return the largest value of any machine. Machines measure at the same times."""
+    maxima: limits.Measurements = {}
+    for summary in summaries:
+        for measurement in summary.measurements:
+            for name, value in measurement.series.items():
+                maxima[measurement.time_s, name] = max(value, maxima.get((measurement.time_s, name), value))
+    return maxima
+
+
+def _build_timeline(
+    summaries: Sequence[MachineSummary], points: Sequence[_Point], maxima: limits.Measurements, verdict: Verdict
+) -> Timeline:
     timeline = Timeline()
     for point in points:
         timeline.add_sample(
@@ -197,13 +213,8 @@ def _build_timeline(summaries: Sequence[MachineSummary], points: Sequence[_Point
             peer_count=point.peer_count,
             bytes_sent=point.total_bytes_sent,
         )
-    # Machines measure at the same times, and the plots show the largest value.
-    maxima: dict[tuple[float, str], float] = {}
     for summary in summaries:
         timeline.events += summary.events
-        for measurement in summary.measurements:
-            for name, value in measurement.series.items():
-                maxima[measurement.time_s, name] = max(value, maxima.get((measurement.time_s, name), value))
     for (time_s, name), value in maxima.items():
         timeline.add_sample(time_s, **{name: value})
     final_weights = {name: getattr(verdict, name) for name in ("joined_weight", "live_weight", "departed_weight")}

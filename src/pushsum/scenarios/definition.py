@@ -42,6 +42,8 @@ UNDO_ACTIONS: dict[Action, Action] = {
     "partition": "heal",
 }
 ACTIONS_WITHOUT_PEERS = frozenset({"heal", "inspect", "expect_convergence"})
+# The measurements of `monitor` that a scenario can limit.
+Series = Literal["memory_bytes", "descriptor_count", "disk_bytes", "loss", "worst_loss"]
 _Fraction = Annotated[float, Field(ge=0, le=1)]
 
 
@@ -133,8 +135,11 @@ class Checks(_Table):
     sample_period_rounds: PositiveFloat = 1.0
     # Larger tensors are recorded as this many random signed sums; see `projection`.
     projection_size: PositiveInt = 256
-    # Whether to check the audit too. Its input adds several kB per peer to a summary.
+    # Whether to check the audit too. Its input adds up to about 7 kB per peer to a summary.
     audit: bool = True
+    # Limits by series name; see `limits`.
+    max_values: dict[Series, NonNegativeFloat] = {}
+    max_growth: dict[Series, NonNegativeFloat] = {}
 
 
 class Scenario(_Table):

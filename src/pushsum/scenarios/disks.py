@@ -3,9 +3,10 @@
 from pathlib import Path
 
 from pushsum.peer.holdings import read_holdings
-from pushsum.protocol.audit import LEDGER_REPORT_SERIALIZER, build_ledger_report
+from pushsum.protocol.audit import build_ledger_report
 from pushsum.protocol.state import PeerState
 from pushsum.scenarios.history import Amount, Disk
+from pushsum.scenarios.ledger_reports import encode_report
 from pushsum.scenarios.projection import Projection
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import read_state
@@ -28,7 +29,7 @@ def read_disk(peer: int, data_directory: Path, projection: Projection) -> Disk:
         committed=[_format_share_id(share_id) for share_id, share in state.outgoing.items() if share.is_committed],
         last_receipt=next(reversed(state.receipts.recent.values()), None),
         rollback_count=state.ledger.rollback_count,
-        ledger_report=b"".join(LEDGER_REPORT_SERIALIZER.encode(build_ledger_report(state))),
+        ledger_report=encode_report(build_ledger_report(state)),
     )
 
 

@@ -1,6 +1,7 @@
 """Periodic measurements for the report: resource use of the peers, and the running audit."""
 
 import contextlib
+import math
 import statistics
 from collections import defaultdict
 
@@ -26,6 +27,8 @@ def monitor_cluster(cluster: Cluster, context: RunContext, *, has_all_peers: boo
         time_s = round(context.get_time_s() / period_s) * period_s
         series = _measure_resources(cluster)
         if losses := [context.losses[index] for index in cluster.get_running_indexes() if index in context.losses]:
+            # A NaN has no order, so the median and the maximum could hide it.
+            losses = [math.inf if math.isnan(loss) else loss for loss in losses]
             series |= {"loss": statistics.median(losses), "worst_loss": max(losses)}
         if has_all_peers and scenario.peer_count <= _MAX_AUDITED_PEER_COUNT and time_s >= next_audit_s:
             with context.disk_lock:

@@ -20,6 +20,7 @@ from pushsum.scenarios import accounting, history
 from pushsum.scenarios.accounting import Balance, DiskTotals
 from pushsum.scenarios.definition import Scenario, describe_validation_error
 from pushsum.scenarios.history import Model, Vector, read_history
+from pushsum.scenarios.ledger_reports import remove_repeated_joins
 
 Promise = Literal["conservation", "saved", "convergence", "staleness", "progress"]
 
@@ -71,7 +72,10 @@ def summarize_history(path: Path) -> MachineSummary:
 
 
 def write_summary(path: Path, summary: MachineSummary) -> None:
-    path.write_bytes(gzip.compress(summary.model_dump_json().encode(), compresslevel=6))
+    try:
+        path.write_bytes(gzip.compress(summary.model_dump_json().encode(), compresslevel=6))
+    except OSError as error:
+        raise InvalidInputError(f"cannot write the summary to {path}: {error.strerror}") from error
 
 
 def read_summary(path: Path) -> MachineSummary:
@@ -140,7 +144,9 @@ class _Summarizer:
             balance=balance,
             running=self._running,
             running_peer_count=len(final.running_peers),
-            ledger_reports=[disk.ledger_report for disk in final.disks if self._scenario.checks.audit],
+            ledger_reports=remove_repeated_joins(
+                disk.ledger_report for disk in final.disks if self._scenario.checks.audit
+            ),
             reference=self._reference,
             final_distances=accounting.compute_worst_distances(final.estimates.values(), self._reference, self._bounds),
             samples=self._samples,
