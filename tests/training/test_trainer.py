@@ -297,3 +297,12 @@ def test_peers_with_different_data_reach_the_weighted_optimum_and_their_receipts
             peer.close()
     # The weighted optimum is 10, and the unweighted one is 0.
     assert target == pytest.approx(10, abs=4)
+
+
+@pytest.mark.parametrize(("name", "value"), [("user_state", [3]), ("step_count", 2.0)])
+def test_a_checkpoint_that_could_not_be_restored_is_not_saved(lone_peer, name, value):
+    trainer = Trainer(lone_peer, create_model())
+    setattr(trainer, name, value)
+    with pytest.raises(InvalidInputError, match="step_count must be an int and user_state a dict"):
+        trainer.synchronize()
+    assert Trainer(lone_peer, create_model()).user_state == {}

@@ -10,6 +10,12 @@ _FORMAT = "pushsum-trainer-1"
 
 
 def encode_checkpoint(step_count: int, user_state: dict[str, Any]) -> bytes:
+    # `decode_checkpoint` would refuse anything else, and no trainer could then resume on this peer.
+    if not isinstance(step_count, int) or not isinstance(user_state, dict):
+        raise InvalidInputError(
+            "step_count must be an int and user_state a dict, "
+            f"got {type(step_count).__name__} and {type(user_state).__name__}"
+        )
     try:
         checkpoint = json.dumps({"format": _FORMAT, "step_count": step_count, "user_state": user_state}).encode()
     except (TypeError, ValueError) as error:
