@@ -1,6 +1,9 @@
 """`pushsum bench` on a few real processes. Only counts and correctness are asserted, never speed."""
 
+import asyncio
 import json
+import math
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -8,12 +11,15 @@ from click.testing import CliRunner
 
 from pushsum.benchmark.config import BenchmarkConfig
 from pushsum.benchmark.convergence import sample_errors
-from pushsum.benchmark.probes import Usage
+from pushsum.benchmark.probes import Usage, start_updates, stop_updates
+from pushsum.benchmark.runner import RunResult, summarize_runs
 from pushsum.benchmark.swarm import BenchmarkSwarm, WrongAnswerError
 from pushsum.benchmark.usage import UsageInterval
 from pushsum.benchmark.workloads import create_workload
 from pushsum.cli.main import main
 from pushsum.cluster import Cluster
+from pushsum.errors import StorageError
+from pushsum.settings import SwarmSettings
 
 SMALL_RUN = "bench --peers 4 --parameters 2000 --round-period 0.1 --link unlimited --warmup-rounds 1 --phase-rounds 4"
 
@@ -57,6 +63,7 @@ def test_run_that_does_not_converge_fails(tmp_path):
         ("--slow-fraction 2", "slow_fraction"),
         ("--round-period 0", "round_period_s"),
         ("--peers 0", "peer_count"),
+        ("--parameters 100000000000", "parameter_count must be at most"),
         ("--peers 2 --phase faults", "at least 3 peers"),
     ],
 )
@@ -81,6 +88,39 @@ def test_checks_notice_an_update_that_was_never_saved(tmp_path):
     assert sample.error == pytest.approx(expected_error, rel=1e-4)
     assert sample.worst_tensor_error == pytest.approx(max(distances / norms), rel=1e-4)
     assert swarm.target.measure_drift([cluster.get_data_directory(0)]) == pytest.approx(expected_error, rel=1e-4)
+
+
+def test_churn_waits_when_every_peer_is_being_replaced(tmp_path):
+    config = BenchmarkConfig(peer_count=3, parameter_count=10, round_period_s=1e-3, churn_per_hour=360)
+    with Cluster(tmp_path, round_period_s=0.1) as cluster:
+        swarm = BenchmarkSwarm(config, create_workload("reference", 3, 10, 0), cluster)
+        swarm.start_peers()
+        assert swarm.run_churn(2) == 6
+        assert sorted(swarm.indexes) == cluster.get_running_indexes() and len(swarm.indexes) == 3
+
+
+def test_a_failed_background_update_fails_the_phase():
+    async def run_updates():
+        has_failed = asyncio.Event()
+
+        async def submit_update(delta, update_id):
+            has_failed.set()
+            raise StorageError("the disk is full")
+
+        driver = SimpleNamespace(settings=SwarmSettings(), submit_update=submit_update)
+        await start_updates(driver, 0, create_workload("reference", 1, 10, 0), 0, 1)
+        await has_failed.wait()
+        await stop_updates(driver, 0)
+
+    with pytest.raises(StorageError, match="the disk is full"):
+        asyncio.run(run_updates())
+
+
+def test_summary_skips_runs_that_did_not_measure_a_figure():
+    runs = [{"a": math.nan, "c": math.nan}, {"a": 3.0, "b": 5.0}, {"a": 1.0}]
+    summary = summarize_runs([RunResult(0, {"phase": figures}, []) for figures in runs])["phase"]
+    assert summary["a"] == {"median": 2.0, "min": 1.0, "max": 3.0}
+    assert summary["b"]["median"] == 5.0 and math.isnan(summary["c"]["median"])
 
 
 def test_link_scales_with_the_model_and_the_round():

@@ -93,9 +93,12 @@ async def start_updates(
 
 
 async def stop_updates(driver: PeerDriver, index: int) -> None:
+    """Raise the error that ended the updates early, if one did: the phase then measured less load than it reports."""
     if task := _update_tasks.pop(index, None):
         task.cancel()
         await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
 
 
 async def sum_receipts(driver: PeerDriver, index: int, update_index: int) -> float:

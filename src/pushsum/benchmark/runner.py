@@ -81,15 +81,19 @@ def run_benchmark(
 
 
 def summarize_runs(results: Sequence[RunResult]) -> dict[str, dict[str, dict[str, float]]]:
-    """Return the median, minimum and maximum of every figure."""
+    """Return the median, minimum and maximum of every figure, over the runs that measured it."""
+    samples: dict[str, dict[str, list[float]]] = {}
+    for result in results:
+        for phase, figures in result.figures.items():
+            for name, value in figures.items():
+                samples.setdefault(phase, {}).setdefault(name, []).append(value)
+    return {phase: {name: _summarize_values(values) for name, values in samples[phase].items()} for phase in samples}
 
-    def summarize_figure(phase: str, name: str) -> dict[str, float]:
-        values = [result.figures[phase].get(name, math.nan) for result in results]
-        return {"median": statistics.median(values), "min": min(values), "max": max(values)}
 
-    return {
-        phase: {name: summarize_figure(phase, name) for name in names} for phase, names in results[0].figures.items()
-    }
+def _summarize_values(values: list[float]) -> dict[str, float]:
+    # NaN is unordered, so with one among the values all three results would depend on its position.
+    values = [value for value in values if not math.isnan(value)] or [math.nan]
+    return {"median": statistics.median(values), "min": min(values), "max": max(values)}
 
 
 def _measure_churn(swarm: BenchmarkSwarm) -> Figures:

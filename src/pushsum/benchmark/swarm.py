@@ -6,7 +6,7 @@ import math
 import random
 import time
 from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 from pushsum.benchmark import probes
 from pushsum.benchmark.config import ROUNDS_PER_HOUR, BenchmarkConfig
@@ -77,11 +77,14 @@ class BenchmarkSwarm:
         replacement_count = round(self.config.churn_per_hour * len(self.indexes) * round_count / ROUNDS_PER_HOUR)
         start_time = time.monotonic()
         with ThreadPoolExecutor(max(replacement_count, 1)) as executor:
-            futures = []
+            futures: list[Future[float]] = []
             for number in range(replacement_count):
                 self.sleep_rounds(
                     max(0, number * round_count / replacement_count - self.count_rounds_since(start_time))
                 )
+                if not self.indexes:
+                    # Every peer is being replaced, so the rate is higher than the swarm can sustain.
+                    futures[-1].result()
                 old_index = self.indexes.pop(self._rng.randrange(len(self.indexes)))
                 futures.append(executor.submit(self._replace_peer, old_index, self.allocate_index(), number % 2 == 0))
             self.sleep_rounds(max(0, round_count - self.count_rounds_since(start_time)))

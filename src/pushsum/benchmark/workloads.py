@@ -12,6 +12,7 @@ import numpy as np
 
 from pushsum.arrays import Float32Array, Tensors
 from pushsum.errors import InvalidInputError
+from pushsum.tensors.schema import MAX_PARAMETER_COUNT
 
 # The fraction of the parameters in each tensor of a next-word model; "output" takes the remainder.
 _TENSOR_FRACTIONS = {"embedding": 0.5, "hidden": 0.2, "bias": 0.02}
@@ -148,6 +149,8 @@ def create_workload(name: str, peer_count: int, parameter_count: int, seed: int)
         raise InvalidInputError(
             f"peer_count and parameter_count must be positive, got {peer_count} and {parameter_count}"
         )
+    if parameter_count > MAX_PARAMETER_COUNT:
+        raise InvalidInputError(f"parameter_count must be at most {MAX_PARAMETER_COUNT}, got {parameter_count}")
     if seed < 0:
         raise InvalidInputError(f"seed must not be negative, got {seed}")
     return _WORKLOADS[name](peer_count, parameter_count, seed)
