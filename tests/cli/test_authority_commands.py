@@ -46,6 +46,8 @@ def test_init_has_an_option_for_every_setting():
         (["enroll", "swarm", "a", "a"], "'a' is repeated"),
         (["enroll", "swarm", "a", "b", "--output", "file"], "single NAME"),
         (["revoke", "swarm", "a"], "not enrolled"),
+        (["audit", "swarm", "./swarm"], "swarm is repeated"),
+        (["simulate", "--peers", "4", "--slowdown", "0.5"], "slowdown must be finite and at least 1"),
         (["status", "absent.sock"], "no response from a peer"),
         (["status", "swarm"], "swarm.sock by default"),
         (["submit", "absent.sock", "swarm/swarm.toml", "--update-id", "1"], "another format"),
@@ -93,3 +95,13 @@ def test_output_is_valid_json_and_printable_text():
         "       y",
         "d      1 1 1 1 1 ... (9 values)",
     ]
+
+
+def test_listed_integers_keep_every_digit():
+    assert format_fields({"failed_seeds": [1234567, 1234568]}) == "failed_seeds  1234567 1234568"
+
+
+@pytest.mark.parametrize("start_time", ["nan", "inf", "1.8e12"])
+def test_run_refuses_a_start_time_that_is_never_reached(run_command, tmp_path, start_time):
+    (tmp_path / "scenario.toml").write_text("peer_count = 2")
+    assert "--start-time" in run_command("run", "scenario.toml", "--start-time", start_time, exit_code=1)["message"]

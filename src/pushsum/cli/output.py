@@ -4,6 +4,7 @@ With `--json`, standard output holds JSON objects and nothing else. Progress and
 """
 
 import dataclasses
+import itertools
 import json
 import math
 from collections.abc import Mapping
@@ -79,7 +80,9 @@ def _list_rows(fields: dict[str, Any], indent: str) -> list[tuple[str, str]]:
             items = (value or [None]) if isinstance(value, list) else [value]
             if len(items) > 1 and all(isinstance(item, int | float) for item in items):
                 omission = f" ... ({len(items)} values)" if len(items) > _MAX_LISTED_NUMBER_COUNT else ""
-                items = [" ".join(f"{item:g}" for item in items[:_MAX_LISTED_NUMBER_COUNT]) + omission]
+                # An integer may be a seed or an index, so it keeps every digit.
+                texts = (format(item, "d" if isinstance(item, int) else "g") for item in items)
+                items = [" ".join(itertools.islice(texts, _MAX_LISTED_NUMBER_COUNT)) + omission]
             rows += [("" if index else indent + name, _format_value(item)) for index, item in enumerate(items)]
     return rows
 

@@ -6,6 +6,7 @@ import signal
 import socket
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import click
@@ -20,6 +21,7 @@ from pushsum.scenarios.summary import summarize_history, write_summary
 
 _DIRECTORY = click.Path(file_okay=False, path_type=Path)
 _DEFAULT_BASE_PORT = 7400
+_MAX_START_DELAY_S = 365 * 86400
 
 
 @click.command()
@@ -76,6 +78,8 @@ def command(
         return
     if machine_index >= machine_count:
         raise InvalidInputError(f"--machine-index must be below --machine-count {machine_count}, got {machine_index}")
+    if start_time is not None and not start_time <= time.time() + _MAX_START_DELAY_S:
+        raise InvalidInputError(f"--start-time must be a Unix time in seconds, within a year, got {start_time:g}")
     if machine_count > 1:
         if None in (output_directory, swarm_directory, start_time) or not seeds or report_path:
             raise InvalidInputError(

@@ -63,7 +63,9 @@ class ConvergenceConfig:
         for name in ("seeds_per_peer", "warmup_rounds", "churn_per_hour", "churn_rounds", "round_trip_s"):
             if not 0 <= getattr(self, name) < math.inf:
                 raise InvalidInputError(f"{name} must be finite and not negative, got {getattr(self, name)}")
-        for name in ("slowdown", "max_rounds", "target_error", "link_bits_per_s", "full_parameter_count"):
+        if not 1 <= self.slowdown < math.inf:
+            raise InvalidInputError(f"slowdown must be finite and at least 1, got {self.slowdown}")
+        for name in ("max_rounds", "target_error", "link_bits_per_s", "full_parameter_count"):
             if not 0 < getattr(self, name) < math.inf:
                 raise InvalidInputError(f"{name} must be finite and positive, got {getattr(self, name)}")
 
