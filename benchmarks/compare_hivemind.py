@@ -182,7 +182,7 @@ def measure_hivemind(workload):
 def measure_hivemind_kill(swarm):
     """Kill 10% of the peers a quarter of the way through a step. Their tensors count as they were at the kill."""
     workload = swarm.workload
-    victim_count = math.ceil(workload.peer_count / 10)
+    killed_count = math.ceil(workload.peer_count / 10)
     swarm.add_updates(1)
     target = swarm.compute_average()
     # A step moves each float16 value twice.
@@ -191,9 +191,9 @@ def measure_hivemind_kill(swarm):
     swarm.start_step()
     while read_loopback_bytes() < kill_byte_count and time.monotonic() - start_time < STEP_TIMEOUT_S:
         time.sleep(0.005)
-    for index in range(victim_count):
+    for index in range(killed_count):
         swarm.kill_peer(index)
-    swarm.finish_step(victim_count)
+    swarm.finish_step(killed_count)
     return {"kill_step_s": time.monotonic() - start_time, "drift": compute_distance(swarm.compute_average(), target)}
 
 

@@ -37,7 +37,54 @@ All but the first are from reading, and were not measured.
   and the following pull would also slow a leaf's trainer, so [guarantees](../docs/guarantees.md) states the limit instead.
 - A share in doubt with a destroyed peer is kept, and retried every eight rounds, for ever. A staged one holds a
   model-sized vector. Dropping it could lose mass if the peer returns, so any bound needs an operator's decision.
-- The benchmark sums disks itself, in threads, with the same rule for shares in flight as `read_holdings`.
 
 Two further findings were fixed after the review: copies of a join record now stop at 16, and a gossiped mean of the
 joined weights, which nothing used, was removed.
+
+## Second review: the packages around the peer
+
+Another model that had not written the code read `cli/`, `tensors/`, `cluster/`, `benchmark/`, `training/`, `report/`,
+`scenarios/` and `simulation/`, and ran about 30 commands with invalid or extreme options. It found no bug in `tensors/` or
+`report/`, and no dead code: every name without a caller is public, a framework hook, or an entry of the fault table.
+
+| Bug | Test |
+|---|---|
+| A `user_state` that is no dict, or a float `step_count`, was saved. No trainer could then resume on that peer. | `test_a_checkpoint_that_could_not_be_restored_is_not_saved` |
+| The benchmark ignored a failed background update, so it could measure less load than it reported. | `test_a_failed_background_update_fails_the_phase` |
+| One NaN among the repeats made a figure's median, minimum and maximum depend on the order of the runs. | `test_summary_skips_runs_that_did_not_measure_a_figure` |
+| Churn faster than peers start crashed the benchmark. | `test_churn_waits_when_every_peer_is_being_replaced` |
+| Text output rounded listed integers to six digits, failed seeds included. | `test_listed_integers_keep_every_digit` |
+| `run --start-time nan` and an oversized `bench --parameters` ended in tracebacks, and `simulate --slowdown 0.5` was accepted. | The tests of invalid options |
+
+| Structure | Outcome |
+|---|---|
+| The benchmark summed disks itself, with its own copy of the rule for shares in flight. | It calls `read_holdings`, which now replays large files in threads. |
+| The check for a repeated directory was written twice. | `check_distinct_directories` |
+| The `Cluster` module also held the general `map_in_threads`, and three pools were sized by `os.cpu_count`, which ignores CPU affinity. | `threads.py` |
+| The trainer copied the whole model to list its names. | `list_shared_names` |
+| `demo` checks `--report` itself, and exits with 1 where `run` and `check` exit with 2. | Left, since exit codes are public. |
+
+### Auditing stopped disks
+
+`Cluster.audit` makes two passes, and replayed every stopped disk in each, in 64 threads. The replay of a small model is
+many short system and NumPy calls, each of which releases the GIL and then waits for it. Replays now get one thread if
+the largest state file is under 8 MiB, and up to 16 otherwise. The threshold was chosen, not tuned. A report is reused while
+the hash of its state file is unchanged. Size and modification time were rejected as the key, because small frames overwrite
+preallocated space and timestamps are coarse.
+
+Old and new alternated three times, on 2 cores of a busy machine. Each run audited twice, in seconds:
+
+| Stopped disks | Old, either audit | New, first audit | New, second audit |
+|---|---|---|---|
+| 64 of 1,000 parameters, 20 MB in all | 29.6-35.5 | 2.8-4.2 | 0.04-0.07 |
+| 8 of 2M parameters, 201 MB in all | 5.8-7.3 | 2.1-2.5 | 0.04 |
+
+The first audit replays each disk once instead of twice, so the cache explains a factor of about 2 and the thread count the
+rest. Peak memory with the large disks fell from 334-351 MB to 126-130 MB.
+
+### The simulator's speed
+
+The guess was that tracing, the checker and serialization dominate a seed. A sampling profile of seeds 0-49 (0.76 s each) is
+flat: the step check takes 10%, state digests 7%, `Network.send` 8% and garbage collection 1.5%. Tracing is already skipped, and
+most of the rest is production code. The digests and the step check are the checks themselves, and the sizes that `send` samples
+decide each seed's timing, so nothing was changed.

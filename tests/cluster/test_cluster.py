@@ -77,12 +77,12 @@ def test_32_processes_reach_the_average_of_receipts_through_kills_and_restarts(t
                 delta = create_tensors([step, index, 1])
                 receipt = clients[index].submit_update(delta, update_id=f"step-{step}")
                 mass += weights[index] * receipt.scale * delta["values"]
-            victims = [0, *rng.sample(indexes[1:], 4)]
-            map_in_threads(cluster.kill_peer, victims)
+            killed_indexes = [0, *rng.sample(indexes[1:], 4)]
+            map_in_threads(cluster.kill_peer, killed_indexes)
             with pytest.raises(PeerUnavailableError):
                 clients[0].get_status()
             assert_all_live(cluster, sum(weights))
-            map_in_threads(cluster.restart_peer, victims)
+            map_in_threads(cluster.restart_peer, killed_indexes)
         wait_until(lambda: compute_error(cluster, indexes, mass / sum(weights)) < 1e-3)
         assert_all_live(cluster, sum(weights))
         assert [client.get_status().address for client in clients] == addresses
@@ -202,7 +202,7 @@ def test_peers_join_after_the_first_has_left(cluster):
         ({"model": [1.0]}, "dict"),
         ({"weight": 0.0}, "weight"),
         ({"slowdown": 0.5}, "slowdown"),
-        ({"dial_only": True}, "nobody to dial"),
+        ({"dial_only": True}, "no seed to dial"),
     ],
 )
 def test_bad_input_raises_and_changes_nothing(cluster, options, message):

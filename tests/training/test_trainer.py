@@ -242,7 +242,7 @@ def test_a_stale_peer_is_rebased_exactly_once(lone_peer):
     assert trainer.counters["rebases"] == 1
 
 
-def test_a_peer_back_from_a_long_absence_hardly_drags_the_swarm_back(tmp_path, swarm_factory):
+def test_a_peer_back_from_a_long_absence_hardly_biases_the_average(tmp_path, swarm_factory):
     swarm = swarm_factory(round_period_s=0.25, staleness_limit_rounds=4)
     credentials = [swarm.enroll_device() for _ in range(3)]
 
@@ -261,7 +261,7 @@ def test_a_peer_back_from_a_long_absence_hardly_drags_the_swarm_back(tmp_path, s
         with open_peer(2, [first.address]) as returned:
             settings = TrainerSettings(mix_timeout_rounds=1000)
             Trainer(returned, create_model(), settings, on_update=lambda *update: updates.append(update))
-    # Without a rebase the target is 1. The stale peer may send a few limited shares first, and their drag remains.
+    # Without a rebase the target is 1. The stale peer may send a few limited shares first, and their bias remains.
     [(delta, receipt)] = updates
     target = 1 + receipt.scale * delta["w"][0] / 3
     assert abs(swarm_value - target) < (swarm_value - 1) / 2

@@ -27,17 +27,17 @@ def wait_for_convergence(
     One peer above the threshold proves that the swarm has not converged, so only that one is polled. When it passes,
     a batch of the others is searched for the next, and then all of them. A peer is measured about twice in all.
     """
-    suspects, batch_size = list(swarm.indexes), 1
+    pending_indexes, batch_size = list(swarm.indexes), 1
     while swarm.count_rounds_since(start_time) < swarm.config.max_rounds:
-        is_final_check, check_time = not suspects or batch_size > _BATCH_SIZE, time.monotonic()
-        samples = sample_errors(swarm, swarm.indexes if is_final_check else suspects[:batch_size])
+        is_final_check, check_time = not pending_indexes or batch_size > _BATCH_SIZE, time.monotonic()
+        samples = sample_errors(swarm, swarm.indexes if is_final_check else pending_indexes[:batch_size])
         errors = {index: get_error(sample) for index, sample in samples.items()}
         failing = sorted((index for index in errors if not errors[index] <= ERROR_THRESHOLD), key=errors.__getitem__)
-        suspects = failing[::-1] + ([] if is_final_check else suspects[batch_size:])
+        pending_indexes = failing[::-1] + ([] if is_final_check else pending_indexes[batch_size:])
         if failing:
             swarm.last_failure_time = check_time
             batch_size = 1
-            is_distant = errors[suspects[0]] > 10 * ERROR_THRESHOLD
+            is_distant = errors[pending_indexes[0]] > 10 * ERROR_THRESHOLD
             swarm.sleep_rounds(_SLOW_POLL_PERIOD_ROUNDS if is_distant else _POLL_PERIOD_ROUNDS)
         elif is_final_check:
             return samples

@@ -64,22 +64,22 @@ def _converge_through_fault(
     stop_peer: Callable[[int], None],
     restore_peers: Callable[[BenchmarkSwarm, list[int]], Figures],
 ) -> Figures:
-    victims = swarm.choose_victims(swarm.indexes)
-    survivors = sorted(set(swarm.indexes) - set(victims))
+    faulty_indexes = swarm.choose_faulty_indexes(swarm.indexes)
+    healthy_indexes = sorted(set(swarm.indexes) - set(faulty_indexes))
 
     def stop_during_transfer(index: int) -> float:
         swarm.cluster.run_probe(probes.wait_for_transfer, [index], _TRANSFER_TIMEOUT_ROUNDS)
         stop_peer(index)
         return swarm.count_rounds_since(start_time)
 
-    initial_usage = swarm.read_usage(survivors)
+    initial_usage = swarm.read_usage(healthy_indexes)
     update_index, start_time = _start_updates(swarm)
     swarm.sleep_rounds(_ROUNDS_BEFORE_FAULT)
     # From the last stop, so that the outage is never overstated.
-    stop_round = max(map_in_threads(stop_during_transfer, victims))
+    stop_round = max(map_in_threads(stop_during_transfer, faulty_indexes))
     swarm.sleep_rounds(_OUTAGE_ROUNDS)
     figures = {"outage_rounds": swarm.count_rounds_since(start_time) - stop_round}
-    figures |= restore_peers(swarm, victims) | measure_recovery(swarm, start_time)
+    figures |= restore_peers(swarm, faulty_indexes) | measure_recovery(swarm, start_time)
     swarm.verify_receipts(update_index)
-    interval = UsageInterval(initial_usage, swarm.read_usage(survivors), figures["rounds"])
+    interval = UsageInterval(initial_usage, swarm.read_usage(healthy_indexes), figures["rounds"])
     return figures | {"broken_exchanges": interval.compute_total("exchanges_broken")}

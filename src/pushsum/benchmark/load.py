@@ -58,8 +58,8 @@ def measure_load(swarm: BenchmarkSwarm) -> Figures:
     config, cluster = swarm.config, swarm.cluster
     update_index, embedded_index = swarm.allocate_update_index(), swarm.allocate_index()
     client_index, *other_indexes = sorted(swarm.indexes, key=swarm.slow_indexes.__contains__)
-    victims = swarm.choose_victims(other_indexes)
-    survivors = sorted(set(other_indexes) - set(victims))
+    faulty_indexes = swarm.choose_faulty_indexes(other_indexes)
+    healthy_indexes = sorted(set(other_indexes) - set(faulty_indexes))
     with contextlib.closing(_open_embedded_peer(swarm, embedded_index)) as peer:
         callers = [
             _Caller(swarm, "peer", peer, embedded_index, update_index),
@@ -69,10 +69,12 @@ def measure_load(swarm: BenchmarkSwarm) -> Figures:
         interval, figures = _observe_load(swarm, callers, other_indexes)
         figures |= interval.summarize_costs(config.parameter_count, config.round_period_s)
         figures["peak_rss_bytes"] = max(usage.peak_rss_bytes for usage in swarm.read_usage(other_indexes).values())
-        map_in_threads(cluster.kill_peer, victims)
-        figures |= {f"killed_{name}": value for name, value in _observe_load(swarm, callers, survivors)[1].items()}
-        cluster.run_probe(probes.stop_updates, survivors)
-        figures |= restart_peers(swarm, victims)
+        map_in_threads(cluster.kill_peer, faulty_indexes)
+        figures |= {
+            f"killed_{name}": value for name, value in _observe_load(swarm, callers, healthy_indexes)[1].items()
+        }
+        cluster.run_probe(probes.stop_updates, healthy_indexes)
+        figures |= restart_peers(swarm, faulty_indexes)
         # Its contribution stays in the swarm, on the disks that the final checks read.
         peer.leave(config.max_rounds * config.round_period_s)
     stop_time = time.monotonic()

@@ -65,7 +65,7 @@ class BenchmarkSwarm:
     def read_usage(self, indexes: Iterable[int] | None = None) -> dict[int, probes.Usage]:
         return self.cluster.run_probe(probes.read_usage, self.indexes if indexes is None else indexes)
 
-    def choose_victims(self, candidates: list[int]) -> list[int]:
+    def choose_faulty_indexes(self, candidates: list[int]) -> list[int]:
         return self._rng.sample(candidates, math.ceil(_FAULT_FRACTION * len(self.indexes)))
 
     def run_churn(self, round_count: int) -> int:

@@ -48,7 +48,7 @@ def _add_convergence_option(flag: str, name: str, description: str, **options: A
 @_add_convergence_option("--churn-rounds", "churn_rounds", "how long churn lasts before the updates.")
 @_add_convergence_option("--seeds-per-peer", "seeds_per_peer", "random contacts at the join; 0 means the first peer.")
 @_add_convergence_option("--warmup-rounds", "warmup_rounds", "rounds between the joins and the updates.")
-@_add_convergence_option("--max-rounds", "max_rounds", "when to give up.")
+@_add_convergence_option("--max-rounds", "max_rounds", "rounds after which the run fails.")
 @_add_convergence_option("--target-error", "target_error", "the error to reach.")
 @_add_convergence_option("--link-bits-per-s", "link_bits_per_s", "a fast peer's bandwidth each way.")
 @_add_convergence_option("--round-trip-s", "round_trip_s", "the round-trip time.")

@@ -297,7 +297,9 @@ class Cluster:
     def _configure_peer(self, peer: ManagedPeer, shaping: Shaping | None, *, is_dial_only: bool) -> None:
         if is_dial_only:
             if not self._external_seeds and self._listening_peers in ([], [peer]):
-                raise InvalidInputError(f"dial-only peer {peer.index} has nobody to dial; start a listening peer first")
+                raise InvalidInputError(
+                    f"dial-only peer {peer.index} has no seed to dial; start a listening peer first"
+                )
             self._withdraw_address(peer)
         elif peer.address is None:
             with self._lock:

@@ -138,7 +138,7 @@ class Network:
         self._enqueue(socket, _Packet(None))
 
     def drop(self, socket: Socket) -> None:
-        """Lose this end without a word. The other end finds out when it sends to a host that is running."""
+        """Drop this end with no notice. The other end is reset when it sends to a host that is running."""
         socket.process = None
         socket.queue.clear()
 

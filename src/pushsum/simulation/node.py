@@ -101,7 +101,7 @@ class Node:
         self.run_step(self._create_core, state)
 
     def stop(self, *, is_power_lost: bool = False) -> None:
-        """End the process. Its connections are closed, or just fall silent if the power is lost."""
+        """End the process. Its connections are closed, or dropped without notice if the power is lost."""
         network, host = self._world.network, self.config.host
         self.is_running, host.is_powered, host.listener = False, not is_power_lost, None
         for socket in self.sockets.values():
@@ -115,7 +115,7 @@ class Node:
             self._perform_effects()
 
     def hand_over(self, timeout_s: float, on_success: Callable[[], None], *, is_permanent: bool) -> None:
-        """Leave or suspend, unless already doing so. On a timeout the peer carries on."""
+        """Leave or suspend, unless already doing so. On a timeout the peer keeps running."""
 
         def begin() -> None:
             if self._on_handover is None:

@@ -32,8 +32,8 @@ _MAX_SPARSE_VARIANCE = 0.06
 _REFINEMENT_ERROR_RATE = 0.025
 # Buckets wrap at 256, so from this RMS on they tell only that the errors are large.
 _SATURATED_RMS = 50
-# A coarse ladder keeps the number of distinct moduli in a frame, and so of NumPy calls, small.
-_MODULUS_LADDER = np.array([1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 26, 32, 42, 52, 64, 90, 128, 256])
+# A short table keeps the number of distinct moduli in a frame, and so of NumPy calls, small.
+_REFINEMENT_MODULI = np.array([1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 26, 32, 42, 52, 64, 90, 128, 256])
 
 
 def plan_first_pass(frame_bounds: list[int], spreads: list[float]) -> PassPlan:
@@ -79,8 +79,8 @@ def plan_refinement(differences: Array, known: Moduli, size: int, exact_blocks: 
         is_dense * np.maximum(2, _REFINEMENT_SPAN * np.sqrt(variances)),
         peaks * (1.3 / repair_table.get_max_magnitude(row_count) if has_table else 2),
     )
-    needed[squares.mean(axis=1) > _SATURATED_RMS**2] = _MODULUS_LADDER[-1]
-    moduli = _MODULUS_LADDER[np.searchsorted(_MODULUS_LADDER[:-1], needed)]
+    needed[squares.mean(axis=1) > _SATURATED_RMS**2] = _REFINEMENT_MODULI[-1]
+    moduli = _REFINEMENT_MODULI[np.searchsorted(_REFINEMENT_MODULI[:-1], needed)]
     moduli[(moduli * np.ravel(known) > MAX_KNOWN_MODULUS) | (is_last & (moduli > 1))] = RAW
     for blocks in exact_blocks:
         # The difference of two bit patterns is rarely small.

@@ -12,7 +12,7 @@ import numpy as np
 from pushsum.arrays import Array, Bounds, Float32Array, Float64Array
 
 _CHUNK_SIZE = 32_768
-_FLOAT32_MAX = float(np.finfo(np.float32).max)
+FLOAT32_MAX = float(np.finfo(np.float32).max)
 
 
 def _iterate_chunks(size: int) -> Iterator[tuple[slice, Float64Array]]:
@@ -55,7 +55,7 @@ def interpolate_from(target: Float64Array, values: Array, value_scale: float, fr
 def round_to_float32(values: Float64Array) -> Float32Array:
     """Round to float32, saturating instead of overflowing."""
     result = np.empty(len(values), np.float32)
-    np.clip(values, -_FLOAT32_MAX, _FLOAT32_MAX, out=result, casting="same_kind")
+    np.clip(values, -FLOAT32_MAX, FLOAT32_MAX, out=result, casting="same_kind")
     return result
 
 

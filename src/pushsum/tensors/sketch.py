@@ -14,6 +14,7 @@ import xxhash
 
 from pushsum.arrays import Array, Bounds, Float32Array, Float64Array
 from pushsum.errors import ProtocolError
+from pushsum.tensors.mass import FLOAT32_MAX
 from pushsum.tensors.random_bits import generate_random_words
 
 _MIN_BUCKET_COUNT = 16
@@ -21,7 +22,6 @@ _MAX_BUCKET_COUNT = 512
 _TOTAL_BUCKET_COUNT = 2048
 _CHUNK_SIZE = 1 << 15
 _SIGN_OFFSET_COUNT = 1 << 12
-_FLOAT32_MAX = float(np.finfo(np.float32).max)
 
 
 def compute_sketch(values: Array, bounds: Bounds, seed: int) -> Float32Array:
@@ -43,7 +43,7 @@ def compute_sketch(values: Array, bounds: Bounds, seed: int) -> Float32Array:
             buckets[:column_count] += np.einsum("ij,ij->j", values[start : start + size].reshape(signs.shape), signs)
             start += size
     # fmin and fmax also replace the NaN of a float64 overflow.
-    clipped: Float32Array = np.fmax(np.fmin(sketch, _FLOAT32_MAX), -_FLOAT32_MAX).astype(np.float32)
+    clipped: Float32Array = np.fmax(np.fmin(sketch, FLOAT32_MAX), -FLOAT32_MAX).astype(np.float32)
     return clipped
 
 

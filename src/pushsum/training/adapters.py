@@ -39,15 +39,20 @@ def get_buffer_role(name: str) -> TensorRole:
     return TensorRole.VARIANCE if name.endswith("running_var") else TensorRole.STATISTIC
 
 
-def copy_shared_tensors(adapter: ModelAdapter) -> Tensors:
-    """Return what a peer joins with: no local tensors, tied tensors once, and 16-bit tensors as float32."""
+def list_shared_names(adapter: ModelAdapter) -> list[str]:
+    """Return the names of the tensors that are averaged: no local tensors, and tied tensors once."""
     names_by_key: dict[object, str] = {}
     for name, role in sorted(adapter.get_roles().items()):
         if role is not TensorRole.LOCAL:
             names_by_key.setdefault(adapter.get_storage_key(name), name)
     if not names_by_key:
         raise InvalidInputError("model has no trainable floating-point tensor")
-    return {name: np.array(adapter.read_tensor(name)) for name in names_by_key.values()}
+    return list(names_by_key.values())
+
+
+def copy_shared_tensors(adapter: ModelAdapter) -> Tensors:
+    """Return what a peer joins with. 16-bit tensors become float32."""
+    return {name: np.array(adapter.read_tensor(name)) for name in list_shared_names(adapter)}
 
 
 class NumpyAdapter:

@@ -11,7 +11,7 @@ import numpy as np
 
 from pushsum.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
-from pushsum.training.adapters import ModelAdapter, TensorRole, copy_shared_tensors
+from pushsum.training.adapters import ModelAdapter, TensorRole, list_shared_names
 
 
 class LocalModel:
@@ -118,7 +118,7 @@ def _check_tensors(adapter: ModelAdapter, estimate: Tensors) -> None:
     if unknown_names := sorted(estimate.keys() - roles.keys()):
         raise InvalidInputError(f"the peer has tensors that the model lacks: {unknown_names}")
     joined_keys = {adapter.get_storage_key(name) for name in estimate}
-    missing_names = [name for name in copy_shared_tensors(adapter) if adapter.get_storage_key(name) not in joined_keys]
+    missing_names = [name for name in list_shared_names(adapter) if adapter.get_storage_key(name) not in joined_keys]
     if missing_names:
         raise InvalidInputError(f"the model has trainable tensors that the peer lacks: {missing_names}")
     for name, values in estimate.items():

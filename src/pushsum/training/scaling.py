@@ -11,7 +11,7 @@ _MAX_NORM_RATIO = 2.0
 
 
 class StepLimiter:
-    """Clips a step that is much longer than the peer's recent ones, so that a bad estimate cannot feed on itself."""
+    """Clips a step that is much longer than the peer's recent ones, so that errors are not amplified by feedback."""
 
     def __init__(self) -> None:
         self._norms: deque[float] = deque(maxlen=_NORM_HISTORY_LENGTH)

@@ -33,7 +33,7 @@ UpdateCallback = Callable[[Tensors, Receipt], None]
 
 _POLL_INTERVAL_ROUNDS = 0.1
 _MAX_READ_COUNT = 5
-# A leaf's step is many rounds old, and lands undiluted on a single partner.
+# A leaf's step is many rounds old, and is merged whole into a single partner.
 _LEAF_STEP_SCALE = 0.5
 _LEAF_INTERVAL_ROUNDS = 5
 _MAX_WEIGHT_GROWTH = 4
@@ -200,7 +200,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._next_update_time = time.monotonic() + interval_rounds * period_s
         with self._tolerate_unavailable_peer():
             self._refresh_status()
-            # At most one update is unmixed, so a fast loop cannot run away from the swarm.
+            # At most one update is unmixed, so a fast loop cannot diverge from the swarm.
             if estimate := self._wait_for_mix():
                 self._update_mixed_estimate(estimate)
             self._submit_progress()
@@ -287,7 +287,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             base = None if self._is_alone() else self._base
             return self._save_update(_Update(delta, _create_update_id(), base, True, checkpoint))
         except InvalidInputError:
-            # The progress is non-finite or over max_update_norm. Undo it, so that the caller can carry on.
+            # The progress is non-finite or over max_update_norm. Undo it, so that the caller can continue.
             self._reset_model(self.peer.get_estimate())
             raise
 
@@ -378,9 +378,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._submitted_step_count = self._mixed_step_count = self.step_count
 
     def _rebase(self) -> bool:
-        """Move the peer's estimate to a partner's, so that an outdated model does not drag the swarm back."""
+        """Move the peer's estimate to a partner's, so that an outdated model does not bias the average."""
         self._needs_rebase = False
-        # A leaf, or a peer that handed over its weight, drags nobody, and its next share replaces its estimate.
+        # A leaf, or a peer that handed over its weight, causes no bias, and its next share replaces its estimate.
         if not self.settings.rebase or self._status.is_leaf or not self._status.weight:
             return False
         checkpoint = encode_checkpoint(self.step_count, self.user_state)
