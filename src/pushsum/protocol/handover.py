@@ -1,5 +1,7 @@
 """`leave` and `suspend`: hand over all mass, settle every open share, and for `leave` deposit the records."""
 
+from itertools import islice
+
 from pushsum.errors import PeerStateError
 from pushsum.protocol import policy
 from pushsum.protocol.audit import format_peer_id
@@ -14,6 +16,9 @@ from pushsum.protocol.transfers import Transfers
 
 _MAX_RETRY_PERIOD_S = 0.25
 _DEPOSIT = "leave"
+# Each batch of join records goes to a random peer. With one heir for all of them, they would collect on ever fewer
+# peers, until a deposit exceeds the frame size limit (journal/resource-bounds.md).
+JOIN_BATCH_SIZE = 4096
 
 
 class Handover:
@@ -35,6 +40,10 @@ class Handover:
         self._is_permanent = False
         self._is_suspended = False
         self._retry_at = 0.0
+        # The length of the prefix of `Ledger.joins` that other peers have saved. That dict only grows, at its end.
+        self._deposited_count = 0
+        # Connection id -> the end index of the batch that it carries. The last batch has no entry.
+        self._batch_ends: dict[int, int] = {}
 
     @property
     def phase(self) -> str | None:
@@ -77,7 +86,12 @@ class Handover:
                 self._hand_over()
 
     def handle_deposited(self, connection: Connection) -> None:
-        if self._connections.fulfil(connection, _DEPOSIT) and self.phase == "leaving" and self.find_blocker() is None:
+        if not self._connections.fulfil(connection, _DEPOSIT):
+            return
+        if (batch_end := self._batch_ends.pop(connection.connection_id, None)) is not None:
+            self._deposited_count = max(self._deposited_count, batch_end)
+            self._retry_at = self._context.now
+        elif self.phase == "leaving" and self.find_blocker() is None:
             self._context.write(Left(), sync=True)
 
     def find_blocker(self) -> str | None:
@@ -113,7 +127,15 @@ class Handover:
         if self._connections.is_awaiting(_DEPOSIT):
             return
         connection = self._membership.choose_partner(()) or self._membership.choose_dial_only_partner()
-        if connection is not None:
-            ledger = self._context.state.ledger
-            joins = ledger.joins | ({ledger.peer_id: ledger.joined_weight} if ledger.joined_weight else {})
-            self._connections.ask(connection, Deposit(joins, tuple(ledger.sightings.values()), True), _DEPOSIT)
+        if connection is None:
+            return
+        ledger, batch_end = self._context.state.ledger, self._deposited_count + JOIN_BATCH_SIZE
+        joins = dict(islice(ledger.joins.items(), self._deposited_count, batch_end))
+        if batch_end < len(ledger.joins):
+            self._batch_ends[connection.connection_id] = batch_end
+            deposit = Deposit(joins, (), True)
+        else:
+            self._batch_ends.pop(connection.connection_id, None)
+            joins |= {ledger.peer_id: ledger.joined_weight} if ledger.joined_weight else {}
+            deposit = Deposit(joins, tuple(ledger.sightings.values()), True)
+        self._connections.ask(connection, deposit, _DEPOSIT)
