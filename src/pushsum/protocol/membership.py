@@ -46,6 +46,8 @@ class Membership:
         self._view = dict.fromkeys(saved.view or self._seeds[:VIEW_SIZE], 0)
         self._anchors = list(saved.anchors)
         self._lost = list(saved.lost)
+        # Address -> the round of its last retry.
+        self._retried_at: dict[str, int] = {}
         self._sent_addresses: list[str] = []
         # Address -> when that peer last said that it was a leaf. Marks expire by time, not by this peer's own rounds:
         # two slow peers that avoid each other would otherwise take hundreds of rounds to learn of a change.
@@ -234,7 +236,11 @@ class Membership:
             for address in dict.fromkeys([*self._lost, *seeds])
             if address not in self._view and not ((found := self._connections.find(address)) and found.waits)
         ]
-        for address in self._context.rng.sample(candidates, min(count, len(candidates))):
+        self._context.rng.shuffle(candidates)
+        self._retried_at = {key: index for key, index in self._retried_at.items() if key in self._lost or key in seeds}
+        # Random choice alone can miss the one live address for dozens of rounds, which is long for a slow peer.
+        for address in sorted(candidates, key=lambda address: self._retried_at.get(address, -1))[:count]:
+            self._retried_at[address] = self._round_count
             self._context.counters["lost_contacts_retried"] += 1
             self._send_shuffle(self._connect(address), is_reply=False, is_reunion=address in self._lost)
 
@@ -267,7 +273,10 @@ class Membership:
             if address in self._view:
                 self._view[address] = min(self._view[address], contact.age_rounds)
             # A shuffle does not restore a lost contact, or small swarms would circulate dead addresses forever.
-            elif address not in self._lost:
+            # It only moves the contact's retry forward.
+            elif address in self._lost:
+                self._retried_at.pop(address, None)
+            else:
                 while len(self._view) >= VIEW_SIZE and self._sent_addresses:
                     self._view.pop(self._sent_addresses.pop(), None)
                 if len(self._view) < VIEW_SIZE:

@@ -129,6 +129,7 @@ class Node:
         if not self._groups.is_busy:
             self.connections.close_idle()
         self._compact_ledger()
+        self.transfers.abort_unawaited()
         self._settlement.retry()
         partner = self.membership.start_round()
         if context.can_move_mass:

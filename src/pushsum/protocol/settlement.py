@@ -242,4 +242,6 @@ class Settlement:
         # A stripe, which has no weight, counts as a mix only together with the rest of its group's.
         elif share.weight:
             standing.record_mix(share.mixed_at, replaces_estimate=mode == "replace")
+            # A slow peer's own rounds are too rare to release its held mass.
+            policy.release_installment(context)
         policy.merge_pending_if_safe(context, standing)

@@ -8,6 +8,7 @@ from pushsum.protocol.records import ProfileSaved
 from pushsum.protocol.weights import to_float
 
 _PARTNER_WEIGHT_GAIN = 0.125
+_FAST_PARTNER_WEIGHT_GAIN = 0.5
 _MIN_MIXING_WEIGHT_RATIO = 0.05
 
 
@@ -66,7 +67,7 @@ class Standing:
         if is_first_partner:
             self.save()
         if profile.weight > 0 and not profile.is_leaf:
-            gain = _PARTNER_WEIGHT_GAIN if self._mean_partner_weight else 1.0
+            gain = self._choose_gain(profile.weight)
             self._mean_partner_weight += gain * (profile.weight - self._mean_partner_weight)
             self._fast_partner_seen_at = self._context.now
         elif self.needs_weight_to_merge and self.clock.is_too_old(self._fast_partner_seen_at, self._context.now):
@@ -83,6 +84,13 @@ class Standing:
             return
         mixed_count = self._context.state.receipts.count if update_count is None else update_count
         self.mixed_update_index = max(self.mixed_update_index, mixed_count)
+
+    def _choose_gain(self, partner_weight: float) -> float:
+        if not self._mean_partner_weight:
+            return 1.0
+        # After a heavy peer is lost, the old mean keeps pending mass from moving until it has decayed.
+        is_blocking = self._context.state.holding.pending is not None and partner_weight < self.min_mixing_weight
+        return _FAST_PARTNER_WEIGHT_GAIN if is_blocking else _PARTNER_WEIGHT_GAIN
 
     def start_round(self) -> None:
         self.pace.start_round()

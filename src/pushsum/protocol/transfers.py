@@ -171,20 +171,27 @@ class Transfers:
     def handle_closed(self, connection: Connection) -> None:
         self._context.counters["exchanges_broken"] += sum(isinstance(key, tuple) for key in connection.waits)
         for share_id in [key for key, transfer in self._outbound.items() if transfer.connection is connection]:
-            del self._outbound[share_id]
-            self._settlement.abort(share_id)
+            self._abort(share_id)
         connection.waits.clear()
         for share_id in [key for key, transfer in self._inbound.items() if transfer.connection is connection]:
             self.cancel(share_id)
+
+    def abort_unawaited(self) -> None:
+        """Free the slots of shares that were settled by a Query, and whose Staged never arrived."""
+        for share_id, transfer in list(self._outbound.items()):
+            if share_id not in transfer.connection.waits:
+                self._abort(share_id)
+
+    def _abort(self, share_id: ShareId) -> None:
+        self._outbound.pop(share_id).connection.waits.pop(share_id, None)
+        self._settlement.abort(share_id)
 
     def _abort_overtaken(self, staged: _Transfer) -> None:
         """Abort much older transfers on the same connection. Its other traffic keeps them from timing out."""
         cutoff = staged.started_at - self._connections.timeout_s
         for share_id, transfer in list(self._outbound.items()):
             if transfer.connection is staged.connection and transfer.started_at < cutoff:
-                del self._outbound[share_id]
-                transfer.connection.waits.pop(share_id, None)
-                self._settlement.abort(share_id)
+                self._abort(share_id)
 
     def _answer_payload(self, connection: Connection, share_id: ShareId) -> None:
         context = self._context
