@@ -6,7 +6,7 @@ from xml.etree import ElementTree
 import pytest
 
 from pushsum.errors import InvalidInputError
-from pushsum.report.html import write_report
+from pushsum.report.html import format_value, write_report
 from pushsum.report.timeline import Timeline
 
 
@@ -54,3 +54,7 @@ def test_degenerate_values_are_plotted_without_warnings(tmp_path, value):
 def test_unwritable_path_is_named(tmp_path):
     with pytest.raises(InvalidInputError, match=r"cannot write the report to .*absent"):
         write_report(tmp_path / "absent" / "report.html", "Run", {}, Timeline())
+
+
+def test_a_nested_mapping_is_formatted_value_by_value():
+    assert format_value({"first_median": 1 / 3, "maximum": 20000}) == "first median 0.333333; maximum 20,000"

@@ -37,6 +37,8 @@ def format_value(value: object) -> str:
     """Format a summary value for display."""
     if value is None:
         return "none"
+    if isinstance(value, Mapping):
+        return "; ".join(f"{str(key).replace('_', ' ')} {format_value(item)}" for key, item in value.items())
     if isinstance(value, bool):
         return "yes" if value else "no"
     if isinstance(value, int):
