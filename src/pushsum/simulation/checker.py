@@ -23,6 +23,15 @@ from pushsum.results import Receipt
 MASS_TOLERANCE = 1e-12
 # A documented limit: for a fork more starts ago than this, a peer owes the exact weight but an estimated mass.
 _EXACT_DEBT_START_COUNT = 4
+# The records that make one copy of a disk later than another.
+_CHANGE_RECORDS = (
+    records.UpdateSaved,
+    records.ShareReceived,
+    records.ShareRefined,
+    records.ShareCommitted,
+    records.ShareCredited,
+    records.SequenceAdvanced,
+)
 
 
 class PromiseViolationError(Exception):
@@ -58,6 +67,7 @@ class Start:
 
     incarnation: int
     wall_time: int
+    change_count: int
     owed: Amount
     staged_ids: frozenset[ShareId]
 
@@ -74,18 +84,12 @@ class Version:
     staged_ids: frozenset[ShareId] = frozenset()
     committed_ids: frozenset[ShareId] = frozenset()
     credited_ids: frozenset[ShareId] = frozenset()
+    change_count: int = 0
     starts: tuple[Start, ...] = ()
     # The peer drops a start at which it did nothing.
     is_start_used: bool = False
     # The incarnations that were found to have resumed an old disk.
     rollbacks: frozenset[int] = frozenset()
-
-    def includes(self, other: "Version") -> bool:
-        return (
-            self.staged_ids >= other.staged_ids
-            and self.committed_ids >= other.committed_ids
-            and self.credited_ids >= other.credited_ids
-        )
 
     @property
     def peer_id(self) -> int | None:
@@ -116,9 +120,6 @@ class History:
     name: str
     member: Member
     versions: list[Version]
-    # The disk that this one is a copy of, and what it held then.
-    source: "History | None" = None
-    source_version: Version | None = None
     acknowledged_receipts: dict[str, Receipt] = field(default_factory=dict)
 
     @property
@@ -148,7 +149,7 @@ class Checker:
     def add_copy(self, name: str, source: History, version: Version) -> History:
         """Track a restored backup or a clone that is about to start."""
         source.member.started_copy_count += 1
-        self.histories.append(History(name, source.member, [version], source, version))
+        self.histories.append(History(name, source.member, [version]))
         return self.histories[-1]
 
     def check_step(self, history: History, batch: list[records.Record], state: PeerState) -> None:
@@ -213,9 +214,12 @@ class Checker:
 
     def _apply_record(self, history: History, record: records.Record, state: PeerState) -> None:
         version, member = history.current, history.member
+        version.change_count += isinstance(record, _CHANGE_RECORDS)
         match record:
             case records.Started():
-                start = Start(record.incarnation, record.started_at, version.held, version.staged_ids)
+                start = Start(
+                    record.incarnation, record.started_at, version.change_count, version.held, version.staged_ids
+                )
                 kept = version.starts if version.is_start_used or len(version.starts) == 1 else version.starts[:-1]
                 version.starts, version.is_start_used = (*kept, start) if version.has_joined else (start,), False
             case records.Thawed():

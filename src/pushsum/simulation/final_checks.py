@@ -103,16 +103,13 @@ def _check_forks(swarm: Swarm) -> None:
 
 def _is_provably_older(copy: History, original: History, spent_ids: frozenset[ShareId]) -> bool:
     """Return whether `copy` must lose the fork. If the loser is a disk that is gone, its debt is gone with it."""
-    copy_starts, original_starts = (
-        {start.incarnation: start.wall_time for start in history.current.starts} for history in (copy, original)
-    )
-    if any(incarnation in copy_starts for incarnation, _ in spent_ids):
+    if any(start.incarnation == incarnation for start in copy.current.starts for incarnation, _ in spent_ids):
         return True
-    copy_times = [time for incarnation, time in copy_starts.items() if incarnation not in original_starts]
-    original_times = [time for incarnation, time in original_starts.items() if incarnation not in copy_starts]
-    # A copy is ahead of its source if it has unsynced records that the source then lost with the power.
-    is_behind = copy.source is original and copy.source_version and original.current.includes(copy.source_version)
-    return bool(is_behind) and max(original_times, default=0) < min(copy_times, default=0)
+    for own, other in zip(copy.current.starts, original.current.starts, strict=False):
+        if own.incarnation != other.incarnation:
+            # A copy is ahead of its source if it has unsynced records that the source then lost with the power.
+            return own.change_count <= other.change_count and own.wall_time > other.wall_time
+    return False
 
 
 def _check_settlement(swarm: Swarm, due_share_ids: set[ShareId]) -> None:
