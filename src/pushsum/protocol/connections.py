@@ -46,6 +46,10 @@ class Connection:
     is_late_dial: bool = False
 
     @property
+    def is_inbound(self) -> bool:
+        return self.connection_id < 0
+
+    @property
     def peer(self) -> Counterparty:
         if self.counterparty is None:
             raise RuntimeError(f"connection {self.connection_id} has not received a Hello")
@@ -125,11 +129,11 @@ class Connections:
     def identify(self, connection: Connection, counterparty: Counterparty) -> None:
         """Record the other end's Hello, and answer it if it dialed."""
         connection.counterparty, connection.is_late_dial = counterparty, False
-        if connection.connection_id > 0:
+        if not connection.is_inbound:
             dial_s = self._context.now - connection.waits[_HELLO]
             self._slowest_dial_s = max(self._slowest_dial_s * _SLOWEST_REPLY_DECAY, dial_s)
         self.fulfil(connection, _HELLO)
-        if connection.connection_id < 0:
+        if connection.is_inbound:
             self.is_reachable = True
             self.send(connection, self._build_hello())
             connection.address = counterparty.address
@@ -211,7 +215,7 @@ class Connections:
         return max(_MIN_LATE_DIAL_S, _LATE_DIAL_ROUNDS * self._context.period_s, measured_s)
 
     def _has_become_late(self, connection: Connection) -> bool:
-        is_dialing = connection.connection_id > 0 and _HELLO in connection.waits and not connection.is_late_dial
+        is_dialing = not connection.is_inbound and _HELLO in connection.waits and not connection.is_late_dial
         return is_dialing and self._context.is_due(connection.waits[_HELLO] + self._late_dial_s)
 
     def _add(self, connection_id: int, address: str | None) -> Connection:

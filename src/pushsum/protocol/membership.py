@@ -3,6 +3,9 @@
 All three are bounded, so the cost per peer does not grow with the swarm. Anchors are visited in turn for as long as
 they answer; they keep the peer's join record and are the witnesses that an old disk still knows. Lost contacts are
 retried so that the sides of a partition meet again. Failure only steers partner choice; it never moves weight.
+
+A new peer fills its view with copies of other views, which name the seeds and the earliest peers far too often. Peers
+that dial in are a uniform sample, so once the view is full they replace those entries and the first anchors.
 """
 
 from collections.abc import Collection, Sequence
@@ -15,7 +18,9 @@ from pushsum.protocol.rumors import MAX_RUMOR_AGE_ROUNDS, Rumors
 
 VIEW_SIZE = 32
 _SHUFFLE_SIZE = 12
+_MIN_FULL_VIEW_SIZE = VIEW_SIZE * 3 // 4 + 1
 _ANCHOR_COUNT = 4
+_MIN_ANCHOR_COUNT = 2
 _ANCHOR_VISIT_PERIOD_ROUNDS = 4
 # Holders keep a join record for good, and hand it on when they leave, so copies to new anchors must end.
 _MAX_JOIN_COPY_COUNT = 16
@@ -45,6 +50,9 @@ class Membership:
         # Address -> age in rounds.
         self._view = dict.fromkeys(saved.view or self._seeds[:VIEW_SIZE], 0)
         self._anchors = list(saved.anchors)
+        self._is_bootstrapping = not saved.view
+        # Each is dropped at its next visit.
+        self._bootstrap_anchors: set[str] = set()
         self._lost = list(saved.lost)
         # Address -> the round of its last retry.
         self._retried_at: dict[str, int] = {}
@@ -112,15 +120,18 @@ class Membership:
         self._view = {address: age + 1 for address, age in self._view.items()}
         cutoff = self._context.now - _LEAF_MEMORY_ROUNDS * self._context.period_s
         self._leaves = {address: marked_at for address, marked_at in self._leaves.items() if marked_at > cutoff}
+        if self._is_bootstrapping and self.count_partners(self._seeds) >= _MIN_FULL_VIEW_SIZE:
+            self._end_bootstrap()
         is_full = self._is_full
         if not is_full or self._context.rng.random() < _LOST_RETRY_PROBABILITY:
             self._retry_lost(1 if self._view else _REUNION_RETRY_COUNT)
         if self._round_count % _ANCHOR_VISIT_PERIOD_ROUNDS == 0 and self._anchors and self._can_dial():
             anchor = self._anchors.pop(0)
             # A seed that stayed everyone's anchor would be visited by the whole swarm.
-            if not (is_full and anchor in self._seeds):
+            if not (is_full and (anchor in self._seeds or anchor in self._bootstrap_anchors)):
                 self._anchors.append(anchor)
                 self._connect(anchor)
+            self._bootstrap_anchors.discard(anchor)
         if not is_full or self._round_count % _SAVE_PERIOD_ROUNDS == 0:
             self._save()
         connection = self._shuffle_with_oldest()
@@ -137,7 +148,12 @@ class Membership:
         if address not in self._view and len(self._view) < VIEW_SIZE:
             self._view[address] = 0
             self._save()
-        if len(self._anchors) < _ANCHOR_COUNT and address not in self._anchors:
+        elif address not in self._view and connection.is_inbound:
+            del self._view[max(self._view, key=self._view.__getitem__)]
+            self._view[address] = 0
+        awaits_inbound = self._is_full and self._connections.is_reachable and not connection.is_inbound
+        anchor_count = _MIN_ANCHOR_COUNT if awaits_inbound else _ANCHOR_COUNT
+        if len(self._anchors) < anchor_count and address not in self._anchors:
             self._anchors.append(address)
             self._save()
         if address in self._anchors:
@@ -198,7 +214,13 @@ class Membership:
 
     @property
     def _is_full(self) -> bool:
-        return len(self._view) > VIEW_SIZE * 3 // 4
+        return len(self._view) >= _MIN_FULL_VIEW_SIZE
+
+    def _end_bootstrap(self) -> None:
+        self._is_bootstrapping = False
+        self._bootstrap_anchors = set(self._anchors)
+        for address in self._seeds:
+            self._view.pop(address, None)
 
     def _remove(self, address: str) -> None:
         self._view.pop(address, None)
