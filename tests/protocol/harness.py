@@ -60,6 +60,8 @@ class Swarm:
         self.isolated, self.dial_only = set(), set()
         # Called as intercept(sender, receiver, message) before each delivery; a true result cuts the connection.
         self.intercept = lambda *_: False
+        # Called likewise; a true result loses the message and leaves the connection open.
+        self.drop = lambda *_: False
         self._rng = random.Random(0)
         self._links = {}
         self._queue = deque()
@@ -91,6 +93,22 @@ class Swarm:
         self.disks[name] = self.disks[name].copy()
         for end in [end for end in self._links if end[0] == name]:
             self._cut(end)
+
+    def slow_down(self, name):
+        """Make the running peer start only every tenth round."""
+        core = self.cores[name]
+        start_round = core.start_round
+
+        def start_slow_round(now):
+            start_round(now)
+            core._round_deadline += 9 * PERIOD_S
+
+        core.start_round = start_slow_round
+
+    def send(self, sender, receiver, message):
+        """Queue a message on the first open connection between two peers."""
+        end = next(end for end, remote in self._links.items() if (end[0], remote[0]) == (sender, receiver))
+        self._queue.append((self._deliver, end, message))
 
     def submit_update(self, name, update_id, value=1.0, **options):
         receipt = self.cores[name].submit_update(np.full(self.schema.size, value), update_id, self.now, **options)
@@ -170,6 +188,8 @@ class Swarm:
             return
         if self.isolated & {end[0], remote[0]} or self.intercept(end[0], remote[0], message):
             self._cut(end)
+            return
+        if self.drop(end[0], remote[0], message):
             return
         self.transcript.append((end[0], remote[0], type(message).__name__))
         self.cores[remote[0]].handle_message(remote[1], message, self.now)

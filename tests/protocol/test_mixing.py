@@ -144,14 +144,7 @@ def test_a_small_weight_does_not_magnify_an_update():
 
 def test_a_leaf_gets_no_unmixed_update_from_a_group_member():
     swarm = create_swarm("abcde", mixing="groups")
-    leaf = swarm.cores["e"]
-    start_round = leaf.start_round
-
-    def start_slow_round(now):
-        start_round(now)
-        leaf._round_deadline += 9 * swarm.settings.round_period_s
-
-    leaf.start_round = start_slow_round
+    swarm.slow_down("e")
     swarm.run_rounds(60)
     assert swarm.get_status("e").is_leaf
     donor_mix_flags = []
