@@ -168,6 +168,25 @@ def test_a_leaf_gets_no_unmixed_update_from_a_group_member():
 
 
 @pytest.mark.parametrize("mixing", ["pairs", "groups"])
+@pytest.mark.parametrize("dial_only", ["", "d"])
+def test_a_leaf_has_mixed_only_once_its_estimate_reflects_the_update(mixing, dial_only):
+    swarm = Swarm(mixing=mixing)
+    swarm.dial_only = set(dial_only)
+    for name in "abcd":
+        swarm.add_peer(name)
+    swarm.slow_down("d")
+    leaf = swarm.cores["d"]
+    for index in range(5):
+        swarm.run_rounds(83)
+        assert swarm.get_status("d").is_leaf
+        before = leaf.get_estimate(swarm.now).tensors["w"]
+        swarm.submit_update("d", str(index), 4.0)
+        swarm.run_rounds(25, until=lambda index=index: leaf.has_mixed(index + 1, swarm.now))
+        assert leaf.has_mixed(index + 1, swarm.now)
+        assert (leaf.get_estimate(swarm.now).tensors["w"] - before).mean() == pytest.approx(1.0, abs=0.5)
+
+
+@pytest.mark.parametrize("mixing", ["pairs", "groups"])
 def test_a_pending_update_mixes_although_all_estimates_agree(mixing):
     swarm = create_swarm("abcd", mixing=mixing)
     swarm.run_rounds(60)

@@ -211,6 +211,7 @@ class Pairs:
         if not accept.needs_weight and policy.is_agreement(context, influence * distances, accept.sketch):
             context.counters["agreements"] += 1
             self._connections.send(connection, Withdraw(accept.number, standing.clock.mixed_at))
+            standing.record_sent_updates(context.state.receipts.count)
             if not standing.is_leaf:
                 standing.record_mix(receiver.mixed_at, replaces_estimate=True)
             return

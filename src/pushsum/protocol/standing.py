@@ -1,5 +1,7 @@
 """How this peer stands relative to its partners: its weight, its speed and how fresh its estimate is."""
 
+from collections import deque
+
 from pushsum.protocol.clock import SwarmClock
 from pushsum.protocol.context import Context
 from pushsum.protocol.messages import Profile
@@ -10,6 +12,7 @@ from pushsum.protocol.weights import to_float
 _PARTNER_WEIGHT_GAIN = 0.125
 _FAST_PARTNER_WEIGHT_GAIN = 0.5
 _MIN_MIXING_WEIGHT_RATIO = 0.05
+_SENT_UPDATE_HISTORY_LENGTH = 4
 
 
 class Standing:
@@ -20,6 +23,8 @@ class Standing:
         self._fast_partner_seen_at = context.now
         self.has_caught_up = False
         self.mixed_update_index = 0
+        # For recent shares that took more updates along: the swarm clock, and the number of updates.
+        self._sent_updates: deque[tuple[float, int]] = deque([(0.0, 0)], maxlen=_SENT_UPDATE_HISTORY_LENGTH)
         self.pace = Pace(context)
 
     @property
@@ -83,7 +88,17 @@ class Standing:
         if self.needs_weight_to_merge:
             return
         mixed_count = self._context.state.receipts.count if update_count is None else update_count
+        if self.is_leaf:
+            # A leaf's estimate is its donor's, which can reflect an update only if it mixed after that had left.
+            mixed_count = max(
+                (count for sent_at, count in self._sent_updates if sent_at <= partner_mixed_at), default=0
+            )
         self.mixed_update_index = max(self.mixed_update_index, mixed_count)
+
+    def record_sent_updates(self, update_count: int) -> None:
+        """Note that a share has taken along the first `update_count` updates, or that they are too small to send."""
+        if update_count > self._sent_updates[-1][1]:
+            self._sent_updates.append((self.clock.time, update_count))
 
     def _choose_gain(self, partner_weight: float) -> float:
         if not self._mean_partner_weight:

@@ -29,6 +29,8 @@ class _Transfer:
     connection: Connection
     is_stripe: bool
     started_at: float
+    # The number of updates saved when the transfer started.
+    update_count: int
     byte_count: int = 0
     rounded: lattice.Lattice | None = None
 
@@ -88,7 +90,7 @@ class Transfers:
         share = context.state.outgoing[share_id]
         if share.mass is None:
             raise RuntimeError(f"share {share_id} was not reserved")
-        transfer = self._outbound[share_id] = _Transfer(connection, isinstance(plan, StripeContent), context.now)
+        transfer = self._outbound[share_id] = self._create_transfer(connection, isinstance(plan, StripeContent))
         content: Content
         if isinstance(plan, LatticePlan) and share.steps is not None and distances is not None:
             transfer.rounded = lattice.Lattice(share.mass.values, share.steps, plan.seed)
@@ -103,7 +105,7 @@ class Transfers:
     def expect(self, connection: Connection, number: int, *, is_stripe: bool = False) -> None:
         """Open a slot for a share that `is_new`. Only a payload with a slot is staged, so none is staged twice."""
         share_id = (connection.peer.incarnation, number)
-        self._inbound[share_id] = _Transfer(connection, is_stripe, self._context.now)
+        self._inbound[share_id] = self._create_transfer(connection, is_stripe)
         self._connections.expect(connection, share_id)
 
     def is_expecting(self, share_id: ShareId) -> bool:
@@ -165,6 +167,7 @@ class Transfers:
         # A Query may have aborted the share meanwhile.
         if share is not None and share.mass is not None:
             self._settlement.commit(connection, share_id, staged.sequence)
+            self._standing.record_sent_updates(transfer.update_count)
             self._standing.pace.observe_transfer(transfer.byte_count, transfer.started_at)
             self.durations_s.append(self._context.now - transfer.started_at)
 
@@ -181,6 +184,9 @@ class Transfers:
         for share_id, transfer in list(self._outbound.items()):
             if share_id not in transfer.connection.waits:
                 self._abort(share_id)
+
+    def _create_transfer(self, connection: Connection, is_stripe: bool) -> _Transfer:
+        return _Transfer(connection, is_stripe, self._context.now, self._context.state.receipts.count)
 
     def _abort(self, share_id: ShareId) -> None:
         self._outbound.pop(share_id).connection.waits.pop(share_id, None)
