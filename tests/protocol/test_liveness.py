@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from pushsum.protocol.messages import Query, Staged
+from pushsum.protocol.messages import Deposited, Query, Staged
 from pushsum.protocol.shares import HeldMass
 from pushsum.protocol.weights import UNITS_PER_WEIGHT
 from tests.protocol.harness import Swarm, create_swarm
@@ -88,4 +88,18 @@ def test_a_share_that_a_query_aborts_frees_its_slot():
     swarm.drop = replace_staged_with_query
     swarm.run_rounds(30)
     assert swarm.get_status("h").counters["shares_aborted"] == 2
+    assert swarm.compute_error() < 1e-3
+
+
+def test_a_seed_whose_leave_timed_out_is_a_partner_again():
+    swarm = create_star("a")
+    swarm.run_rounds(20)
+    swarm.drop = lambda sender, receiver, message: isinstance(message, Deposited)
+    swarm.hand_over("h", is_permanent=True)
+    swarm.run_rounds(1, until=lambda: swarm.get_status("a").contact_count == 0)
+    swarm.cores["h"].cancel_handover(swarm.now)
+    swarm.send("a", "h", Deposited(is_leaving=True))
+    swarm.drop = lambda *_: False
+    swarm.submit_update("a", "after the leave")
+    swarm.run_rounds(30)
     assert swarm.compute_error() < 1e-3

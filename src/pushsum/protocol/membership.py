@@ -179,8 +179,9 @@ class Membership:
             self._context.write(JoinCopied(peer_id))
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
-        if connection.address in self._lost:
-            # Another connection to that peer has failed, and no new Hello comes while this one stays open.
+        if connection.address in self._lost or connection.address in self._vacated_seeds:
+            # Another connection to that peer has failed, or its leave did not finish. No new Hello comes while this
+            # one stays open.
             self.add_partner(connection)
         received = list(shuffle.contacts[:_SHUFFLE_SIZE])
         if shuffle.is_reply:

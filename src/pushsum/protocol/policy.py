@@ -15,7 +15,7 @@ from pushsum.protocol.records import InstallmentReleased, PendingMerged
 from pushsum.protocol.shares import IncomingShare
 from pushsum.protocol.standing import Standing
 from pushsum.protocol.weights import UNITS_PER_WEIGHT, to_float
-from pushsum.tensors import sketch
+from pushsum.tensors import mass, sketch
 
 # Stale mass enters an estimate at no more than 1/8 of the receiver's weight at a time.
 _STALE_WEIGHT_DIVISOR = 8
@@ -29,6 +29,7 @@ _MAX_RECEIVER_WEIGHT_RATIO = 0.7
 _MIN_LEAF_RECEIVER_WEIGHT_RATIO = 0.7
 # What a leaf keeps and pulls, as a fraction of a fast peer's weight.
 _LEAF_WEIGHT_RATIO = 0.001
+_MAX_CANCELLATION_RATIO = 64
 # Lattice steps as fractions of the distance between two estimates. The fine step is for a share whose rounding error
 # no later exchange would soon average away, or whose receiver is far from the rest of the swarm.
 _STEP_RATIO = 0.5
@@ -144,12 +145,34 @@ def choose_credit_mode(holding: Holding, standing: Standing, share: IncomingShar
     is_stale = standing.clock.is_too_old(share.mixed_at, standing.clock.mixed_at)
     if is_stale and holding.weight and share.weight > holding.weight // _STALE_WEIGHT_DIVISOR:
         return "hold"
-    if holding.weight == 0 or (standing.is_leaf and not is_stale):
+    if holding.weight == 0:
         return "replace"
+    if standing.is_leaf and not is_stale:
+        is_light = share.weight < holding.weight // _MAX_CANCELLATION_RATIO
+        return "mix" if is_light and _is_cancelling(_measure_share(share), _measure_estimate(holding)) else "replace"
     # The share may carry a leaf's pending mass, and the receiver may have given its weight away since it accepted.
     stays_light = standing.weight + to_float(share.weight) < standing.min_mixing_weight
-    # A debtor's estimate can be huge, and deferring would cancel it against pending mass at a loss of precision.
-    return "defer" if stays_light and not standing.is_leaf and not is_debtor else "mix"
+    may_defer = stays_light and not standing.is_leaf and not is_debtor
+    return "defer" if may_defer and not _is_cancelling(_measure_estimate(holding), _measure_share(share)) else "mix"
+
+
+def _is_cancelling(kept_magnitude: float, other_magnitude: float) -> bool:
+    """Return whether an estimate is too large to keep for more weight, since pending mass would have to cancel it.
+
+    Only a debt or a tiny weight gives such an estimate. It is useless, and the cancellation would lose precision.
+    """
+    return kept_magnitude > _MAX_CANCELLATION_RATIO * other_magnitude
+
+
+def _measure_estimate(holding: Holding) -> float:
+    return mass.compute_max_magnitude(holding.estimate)
+
+
+def _measure_share(share: IncomingShare) -> float:
+    """Return the largest magnitude of the share's mass per unit of weight."""
+    if share.mass is None or share.weight == 0:
+        return 0.0
+    return mass.compute_max_magnitude(share.mass.values) * abs(share.mass.scale) / to_float(share.weight)
 
 
 def merge_pending_if_safe(context: Context, standing: Standing) -> None:
