@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from pushsum.errors import UpdateConflictError
 from pushsum.protocol import node, receipts
+from pushsum.protocol.ledger import LINEAGE_LENGTH
 from pushsum.protocol.lineage import Lineage, Link, find_fork
 from pushsum.protocol.messages import Staged
 from tests.protocol.harness import Swarm, create_swarm, stop_at
@@ -266,3 +267,22 @@ def test_a_share_is_credited_after_clones_of_both_ends_have_settled_it():
     swarm.run_rounds(40)
     assert swarm.audit().is_balanced
     assert swarm.audit().in_flight_share_count == 0
+
+
+@pytest.mark.parametrize("is_old_disk", [True, False])
+def test_a_fork_is_checked_after_more_restarts_than_a_lineage_holds(is_old_disk):
+    swarm = create_swarm("abc")
+    if is_old_disk:
+        restore_old_disk(swarm, "a")
+        swarm.start("a")
+    swarm.isolated = {"a"} if is_old_disk else set()
+    swarm.run_rounds(4)
+    swarm.isolated = {"a"}
+    for _ in range(LINEAGE_LENGTH):
+        swarm.cut_power("a")
+        swarm.start("a")
+        swarm.run_rounds(4)
+    swarm.isolated = set()
+    swarm.run_rounds(40)
+    assert swarm.get_status("a").rollback_count == is_old_disk
+    assert swarm.audit().is_balanced

@@ -46,6 +46,10 @@ class Lineage:
         head = Link(self.head.incarnation, sequence, self.head.started_at)
         return replace(self, links=(*self.links[:-1], head))
 
+    def ends_before(self, other: "Lineage") -> bool:
+        """Return whether all links of `other` are deeper, so that only its owner can compare the two chains."""
+        return self.depth < other.first_depth
+
     def cut_at(self, depth: int) -> "Lineage":
         """Return the lineage that this one becomes by a rollback at `depth`."""
         links = self.links[depth - self.first_depth :]
@@ -57,7 +61,7 @@ class Lineage:
 
 def find_fork(accused: Lineage, evidence: Lineage) -> int | None:
     """Return the depth of the incarnation of `accused` that `evidence` proves to have resumed an old disk."""
-    if evidence.first_depth > accused.depth:
+    if accused.ends_before(evidence):
         return accused.depth or None
     for depth in range(max(accused.first_depth, evidence.first_depth), min(accused.depth, evidence.depth) + 1):
         own, other = accused.links[depth - accused.first_depth], evidence.links[depth - evidence.first_depth]

@@ -78,9 +78,12 @@ class Witness:
     def handle_hello(self, connection: Connection, hello: Hello) -> None:
         connection.lineage = hello.lineage
         sighting = Sighting(hello.lineage, hello.joined_weight, connection.peer.address, self._standing.clock.time)
+        known = self._context.state.ledger.sightings.get(hello.lineage.peer_id)
         objection = self.add_sighting(sighting)
         if hello.wants_verdict:
             self._rumors.add(objection or hello.lineage, connection.peer.address)
+        if known is not None and known.lineage.ends_before(hello.lineage):
+            objection = known.lineage
         if hello.wants_verdict or objection is not None:
             self._connections.send(connection, Verdict(objection))
 
@@ -95,6 +98,9 @@ class Witness:
     def handle_rumor(self, rumor: Rumor) -> None:
         self.check_evidence(rumor.lineage)
         known = self._context.state.ledger.sightings.get(rumor.lineage.peer_id)
+        if known is not None and known.lineage.ends_before(rumor.lineage):
+            # It stays until the peer's next Hello, which gets it as an objection.
+            known = None
         if known is not None and find_fork(rumor.lineage, known.lineage) is not None:
             self.add_sighting(replace(known, lineage=rumor.lineage, address=rumor.address))
             self._rumors.add(known.lineage, known.address)
@@ -158,7 +164,7 @@ class Witness:
         branch = sighting.lineage.cut_at(fork_depth)
         known = self._context.state.ledger.sightings.get(branch.peer_id)
         # With no depth in common, `sighting` is usually just an old view of an honest peer.
-        if winner.first_depth <= sighting.lineage.depth and (known is None or known.lineage != branch):
+        if not sighting.lineage.ends_before(winner) and (known is None or known.lineage != branch):
             self.add_sighting(Sighting(branch, 0, sighting.address, sighting.seen_at))
         return True
 
