@@ -23,6 +23,21 @@ power is cut first, `--abandon` reads the dead disks without starting a peer, an
 | 160 peers a machine, 1,000 parameters | 25% CPU and 2.3 GB. We had planned to share processes, and did not need to. |
 | Summaries of that run | 2.3 kB a peer after 21 rounds. We estimated 150 MB for 20,000 peers with the ledgers, hence `checks.audit = false`. |
 
+## The audit at 20,000 peers
+
+Synthetic ledgers with the counts of the real run (1.2M shares and 4.4M dials) showed that the estimate above was too
+low. Two thirds of a report are the joined weights of the 440 peers that it has seen, and the audit uses only their union.
+
+| One machine's 160 reports | Compressed size |
+|---|---|
+| As they are | 2.43 MB |
+| Each join record once (chosen) | 1.08 MB |
+| As they are, in one LZMA stream | 0.87 MB |
+| Both | 0.72 MB |
+
+LZMA would have changed the summary's format for a further third. With the real run's 125 summaries and those ledgers,
+138 MB in all, `pushsum check` takes 27 s and 1.6 GB on one core of a shared machine.
+
 ## What the runs found
 
 1. **Groups stalled in a silent partition.** On one machine a partition resets connections, and every test passed.
@@ -41,7 +56,7 @@ power is cut first, `--abandon` reads the dead disks without starting a peer, an
    never exceeded their initial loss.
 4. **The busiest of 20,000 peers sends almost 4 times the median.** The first guess was that seeds stay everyone's
    anchors. But the busiest peer of each of six machines was not a seed, and the ratio only went from 3.95 to 3.67 with
-   that fixed. The cause is unknown.
+   that fixed. The cause was [copies of the earliest peers' entries](membership.md#the-busiest-peer-after-a-mass-start).
 5. **Handshakes dominate a small model.** The 20,000 peers dialed 2.3 times a round, and 4% of their bytes were payload.
    The machines that we looked at were 75 to 85% busy.
 6. **Transient errors are large** after a whole site restarts: 1,900 at `2cbf5aa` and 620 at `90a8f63`, for the worst
@@ -50,4 +65,5 @@ power is cut first, `--abandon` reads the dead disks without starting a peer, an
    audit, 3 on mass, 3 on an old disk and 3 with an exception. The fixes removed the mass errors and the exceptions, but
    the same seeds at `0ed3176` gave 19 failures, 11 of them new convergence failures.
 8. **Lost contacts are redialed without end.** In the second soak, 99% of 163,908 dials failed, nearly all retries of lost
-   contacts: about one per peer and round.
+   contacts: about one per peer and round. [A backoff slows healing](membership.md#no-backoff-for-lost-contacts), so it
+   stays.
