@@ -1,5 +1,7 @@
 """Old disks, and the bounds on what a peer remembers."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -286,3 +288,22 @@ def test_a_fork_is_checked_after_more_restarts_than_a_lineage_holds(is_old_disk)
     swarm.run_rounds(40)
     assert swarm.get_status("a").rollback_count == is_old_disk
     assert swarm.audit().is_balanced
+
+
+def test_a_witness_that_has_dropped_the_winner_of_a_fork_learns_of_it_again():
+    swarm = Swarm()
+    swarm.dial_only = {"b"}
+    swarm.add_peer("a")
+    swarm.add_peer("b")
+    swarm.run_rounds(5)
+    swarm.cut_power("b")
+    swarm.start("b")
+    swarm.submit_update("b", "makes the incarnation spend")
+    swarm.run_rounds(80)
+    # The swarm agrees and its one connection stays open, so no Hello or share follows.
+    sightings = swarm.cores["a"].state.ledger.sightings
+    [(peer_id, sighting)] = sightings.items()
+    winner = sighting.lineage
+    sightings[peer_id] = replace(sighting, lineage=replace(winner, links=(winner.links[0], Link(1, 0, 0))))
+    swarm.run_rounds(3)
+    assert sightings[peer_id].lineage == winner

@@ -70,8 +70,12 @@ class Witness:
             self._on_thawed()
 
     def start_round(self) -> None:
-        """Check the evidence that this peer holds as the witness of another copy of its own branch."""
+        """Show a restarted lineage to the next partners, and check it against what this peer saw of its own copies."""
         ledger = self._context.state.ledger
+        if len(ledger.chain) > 1:
+            # Among three copies, a witness may drop this lineage for one that it later drops too. In a swarm that
+            # agrees, no Hello or share would show it again. An expired rumor is checked, but not forwarded.
+            self._rumors.add(ledger.build_lineage(), self._context.address, MAX_RUMOR_AGE_ROUNDS)
         if (sighting := ledger.sightings.get(ledger.peer_id)) is not None:
             self.check_evidence(sighting.lineage)
 
