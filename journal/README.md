@@ -14,10 +14,12 @@ choice. Entries describe the commits that they name. The current figures are in 
 | Convergence | [Membership](membership.md) | Whom does a peer know, and how does a partition heal? |
 | | [Pairwise policy](pairwise-policy.md) | Who pushes to whom? |
 | | [Slow peers](slow-peers.md) | How do stragglers keep up? |
+| | [Liveness](liveness.md) | Which states kept a swarm from converging? |
 | | [Trainer](trainer.md) | How does exact averaging train well? |
 | Cost | [Share codec](share-codec.md) | How few bits does a share need? |
 | | [Group mixing](group-mixing.md) | Do groups beat pairs? |
 | | [Exchange roofline](exchange-roofline.md) | Where do CPU and memory go? |
+| | [Resource bounds](resource-bounds.md) | What grows on a peer, and where does it stop? |
 | Runtime | [Transport](transport.md) | How do TLS and the driver stay small and responsive? |
 | | [Local API](local-api.md) | How do other programs call a peer? |
 | | [Credentials](credentials.md) | How are devices enrolled and revoked? |

@@ -108,7 +108,8 @@ most weight is held, passes 8 of the 11; I did not measure the two apart. A fix 
 so one passing seed is weak evidence. The same seeds at bf4cf83 bore that out: 21 failed, 10 of them new or returned
 convergence failures. Three full runs gave 20, 19 and 21, so tuning the debtor's minimum weight moves the failures
 without removing them. Paying a debt by subtracting an old estimate from a light holding extrapolates that holding, and
-probably needs another design. The failures are listed in `docs/simulator.md`.
+probably needs another design. That guess was wrong: [liveness](liveness.md) has the causes of the 14 convergence failures,
+and [the ledger](ledger-and-old-disks.md) those of the other 7.
 
 ## Wrong guesses
 
