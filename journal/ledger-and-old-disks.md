@@ -45,3 +45,54 @@ leaver pays its debt before it leaves, so heirs inherit none.
 - The sequence number counted only shares. On real processes, a peer was cloned, saved an update, restarted and lost the
   fork, so its debt included an acknowledged update that existed nowhere else. Updates now count too, in the low bits, so
   the disk with the update is the later one and wins.
+
+## Copies of copies
+
+At c9d4db7, 7 of 100,320 seeds failed the `audit` or `old disk` check. That rate is too low to judge a fix, so I used two
+stress variants of the search, with 8 parameters, no convergence check and no exemption for copies of copies. Both take
+backups, stop peers and destroy disks right after a stage, commit, credit, start or rollback. The second also has shorter
+freezes, more dial-only peers and up to about 60 disks a seed. More random copies alone did not help (1 failure in 600).
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 117420, 125319, 139045, 190021 | A witness kept one lineage for a peer id and dropped the loser's, which was the only evidence against the loser's own copies. | It files the losing branch under the id that the branch takes. The loser keeps and spreads the evidence against its former id. |
+| 182119 | A copy rolled back and went on in the same incarnation, which another copy had under the old id. | A rollback starts an incarnation. The audit does not attribute to a loser the incarnations in which it spent nothing. |
+| 180649 | Clones of both ends had settled a share, so both originals kept it dormant and neither repeated it. | A dormant commit is repeated to each other connected copy of the receiver. |
+| 183653 | A clone credited a share. The sender and the winning copy were both dial-only. | The audit counts a dormant share that both ends list as in flight. |
+| Stress | A lineage with no depth in common replaced the evidence, so an old disk escaped by restarting 8 times. | The witness sends the old lineage to the peer, which has its whole chain. |
+| Stress | The fork rule is not transitive: an unspent lineage can beat a spent one, and lose to a third that the spent one beat. In a quiet swarm, two live disks then kept one id. | A restarted peer shows its lineage on its shuffles. |
+
+| Variant | Before | First four fixes | First five | All six |
+|---|---|---|---|---|
+| First | 3 of 1,000 | 0 of 18,000 | | |
+| Second | 4 of 500 | 3 of 14,000 | 1 of 7,000 | 0 of 5,000 |
+
+I did not measure the first four fixes apart. Each fix has a test in `tests/protocol/test_rollback.py` that fails without
+it. One more stress run failed because the variant restored a backup of a peer that had left.
+
+Rejected without building: evidence keyed by incarnation, whatever the peer id. It finds more forks, but when an unspent
+branch loses while its spent copy wins, all three disks write off the same weight.
+
+Still open, each seen once in the second variant or found by reading:
+
+- A witness drops spent evidence for an unspent winner, which then loses to a live copy. That copy never pays.
+- A fork over 8 starts old was missed once after its fix, with 64 disks. I did not trace why; the old lineage is sent only
+  once, and in that seed the only witness was dial-only, like the copy.
+- A dormant share expires after the departure timeout. If its two real ends have not met by then, its weight is lost and
+  the audit reports a mismatch. Keeping the sender's record longer would leave one behind after honest restarts too.
+
+## Shares in doubt with a destroyed peer
+
+Such a share blocks `leave`, and is kept and retried for good. I left that as it is.
+
+| Option | Why not |
+|---|---|
+| Drop it after a timeout, and record it as departed | A destroyed peer looks like a long partition. If it returns, a committed share is credited to nobody. |
+| Let `leave` succeed with the share on its disk | The same loss, because the disk never starts again. |
+| Hand the share to the heir | Exact, but not bounded: today the share ends with its holder, whereas heirs would collect all of them. It also needs new messages and records, and a rule for a restored copy of the leaver. |
+| Move the staged mass to a blob | Saves memory only, and changes the disk format. |
+
+A bound and exact reconciliation after any partition exclude each other, since only the staged copy holds a committed
+share's mass. The cost is small. A peer must vanish within one round trip of a commit, 0.5% of a 10 s round at 50 ms. At
+10% abrupt departures an hour, that is about one share in 2,000 hours for each peer (computed). Only the receiver keeps
+mass, and each share costs one dial in 8 rounds. `leave` hands over all other mass before it times out.
