@@ -40,7 +40,7 @@ and 48,000 harsh seeds, found three failures between them, and the slowest seeds
 | A heavy leaf took a share of weight 1e-6 with a huge ratio as its estimate. Pending mass cancelled it to only 2.5e-12. | An estimate over 64 times the other is mixed, not extended to more weight. |
 | A slow peer retried one random lost contact in each of its rounds, and missed the live one for over 150 rounds. | Lost contacts are retried in turn, and first if a shuffle names them. |
 | A slow peer released held mass once in ten rounds. | It also does so at each credit. |
-| The mean of the partners' weights remembered a lost heavy peer, and blocked pending mass. | It decays faster then, and drops if only leaves are left. |
+| The mean of the partners' weights remembered a lost heavy peer, and blocked pending mass. | It drops after 4 K rounds with only leaves. |
 
 The slowest harsh seeds now take 200 to 270 rounds. In those that I read, one listener serves seven peers over a link that
 needs half a round for each share, or is itself slow.
@@ -64,6 +64,15 @@ contain the update. It now waits for a donor that mixed after the push. A leaf's
 its moving average lags more. With 32 peers of the small task, six runs of each side by side, the worst peer's perplexity over
 FedAvg's was 1.02 to 1.08 (median 1.03) without this change and 1.05 to 1.11 (median 1.07) with it, against 1.03 to 1.08
 (median 1.05) before any fix here. The median peer's did not move beyond its noise. The right answer is worth that.
+
+## What the independent check found in these fixes
+
+- I had also made that mean decay four times faster when it blocked pending mass. Two leaves that were cut off then merged
+  their updates into a thousandth of a weight after 35 rounds, and reported estimates of 1,000 where the true values were 4.
+  That is their mass over their weight, so it must come in the end, but it is of no use to a trainer. The faster decay is
+  removed, and the drop waits 4 K rounds instead of K.
+- An older fault: a peer that was paused for over K rounds read a buffered Commit, and counted that as a fresh mix. It
+  now closes its connections after such a pause, so that a Hello shows its age first.
 
 ## Options not built
 

@@ -62,7 +62,7 @@ def test_a_debt_is_paid_with_the_stale_mass_behind_it():
     assert swarm.compute_error(compute_held_target(swarm)) < 1e-3
 
 
-def test_pending_mass_merges_when_only_a_leaf_is_left():
+def test_pending_mass_merges_late_when_only_a_leaf_is_left():
     swarm = create_swarm("abc")
     swarm.slow_down("b")
     swarm.run_rounds(80)
@@ -70,6 +70,8 @@ def test_pending_mass_merges_when_only_a_leaf_is_left():
     swarm.cut_power("c")
     swarm.cores["a"].state.holding.weight //= 1000
     swarm.submit_update("a", "pending")
+    swarm.run_rounds(100)
+    assert np.abs(swarm.cores["a"].state.holding.estimate).max() < 10
     swarm.run_rounds(150)
     assert swarm.compute_error(compute_held_target(swarm)) < 1e-3
 

@@ -35,6 +35,30 @@ def test_a_stale_peer_is_limited_visibly_and_its_mass_still_counts():
     assert swarm.compute_error() < 1e-4
 
 
+@pytest.mark.parametrize(
+    ("mixing", "message_name"), [("pairs", "Commit"), ("pairs", "Withdraw"), ("groups", "GroupRoster")]
+)
+def test_a_message_read_after_a_long_pause_is_not_a_recent_mix(mixing, message_name):
+    swarm = create_swarm("abcd", staleness_limit_rounds=10, mixing=mixing)
+    swarm.run_rounds(2 if message_name == "Commit" else 40)
+    unread = []
+
+    def pause_before_reading(sender, receiver, message):
+        if type(message).__name__ == message_name and not unread:
+            unread.append((sender, receiver, message))
+        return bool(unread)
+
+    swarm.drop = pause_before_reading
+    swarm.run_rounds(20, until=lambda: unread)
+    swarm.now += 100 * swarm.settings.round_period_s
+    swarm.drop = lambda *_: False
+    swarm.send(*unread[0])
+    swarm.run_rounds(0, until=lambda: True)
+    assert not swarm.get_status(unread[0][1]).is_current
+    swarm.run_rounds(10)
+    assert all(swarm.get_status(name).is_current for name in swarm.cores)
+
+
 def test_a_share_that_ages_while_staged_is_released_in_installments():
     swarm = create_swarm("abc", staleness_limit_rounds=8)
     sender, receiver = stop_at(swarm, "Commit")

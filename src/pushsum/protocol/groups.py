@@ -72,6 +72,7 @@ class Groups:
         self._epoch = self.matchmaking.epoch
         self._has_started_round = False
         self._joined_update_count = 0
+        self._joined_at = context.now
         self._succeeded_at = -float("inf")
         # Requests from members whose roster arrived before this peer's.
         self._early_requests: deque[tuple[Connection, StripeRequest]] = deque(maxlen=_MAX_EARLY_REQUEST_COUNT)
@@ -165,7 +166,7 @@ class Groups:
         self._epoch = epoch
         if self._group is None and self._has_started_round and self._transfers.budget.has_room and self._is_eligible():
             self._has_started_round = False
-            self._joined_update_count = self._context.state.receipts.count
+            self._joined_update_count, self._joined_at = self._context.state.receipts.count, self._context.now
             self._early_requests.clear()
             self.matchmaking.join(self._previous_group_id)
 
@@ -228,6 +229,9 @@ class Groups:
             self._pairs.start(Purpose.PUSH)
 
     def _record_success(self, update_count: int) -> None:
+        # A peer that was paused in the middle of its group has learned nothing recent.
+        if self._standing.clock.is_too_old(self._joined_at, self._context.now):
+            return
         self._succeeded_at = self._context.now
         self._standing.record_mix(self._standing.clock.time, update_count=update_count)
 

@@ -36,6 +36,7 @@ logger = logging.getLogger(__name__)
 class Node:
     def __init__(self, context: Context, seeds: Sequence[str], wall_time: float) -> None:
         self._context = context
+        self._active_at = context.now
         self.last_refusal: str | None = None
         self._logged_refusals: deque[str] = deque(maxlen=_LOGGED_REFUSAL_COUNT)
         inheritance.start_incarnation(context, int(wall_time))
@@ -92,6 +93,8 @@ class Node:
         self.refresh_if_alone()
 
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
+        if self._close_connections_if_resumed():
+            return
         connection.used_at = self._context.now
         try:
             check_message(message)
@@ -110,6 +113,7 @@ class Node:
 
     def handle_timer(self) -> None:
         self._context.deadline = math.inf
+        self._close_connections_if_resumed()
         self.connections.handle_timer()
         self._witness.handle_timer()
         self._pairs.handle_timer()
@@ -121,6 +125,7 @@ class Node:
         context = self._context
         if self.handover.phase in ("left", "suspended"):
             return
+        self._close_connections_if_resumed()
         self.refresh_if_alone()
         self.standing.start_round()
         self._rumors.start_round()
@@ -152,6 +157,17 @@ class Node:
             self._logged_refusals.append(refusal)
             logger.warning("Refused the connection with %s", refusal)
         self.last_refusal = refusal
+
+    def _close_connections_if_resumed(self) -> bool:
+        """After a long pause, buffered messages are stale, and must not pass for a mix before a Hello shows that."""
+        active_at, self._active_at = self._active_at, self._context.now
+        now, connections = self._context.now, self.connections
+        if now - active_at <= connections.timeout_s or not self.standing.clock.is_too_old(active_at, now):
+            return False
+        # The pause may be this peer's own slow computation, to which the timeout must adapt.
+        connections.handle_timer()
+        connections.close_all()
+        return True
 
     def _compact_ledger(self) -> None:
         """Bound the accounts. Only past incarnations can be retired, so a peer that never restarts starts new ones."""

@@ -10,8 +10,9 @@ from pushsum.protocol.records import ProfileSaved
 from pushsum.protocol.weights import to_float
 
 _PARTNER_WEIGHT_GAIN = 0.125
-_FAST_PARTNER_WEIGHT_GAIN = 0.5
 _MIN_MIXING_WEIGHT_RATIO = 0.05
+# In staleness limits. Merging into a small weight magnifies pending mass, so most partitions should heal before it.
+_FAST_PARTNER_TIMEOUT_FACTOR = 4
 _SENT_UPDATE_HISTORY_LENGTH = 4
 
 
@@ -72,10 +73,10 @@ class Standing:
         if is_first_partner:
             self.save()
         if profile.weight > 0 and not profile.is_leaf:
-            gain = self._choose_gain(profile.weight)
+            gain = _PARTNER_WEIGHT_GAIN if self._mean_partner_weight else 1.0
             self._mean_partner_weight += gain * (profile.weight - self._mean_partner_weight)
             self._fast_partner_seen_at = self._context.now
-        elif self.needs_weight_to_merge and self.clock.is_too_old(self._fast_partner_seen_at, self._context.now):
+        elif self.needs_weight_to_merge and self._has_lost_fast_partners():
             # Only leaves and empty peers are left, so the weight that the pending mass waits for will not come.
             self._mean_partner_weight = self.weight
 
@@ -100,12 +101,9 @@ class Standing:
         if update_count > self._sent_updates[-1][1]:
             self._sent_updates.append((self.clock.time, update_count))
 
-    def _choose_gain(self, partner_weight: float) -> float:
-        if not self._mean_partner_weight:
-            return 1.0
-        # After a heavy peer is lost, the old mean keeps pending mass from moving until it has decayed.
-        is_blocking = self._context.state.holding.pending is not None and partner_weight < self.min_mixing_weight
-        return _FAST_PARTNER_WEIGHT_GAIN if is_blocking else _PARTNER_WEIGHT_GAIN
+    def _has_lost_fast_partners(self) -> bool:
+        silence_rounds = (self._context.now - self._fast_partner_seen_at) / self._context.period_s
+        return silence_rounds > _FAST_PARTNER_TIMEOUT_FACTOR * self._context.settings.staleness_limit_rounds
 
     def start_round(self) -> None:
         self.pace.start_round()
