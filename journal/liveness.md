@@ -42,6 +42,9 @@ and 48,000 harsh seeds, found three failures between them, and the slowest seeds
 | A slow peer released held mass once in ten rounds. | It also does so at each credit. |
 | The mean of the partners' weights remembered a lost heavy peer, and blocked pending mass. | It drops after 4 K rounds with only leaves. |
 
+With all of these, 1 of the 100,320 ordinary seeds failed at 2a0be09. Seed 185572 lost the reply to an offer from a waitlist, and
+other traffic kept that wait alive, so the waitlist never moved again. An attempt now counts for at most eight timeouts.
+
 The slowest harsh seeds now take 200 to 270 rounds. In those that I read, one listener serves seven peers over a link that
 needs half a round for each share, or is itself slow.
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from pushsum.protocol.messages import Deposited, Query, Staged
+from pushsum.protocol.messages import Accept, Deposited, Progress, Query, Staged
 from pushsum.protocol.shares import HeldMass
 from pushsum.protocol.weights import UNITS_PER_WEIGHT
 from tests.protocol.harness import Swarm, create_swarm
@@ -105,3 +105,24 @@ def test_a_seed_whose_leave_timed_out_is_a_partner_again():
     swarm.submit_update("a", "after the leave")
     swarm.run_rounds(30)
     assert swarm.compute_error() < 1e-3
+
+
+def test_a_lost_reply_on_a_busy_connection_does_not_block_later_pushes():
+    swarm = create_star("a")
+    swarm.run_rounds(1)
+    lost = []
+
+    def lose_first_accept(sender, receiver, message):
+        if sender != "h" or not isinstance(message, Accept) or lost:
+            return False
+        lost.append(message)
+        return True
+
+    swarm.drop = lose_first_accept
+    swarm.run_rounds(3, until=lambda: lost)
+    swarm.transcript.clear()
+    for _ in range(40):
+        swarm.send("h", "a", Progress())
+        swarm.run_rounds(0.5)
+    assert lost
+    assert ("a", "h", "Offer") in swarm.transcript

@@ -20,6 +20,7 @@ from pushsum.protocol.waitlist import Waitlist
 from pushsum.tensors import sketch
 
 _MAX_CANDIDATE_COUNT = 4
+_MAX_ATTEMPT_TIMEOUT_COUNT = 8
 # A peer that nobody has pushed to for this long pulls. Such peers are what keeps the worst error high.
 _PULL_AGE_ROUNDS = 3
 _LIGHT_WEIGHT_RATIO = 0.02
@@ -92,10 +93,8 @@ class Pairs:
 
     def start(self, purpose: Purpose, preferred: Connection | None = None) -> None:
         """Start an attempt, unless one with the same purpose is making progress."""
-        for (connection, _), attempt in self._attempts.items():
-            if attempt.purpose is purpose and not self._connections.is_unresponsive(connection):
-                return
-        self._try_next(self._create_attempt(purpose), preferred)
+        if not self._list_progressing(purpose):
+            self._try_next(self._create_attempt(purpose), preferred)
 
     def serve_waitlists(self) -> None:
         """Give each free slot to the peer that has waited longest. Called after every message."""
@@ -334,7 +333,15 @@ class Pairs:
         return transfers.can_receive if purpose is Purpose.PULL else transfers.can_send and transfers.budget.has_room
 
     def _is_serving(self, purpose: Purpose) -> bool:
-        return any(
-            attempt.serves_waitlist and attempt.purpose is purpose and not self._connections.is_unresponsive(connection)
+        return any(attempt.serves_waitlist for attempt in self._list_progressing(purpose))
+
+    def _list_progressing(self, purpose: Purpose) -> list[_Attempt]:
+        # Other traffic on a connection extends its waits, so an attempt whose reply was lost would never time out.
+        cutoff = self._context.now - _MAX_ATTEMPT_TIMEOUT_COUNT * self._connections.timeout_s
+        return [
+            attempt
             for (connection, _), attempt in self._attempts.items()
-        )
+            if attempt.purpose is purpose
+            and attempt.started_at > cutoff
+            and not self._connections.is_unresponsive(connection)
+        ]
