@@ -123,6 +123,7 @@ def test_a_lost_reply_on_a_busy_connection_does_not_block_later_pushes():
     swarm.transcript.clear()
     for _ in range(40):
         swarm.send("h", "a", Progress())
+        swarm.send("a", "h", Progress())
         swarm.run_rounds(0.5)
     assert lost
     assert ("a", "h", "Offer") in swarm.transcript
