@@ -60,7 +60,10 @@ LZMA would have changed the summary's format for a further third. With the real 
 5. **Handshakes dominate a small model.** The 20,000 peers dialed 2.3 times a round, and 4% of their bytes were payload.
    The machines that we looked at were 75 to 85% busy.
 6. **Transient errors are large** after a whole site restarts: 1,900 at `2cbf5aa` and 620 at `90a8f63`, for the worst
-   of 1,000 peers. Not diagnosed.
+   of 1,000 peers. At `e72569e` the worst was 75, for one sample, on a peer that had joined with a weight of 21. An update
+   moves the estimate by its size times the joined over the held weight, and the held weight can be 5% of the mean. For
+   the heaviest peers that allows several hundred, so the earlier figures probably have the same cause. Raising the 5% to
+   20% moved the worst of 200 scripted peers from 26-30 to 18-26, too little to change it.
 7. **Rare simulator failures need the full 100,000 seeds.** 20 of 100,200 failed at `fec43a2`: 7 on convergence, 4 on the
    audit, 3 on mass, 3 on an old disk and 3 with an exception. The fixes removed the mass errors and the exceptions, but
    the same seeds at `0ed3176` gave 19 failures, 11 of them new convergence failures.

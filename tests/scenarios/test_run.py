@@ -49,8 +49,15 @@ def test_departed_weight_equals_the_destroyed_disks():
     assert verdict["error_against_receipts"] > verdict["error"]
 
 
-def test_old_disks_are_never_spent_twice():
-    assert run_example("old-disks")["counters"]["rollbacks"] == 2
+def test_old_disks_are_never_spent_twice(tmp_path):
+    assert run_example("old-disks", "--output-directory", tmp_path)["counters"]["rollbacks"] == 2
+    # A run that is interrupted in the middle of a copy cannot be resumed.
+    path = tmp_path / "history.jsonl"
+    lines = path.read_bytes().splitlines(keepends=True)
+    last_copy_index = max(index for index, line in enumerate(lines) if b'"disk_copied"' in line)
+    path.write_bytes(b"".join(lines[: last_copy_index + 1]))
+    process = start_command("run", EXAMPLES / "old-disks.toml", "--output-directory", tmp_path)
+    assert "interrupted while a copied disk started" in str(read_result(process, expected_exit_code=1))
 
 
 def test_split_groups_converge_alone_and_reconcile():

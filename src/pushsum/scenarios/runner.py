@@ -142,8 +142,11 @@ class _Run:
 
     def replay_history(self, path: Path) -> bool:
         """Restore the state of an interrupted run, and return whether it had finished."""
+        copied_indexes: set[int] = set()
         for record in history.read_history(path):
             match record:
+                case history.DiskCopied():
+                    copied_indexes.add(record.disk.peer)
                 case history.ClockStarted():
                     self._context.start_unix_time = record.unix_time
                 case history.Joined():
@@ -155,10 +158,17 @@ class _Run:
                     self._sessions[record.disk.peer].set_state("absent")
                 case history.ActionPerformed():
                     self._performed_indexes.add(record.event_index)
+                    copied_indexes -= record.states.keys()
                     for index, state in record.states.items():
                         self._sessions[index].set_state(state)
                 case history.Inspected(purpose="final"):
                     return True
+        if copied_indexes:
+            # Repeating the action would destroy the copy, or record it twice.
+            raise InvalidInputError(
+                f"{path} was interrupted while a copied disk started as peer {min(copied_indexes)}, "
+                "and cannot be resumed; use a new output directory"
+            )
         return False
 
     def start_peers(self) -> None:
