@@ -44,6 +44,7 @@ and 48,000 harsh seeds, found three failures between them, and the slowest seeds
 
 With all of these, 1 of the 100,320 ordinary seeds failed at 2a0be09. Seed 185572 lost the reply to an offer from a waitlist, and
 other traffic kept that wait alive, so the waitlist never moved again. An attempt now counts for at most eight timeouts.
+At ed03eaf all 100,320 pass, and so do 12,000 harsh seeds that had not been run before.
 
 The slowest harsh seeds now take 200 to 270 rounds. In those that I read, one listener serves seven peers over a link that
 needs half a round for each share, or is itself slow.

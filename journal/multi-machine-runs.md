@@ -70,3 +70,16 @@ LZMA would have changed the summary's format for a further third. With the real 
 8. **Lost contacts are redialed without end.** In the second soak, 99% of 163,908 dials failed, nearly all retries of lost
    contacts: about one per peer and round. [A backoff slows healing](membership.md#no-backoff-for-lost-contacts), so it
    stays.
+
+## Repeated runs
+
+| Run | Commit | Result |
+|---|---|---|
+| 1,000 peers with faults | `2cbf5aa` | 32.9 rounds, 9,892 updates, a departed weight of 14.12. |
+| 20,000 peers, 125 machines | `10f4ef1` | 26 rounds, 1,850 exchanges a second, busiest 3.95 times the median; no audit. |
+| The same | `90a8f63` | 29 rounds, 1,840 a second, 3.67; no audit. |
+| 22,400 peers, 140 machines | `ed03eaf` | 29.8 rounds, 2,060 a second, 1.38; the audit balanced. |
+
+20,000 peers of which a tenth are slow start only 1,820 exchanges a second, so that scenario could not reach 2,000. Dropping
+the slow peers would have made convergence easier, so the scenario has more peers instead, at the same 160 a machine. The last
+run changed both the membership rules and the choice of seeds, so it does not say what each gains by itself.
