@@ -80,3 +80,53 @@ and 14 (124 rounds), which [guarantees](../docs/guarantees.md) states as limits.
 Two test changes were read by someone other than their authors, and accepted. The scenario checker keeps a clone open when
 its original is lost; the balance must still match exactly. The trainer's rebase test on real peers became an exact
 deterministic test and a bounded real one, because a stale peer may send limited shares before it rebases.
+
+## Second check, at ed03eaf
+
+This is an independent check by a reader who did not write the code, again a language model. It read the test changes since
+c9d4db7, and ran the first harness with 52 more cases on 8 cores. The new cases cover one listener with 15 or 80 dial-only
+peers, stale peers that return (killed, paused, heavy, slow, or paused in an exchange), a debtor that holds stale mass, copies
+of copies, ten restarts in isolation, `mixed_after` on slow peers, `leave` with a share in doubt at either end, and
+directories written by c9d4db7. It did not check 1,000 peers, power loss, failing disks, certificates, the trainer, swarms of
+mixed versions, or a leaver with over 4,096 join records.
+
+**176 of 179 cases and programs passed at ed03eaf:** 126 of the 127 old ones, and 50 of the 52 new ones. Each ran once on that
+commit. The cases recorded 30,055 acknowledged updates and 311 audits.
+
+| Promise (design, README and guarantees) | Result |
+|---|---|
+| Weight is exact, and mass is conserved to 1e-12 | Held. Every audit balanced, and mass drift was at most 4e-16. |
+| Saved; a retry applies once | Held. |
+| Within 1e-3 in 60 rounds, and it stays there | At most 29 rounds with a fast listener, and 41 and 56 after a 1e6 update and its reverse. Only slow peers took 92 and 129. Findings 14 and 18. |
+| Old shares are limited and counted, never replace newer state, and old bases are refused | Held after the fix of 15. Finding 19. |
+| Paused or slow peers cause only retries, and split groups reconcile | Held. Each of 15 dial-only peers mixed within 6 rounds. Findings 16 and 18. |
+| Copies roll back, honest restarts do not, and an empty disk is a new peer | Held. A copy that is overwritten before it pays leaves exactly its resumed mass as a surplus, as documented. |
+| `leave` and `suspend` hand over everything, or time out with the disk intact | Held, also for a debtor with stale mass. A blocked `leave` named the absent peer, and succeeded when it returned. |
+| `mixed_after` waits for a mix | Held. Finding 17. |
+| Old directories open whole | Held. Directories with a debt, stale mass and open shares had bit-identical holdings, and converged. 3,835 simulated disks (227 with debts, 622 with stale mass) replayed to identical states. |
+
+| | Finding | State |
+|---|---|---|
+| 14 | One slow listener among dial-only peers took 123 rounds in pairs, against the case's 120, and 104 in groups. | **Failed at ed03eaf.** Documented |
+| 15 | A peer that was paused for over K rounds counted a buffered Commit, Withdraw or group result as a fresh mix. It served 1.0 as current where the target was 42, and its shares were not limited. c9d4db7 does the same. | Fixed, rechecked |
+| 16 | A regression to finding 6: two cut-off leaves served current estimates of 1,126 where the true values were about 4, after 35 rounds. | Delayed, not removed: it passes for partitions of 80 and 90 rounds. Longer ones are a documented limit |
+| 17 | On a leaf among 12 peers, the estimate after `mixed_after` had moved by 0.8% of the update's final effect in one run, and by -51% in another. The donor had mixed, but not with that update. The negative value is probably rounding error from coding a large update; that was not confirmed. | **Failed at ed03eaf.** Documented, except the overshoot |
+| 18 | With 80 dial-only peers on one listener, 3 did not mix in 200 rounds of 0.1 s, and the error was 0.018 after 1,000. The listener closes idle connections above 40, and its waitlist skips closed ones. The audit balanced, but the case timed out before it compared mass. | **Failed at ed03eaf.** Documented |
+| 19 | A returned peer became current at 15, on its way from 1 to 63; the case requires a quarter of the target. Catching up counts shares whatever their weight. | Failed at 2a0be09 and passed at ed03eaf by chance. Documented |
+| 20 | `InstallmentReleased` now selects held mass by its sign, within disk format 1. By reading, c9d4db7 would misapply such a log without an error. | Documented in the changelog |
+
+Two failures in earlier runs were the harness's own. One case killed a peer while a share was committed to it, and the
+expected target omitted that share: the missing weight equalled the audit's `in_doubt_weight`. That case is unchanged. And
+a new case expected an overwritten copy's debt to be paid. It now expects exactly the documented surplus, at the same tolerance.
+
+### Changes to tests and checks
+
+| Change | Verdict |
+|---|---|
+| 1c9382e, the checker's chain of starts | As strict, and it relies less on the peer's own state. |
+| 5b309b1, no audit exemption | Stricter. |
+| 412adb2, which copy is older | Sound. A copy that is ahead of its destroyed source looks to every witness like an honest restart whose older clone spent and was lost, and that must not roll back. With rollbacks disabled, the new rule flags 589 of 1,200 harsh seeds, including all 579 that the old rule flags. It is not exact: it counts undecoded payloads, which advance no sequence number, and still exempts a copy that is behind but has an earlier wall clock. 4,000 seeds ended with no such copy. |
+| 97af89c, soak limits | Stricter. 3eed722 raised the new limit on memory growth from 8 to 10 MB, for measured growth that is by design; no recorded run had failed it. |
+| 2a0be09, two tests | Both fail without their fixes. The deadline for merging pending mass grew from 150 to 250 rounds, which is looser, and follows from the delay in finding 16. The other test's 10 rounds to catch up are justified: it needs over 6. |
+| 40a8a6a, the lost-reply test | Stricter: it now fails without the fix of ed03eaf, and passes with it. |
+| The harness waits for no share in flight | Legitimate, since one directory's holdings exclude such shares and a stripe has mass but no weight. But it left that state unchecked. The harness now also compares the joint holdings of all directories at every stop, with no wait. They matched at all 7 stops with a share in flight. |
