@@ -118,6 +118,7 @@ commit. The cases recorded 30,055 acknowledged updates and 311 audits.
 Two failures in earlier runs were the harness's own. One case killed a peer while a share was committed to it, and the
 expected target omitted that share: the missing weight equalled the audit's `in_doubt_weight`. That case is unchanged. And
 a new case expected an overwritten copy's debt to be paid. It now expects exactly the documented surplus, at the same tolerance.
+A second reader checked that correction against the guarantee.
 
 ### Changes to tests and checks
 
