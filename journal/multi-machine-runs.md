@@ -83,3 +83,16 @@ LZMA would have changed the summary's format for a further third. With the real 
 20,000 peers of which a tenth are slow start only 1,820 exchanges a second, so that scenario could not reach 2,000. Dropping
 the slow peers would have made convergence easier, so the scenario has more peers instead, at the same 160 a machine. The last
 run changed both the membership rules and the choice of seeds, so it does not say what each gains by itself.
+
+| Soak | Rounds | Memory, MB | Disk use, MB | Final loss |
+|---|---|---|---|---|
+| `10f4ef1`, one hour on an overloaded machine | 14,422 | 54 to 59 | 1.5 to 6.1 | 60,000 |
+| `2935eb1`, 34 minutes of 0.2 s rounds | 10,221 | 56 to 60 | 1.3 to 1.8 | 1.76 |
+| `ed03eaf`, one hour | 14,441 | 53.5 to 59.3 | 1.2 to 1.8 | 1.85 |
+
+## Two tests on starved cores
+
+On two cores that other work also used, two tests failed. The three-machine test allowed 2 s for its machines to start, and
+they took 11 s, so no time was left for updates. It now allows 20 s. The trainers' test ended at 5.1 instead of 10 +- 4.
+Its three threads run at uneven rates when starved. With three busy processes on the same two cores, it failed 1 of 40 runs at
+`c9d4db7` and 0 of 40 at `da3c7de`, so it is no regression. It is unchanged.

@@ -102,7 +102,8 @@ def test_run_on_three_machines_survives_one_crash_and_one_loss(tmp_path, free_po
         "peer_count = 6\nduration_s = 10\n[swarm]\nround_period_s = 0.2\n[load]\nupdate_period_s = 0.2"
     )
     read_result(start_command("init", tmp_path / "swarm", "--round-period-s", 0.2))
-    start_time = time.time() + 2
+    # Starting takes over 10 s on two busy cores, and must not use up the phase with updates.
+    start_time = time.time() + 20
 
     def start_machine(index, *arguments):
         return start_command(
