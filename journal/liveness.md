@@ -5,7 +5,7 @@
 At bf4cf83, 14 of 100,320 simulator seeds did not converge within 400 rounds of healing. All 14 had restored a disk, so I
 blamed the way that debts are paid, and had already tuned that twice with no effect on the count.
 
-One line for each peer, at rounds 99 and 399, showed otherwise. Only four of the 14 had a debtor. Eleven had a light
+One line for each peer, at rounds 99 and 399, showed otherwise. Only four of the 14 had a debtor. Most had a light
 listener that counted itself fresh while most heavy peers were stale. A restore is just the quickest way to make a
 listener light. The faults were in the share policy, and needed no old disk.
 
