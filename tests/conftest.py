@@ -6,7 +6,7 @@ import socket
 
 import pytest
 
-from pushsum.network.authority import create_swarm, enroll_device
+from pushsum.identity.authority import create_swarm, enroll_device
 from pushsum.settings import SwarmSettings
 
 # A shell starts background jobs with SIGINT ignored, and the processes that tests interrupt would inherit that.

@@ -19,7 +19,7 @@ import click
 import pytest
 
 from pushsum.cli.main import COMMAND_SUMMARIES, main
-from pushsum.network.authority import create_swarm, enroll_device
+from pushsum.identity.authority import create_swarm, enroll_device
 from pushsum.settings import SwarmSettings
 
 ROOT = Path(__file__).parents[1]

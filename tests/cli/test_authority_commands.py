@@ -10,7 +10,7 @@ from pushsum import InvalidInputError, Peer
 from pushsum.cli.main import main
 from pushsum.cli.output import convert_to_json, format_fields
 from pushsum.cli.status import build_live_view
-from pushsum.network.credentials import load_credentials
+from pushsum.identity.credentials import load_credentials
 from pushsum.settings import SwarmSettings
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from pushsum import Peer, PeerUnavailableError
 from pushsum.network.audit_client import audit_swarm
-from pushsum.network.credentials import load_credentials
+from pushsum.identity.credentials import load_credentials
 from pushsum.peer.holdings import read_ledger_report
 from tests.peer.support import create_model, wait_for_average, wait_until
 

@@ -3,7 +3,7 @@
 import pytest
 
 from pushsum import CredentialsError
-from pushsum.network.authority import open_authority
+from pushsum.identity.authority import open_authority
 from tests.peer.support import create_model, is_near, wait_until
 
 

@@ -1,7 +1,7 @@
 """`pushsum enroll`."""
 
 from pushsum.cli.issuing import create_issuing_command
-from pushsum.network.authority import Authority
+from pushsum.identity.authority import Authority
 
 command = create_issuing_command(
     Authority.enroll_devices,

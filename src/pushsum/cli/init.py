@@ -8,7 +8,7 @@ import click
 
 from pushsum.cli.options import swarm_directory_argument
 from pushsum.cli.output import json_option, print_result
-from pushsum.network.authority import SETTINGS_FILE_NAME, create_swarm
+from pushsum.identity.authority import SETTINGS_FILE_NAME, create_swarm
 from pushsum.settings import SwarmSettings
 
 

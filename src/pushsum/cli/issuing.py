@@ -9,7 +9,7 @@ import click
 from pushsum.cli.options import PATH_TYPE, device_names_argument, swarm_directory_argument
 from pushsum.cli.output import json_option, print_result
 from pushsum.errors import InvalidInputError
-from pushsum.network.authority import DEFAULT_VALIDITY_DAYS, Authority, Enrollment, open_authority
+from pushsum.identity.authority import DEFAULT_VALIDITY_DAYS, Authority, Enrollment, open_authority
 
 
 def create_issuing_command(

@@ -6,8 +6,8 @@ import click
 
 from pushsum.cli.options import PATH_TYPE, device_names_argument, swarm_directory_argument
 from pushsum.cli.output import json_option, print_result
-from pushsum.network.authority import open_authority
-from pushsum.network.revocations import REVOCATION_FILE_NAME
+from pushsum.identity.authority import open_authority
+from pushsum.identity.revocations import REVOCATION_FILE_NAME
 from pushsum.peer.client import Client
 
 

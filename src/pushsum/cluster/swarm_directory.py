@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from pushsum.errors import InvalidInputError
-from pushsum.network.authority import SETTINGS_FILE_NAME, create_swarm, open_authority
+from pushsum.identity.authority import SETTINGS_FILE_NAME, create_swarm, open_authority
 from pushsum.settings import SwarmSettings
 from pushsum.toml_files import parse_settings, read_toml
 

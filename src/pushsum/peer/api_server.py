@@ -6,7 +6,7 @@ from http import HTTPStatus
 from typing import Any
 
 from pushsum.errors import InvalidInputError
-from pushsum.network.revocations import MAX_REVOCATION_LIST_SIZE_BYTES
+from pushsum.identity.revocations import MAX_REVOCATION_LIST_SIZE_BYTES
 from pushsum.peer.api_formats import encode_estimate, encode_join_receipt
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes, create_json_response

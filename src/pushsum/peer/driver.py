@@ -15,9 +15,9 @@ from pushsum.errors import (
     PeerStateError,
     PeerTimeoutError,
 )
-from pushsum.network.credentials import Identity, load_credentials
-from pushsum.network.revocation_gossip import RevocationGossip
-from pushsum.network.revocations import REVOCATION_FILE_NAME
+from pushsum.identity.credentials import Identity, load_credentials
+from pushsum.identity.revocation_gossip import RevocationGossip
+from pushsum.identity.revocations import REVOCATION_FILE_NAME
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
 from pushsum.peer import startup

@@ -9,10 +9,10 @@ import pytest
 from cryptography import x509
 
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.network import authority as authority_module
-from pushsum.network.authority import create_swarm, enroll_device, open_authority
-from pushsum.network.credentials import get_remote_identity, load_credentials, read_credentials
-from pushsum.network.revocations import MAX_REVOCATION_LIST_SIZE_BYTES, parse_revocation_list
+from pushsum.identity import authority as authority_module
+from pushsum.identity.authority import create_swarm, enroll_device, open_authority
+from pushsum.identity.credentials import get_remote_identity, load_credentials, read_credentials
+from pushsum.identity.revocations import MAX_REVOCATION_LIST_SIZE_BYTES, parse_revocation_list
 from pushsum.settings import SwarmSettings
 
 

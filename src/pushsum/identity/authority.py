@@ -20,8 +20,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.network.credentials import AUTHORITY_FILE_NAME, compute_swarm_id, format_credentials, read_credentials
-from pushsum.network.revocations import REVOCATION_FILE_NAME, RevocationList, parse_revocation_list
+from pushsum.identity.credentials import AUTHORITY_FILE_NAME, compute_swarm_id, format_credentials, read_credentials
+from pushsum.identity.revocations import REVOCATION_FILE_NAME, RevocationList, parse_revocation_list
 from pushsum.private_files import write_private_file
 from pushsum.settings import SwarmSettings
 from pushsum.toml_files import format_settings, parse_settings, read_toml

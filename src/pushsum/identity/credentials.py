@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.network.revocations import RevocationList, parse_revocation_list
+from pushsum.identity.revocations import RevocationList, parse_revocation_list
 from pushsum.settings import SwarmSettings
 from pushsum.toml_files import check_keys, format_settings, parse_settings, read_toml
 

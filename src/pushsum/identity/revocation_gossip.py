@@ -12,7 +12,7 @@ from pathlib import Path
 
 from pushsum.arrays import Buffer
 from pushsum.errors import CredentialsError, InvalidInputError, ProtocolError
-from pushsum.network.credentials import Credentials, Identity
+from pushsum.identity.credentials import Credentials, Identity
 from pushsum.private_files import write_private_file
 
 # No protocol message starts with these bytes: they would declare a header of 4 GiB.

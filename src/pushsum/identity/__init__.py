@@ -1,0 +1,1 @@
+"""The certificate authority, device credentials and revocation."""
