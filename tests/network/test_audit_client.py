@@ -3,8 +3,8 @@ import contextlib
 import pytest
 
 from pushsum import Peer, PeerUnavailableError
-from pushsum.network.audit_client import audit_swarm
 from pushsum.identity.credentials import load_credentials
+from pushsum.network.audit_client import audit_swarm
 from pushsum.peer.holdings import read_ledger_report
 from tests.peer.support import create_model, wait_for_average, wait_until
 

@@ -6,9 +6,9 @@ import socket
 
 import pytest
 
+from pushsum.identity.credentials import load_credentials
 from pushsum.network import framing, transport
 from pushsum.network.addresses import connect_socket, format_address, open_listener, parse_address
-from pushsum.identity.credentials import load_credentials
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
 from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
 from pushsum.network.shaping import Shaping

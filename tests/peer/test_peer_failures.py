@@ -12,8 +12,8 @@ import psutil
 import pytest
 
 from pushsum import DirectoryInUseError, InvalidInputError, PeerUnavailableError, Shaping, StorageError, read_holdings
-from pushsum.network.addresses import format_address, parse_address
 from pushsum.identity.credentials import load_credentials
+from pushsum.network.addresses import format_address, parse_address
 from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
 from pushsum.network.transport import Transport
 from pushsum.peer.config import PeerConfig

@@ -10,8 +10,8 @@ import math
 from collections.abc import Iterable, Sequence
 
 from pushsum.errors import PeerUnavailableError
-from pushsum.network.addresses import parse_address
 from pushsum.identity.credentials import Credentials
+from pushsum.network.addresses import parse_address
 from pushsum.network.events import Disconnected, FrameReceived
 from pushsum.network.transport import Transport
 from pushsum.protocol.audit import ContactReport, LedgerReport, compute_audit

@@ -12,13 +12,13 @@ from collections.abc import Callable
 
 from pushsum.arrays import Buffer
 from pushsum.errors import ProtocolError
-from pushsum.network.addresses import connect_socket
 from pushsum.identity.credentials import Identity, get_remote_identity
+from pushsum.identity.revocation_gossip import is_revocation_frame
+from pushsum.network.addresses import connect_socket
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
 from pushsum.network.framing import PREAMBLE, FrameReader, FrameWriter
 from pushsum.network.link import Link
 from pushsum.network.pipe import Pipe
-from pushsum.identity.revocation_gossip import is_revocation_frame
 
 _RECORD_SIZE_BYTES = 16 * 1024
 # How long a closed connection may keep sending what was queued, and then wait for the remote end to close.

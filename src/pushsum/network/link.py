@@ -5,8 +5,8 @@ from collections.abc import Callable, Container
 
 import numpy as np
 
-from pushsum.network.events import FrameReceived, NetworkEvent
 from pushsum.identity.revocation_gossip import RevocationGossip
+from pushsum.network.events import FrameReceived, NetworkEvent
 from pushsum.network.shaping import Shaping, create_rate_limiter
 
 # The most that one system call moves, and so the most work that one connection does before others get a turn.

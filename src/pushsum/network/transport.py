@@ -8,12 +8,12 @@ import socket
 from collections.abc import Callable, Container, Iterable
 
 from pushsum.arrays import Buffer
+from pushsum.identity.credentials import Credentials
+from pushsum.identity.revocation_gossip import RevocationGossip
 from pushsum.network.addresses import configure_socket
 from pushsum.network.connection import Connection
-from pushsum.identity.credentials import Credentials
 from pushsum.network.events import NetworkEvent
 from pushsum.network.link import Link
-from pushsum.identity.revocation_gossip import RevocationGossip
 from pushsum.network.shaping import Shaping
 
 # Above either limit, new inbound connections wait in the kernel's backlog.

@@ -7,8 +7,8 @@ import socket
 from pathlib import Path
 
 from pushsum.errors import InvalidInputError, PeerStateError
-from pushsum.network.addresses import format_address, open_listener, parse_address
 from pushsum.identity.credentials import AUTHORITY_FILE_NAME, Credentials
+from pushsum.network.addresses import format_address, open_listener, parse_address
 from pushsum.peer.config import PeerConfig
 from pushsum.protocol.state import PeerState, create_state
 from pushsum.protocol.weights import to_float, to_units
