@@ -24,10 +24,10 @@ import torch
 import torch.multiprocessing
 from hivemind.compression import Float16Compression
 
-from pushsum.benchmark.config import ERROR_THRESHOLD, BenchmarkConfig
-from pushsum.benchmark.machine import describe_machine, measure_pss_bytes
-from pushsum.benchmark.runner import run_benchmark
-from pushsum.benchmark.workloads import create_workload
+from pushsum.testing.benchmark.config import ERROR_THRESHOLD, BenchmarkConfig
+from pushsum.testing.benchmark.machine import describe_machine, measure_pss_bytes
+from pushsum.testing.benchmark.runner import run_benchmark
+from pushsum.testing.workloads import create_workload
 
 # Several of these default to on, and would probe the gateway or contact public relays.
 LOOPBACK_ONLY = {

@@ -9,12 +9,12 @@ from typing import Any, TypeVar
 
 import click
 
-from pushsum.benchmark.config import LINKS, OPTIONAL_PHASES, BenchmarkConfig
-from pushsum.benchmark.machine import describe_machine
-from pushsum.benchmark.runner import run_benchmark, summarize_runs
-from pushsum.benchmark.workloads import WORKLOAD_NAMES
 from pushsum.cli.options import parse_assignments
 from pushsum.cli.output import format_fields, json_option, print_result
+from pushsum.testing.benchmark.config import LINKS, OPTIONAL_PHASES, BenchmarkConfig
+from pushsum.testing.benchmark.machine import describe_machine
+from pushsum.testing.benchmark.runner import run_benchmark, summarize_runs
+from pushsum.testing.workloads import WORKLOAD_NAMES
 
 F = TypeVar("F", bound=Callable[..., Any])
 

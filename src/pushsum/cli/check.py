@@ -7,8 +7,8 @@ from pathlib import Path
 import click
 
 from pushsum.cli.output import json_option, print_result
-from pushsum.scenarios.checker import check_summaries
-from pushsum.scenarios.summary import MachineSummary, read_summary
+from pushsum.testing.oracle.checker import check_summaries
+from pushsum.testing.oracle.summary import MachineSummary, read_summary
 
 
 def _check_report_path(_context: click.Context, _parameter: click.Parameter, path: Path | None) -> Path | None:
@@ -42,7 +42,7 @@ def report_verdict(summaries: Sequence[MachineSummary], report_path: Path | None
     print_result(verdict)
     if report_path:
         # Importing matplotlib takes about a second.
-        from pushsum.report.html import write_report
+        from pushsum.testing.reports.html import write_report
 
         write_report(report_path, f"pushsum run: {verdict.name}", dataclasses.asdict(verdict), timeline)
     if not verdict.passed:

@@ -12,8 +12,8 @@ from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeEl
 
 from pushsum.cli.output import json_option, print_result
 from pushsum.errors import InvalidInputError
+from pushsum.testing.demo import ERROR_THRESHOLD, VOCABULARY_SIZE, Demo, DemoResult, Sample
 from pushsum.training import corpus, next_word
-from pushsum.training.demo import ERROR_THRESHOLD, VOCABULARY_SIZE, Demo, DemoResult, Sample
 
 DEFAULT_PEER_COUNT = 12
 DEFAULT_MAX_FILE_COUNT = 24
@@ -67,7 +67,7 @@ def command(
     print_result(result, _format_result(result))
     if report_path:
         # Imported here because matplotlib takes a second to load.
-        from pushsum.report.html import write_report
+        from pushsum.testing.reports.html import write_report
 
         write_report(report_path, "pushsum demo", dataclasses.asdict(result), demo.timeline)
         console.print(f"Wrote {report_path}")

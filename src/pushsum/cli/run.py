@@ -14,10 +14,10 @@ import click
 from pushsum.cli.check import report_option, report_verdict
 from pushsum.cli.output import json_option, print_result
 from pushsum.errors import InvalidInputError
-from pushsum.scenarios.definition import load_scenario
-from pushsum.scenarios.runner import Machine, run_scenario
-from pushsum.scenarios.schedule import assign_device_options, build_schedule
-from pushsum.scenarios.summary import summarize_history, write_summary
+from pushsum.testing.oracle.summary import summarize_history, write_summary
+from pushsum.testing.scenarios.definition import load_scenario
+from pushsum.testing.scenarios.runner import Machine, run_scenario
+from pushsum.testing.scenarios.schedule import assign_device_options, build_schedule
 
 _DIRECTORY = click.Path(file_okay=False, path_type=Path)
 _DEFAULT_BASE_PORT = 7400
@@ -89,7 +89,7 @@ def command(
         host, base_port = host or socket.gethostname(), base_port or _DEFAULT_BASE_PORT
     machine = Machine(machine_index, machine_count, swarm_directory, host, base_port, seeds, start_time)
     logging.basicConfig(format="%(message)s")
-    logging.getLogger("pushsum.scenarios").setLevel(logging.INFO)
+    logging.getLogger("pushsum.testing.scenarios").setLevel(logging.INFO)
     # The trainer warns about every injected kill.
     logging.getLogger("pushsum.training").setLevel(logging.ERROR)
     signal.signal(signal.SIGTERM, signal.default_int_handler)

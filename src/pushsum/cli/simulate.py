@@ -11,12 +11,12 @@ from click.core import ParameterSource
 from rich.console import Console
 from rich.progress import track
 
-from pushsum.benchmark.workloads import WORKLOAD_NAMES
 from pushsum.cli.options import parse_assignments
 from pushsum.cli.output import format_fields, json_option, print_result
 from pushsum.simulation.convergence import ConvergenceConfig, simulate_convergence
 from pushsum.simulation.fault_search import run_seed, run_seeds
 from pushsum.simulation.swarm import FAULTS
+from pushsum.testing.workloads import WORKLOAD_NAMES
 from pushsum.threads import count_usable_cores
 from pushsum.toml_files import parse_settings
 

@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from pushsum.arrays import Array
-from pushsum.benchmark.workloads import create_workload
 from pushsum.errors import InvalidInputError
 from pushsum.protocol.state import STATE_SERIALIZER, create_state
 from pushsum.settings import SwarmSettings
@@ -20,6 +19,7 @@ from pushsum.simulation.network import Host, LinkModel, Network
 from pushsum.simulation.node import MemoryPersistence, Node, NodeConfig, World, get_address
 from pushsum.simulation.scheduler import Scheduler
 from pushsum.tensors.schema import TensorSchema
+from pushsum.testing.workloads import create_workload
 
 _LEAVE_TIMEOUT_ROUNDS = 6
 _STATE_SAMPLE_COUNT = 100

@@ -1,0 +1,233 @@
+"""The record of what one machine's clients sent and got back, as JSON lines.
+
+An update is recorded durably before it is sent, so the history covers whatever a disk may hold after power loss.
+Models appear as projections; see `projection`.
+"""
+
+import base64
+import os
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import numpy as np
+import pydantic
+
+from pushsum.arrays import Bounds, Float64Array
+from pushsum.errors import InvalidInputError
+from pushsum.results import Receipt
+from pushsum.testing.scenarios.definition import Action, Scenario, describe_validation_error
+from pushsum.testing.scenarios.schedule import PeerState
+
+
+def _decode_vector(value: Any) -> Any:
+    return value if isinstance(value, np.ndarray) else np.frombuffer(base64.b64decode(str(value)), "<f8")
+
+
+Vector = Annotated[
+    Float64Array,
+    pydantic.PlainValidator(_decode_vector),
+    pydantic.PlainSerializer(lambda vector: base64.b64encode(vector.astype("<f8").tobytes()).decode()),
+]
+
+
+class Model(pydantic.BaseModel, ser_json_bytes="base64", val_json_bytes="base64", ser_json_inf_nan="constants"):
+    """Base class of everything that is written to a history or a summary."""
+
+
+class Amount(Model):
+    """Projected mass, and weight in units of 2**-64."""
+
+    mass: Vector
+    weight_units: int
+
+    def __add__(self, other: "Amount") -> "Amount":
+        return Amount(mass=self.mass + other.mass, weight_units=self.weight_units + other.weight_units)
+
+    def __sub__(self, other: "Amount") -> "Amount":
+        return Amount(mass=self.mass - other.mass, weight_units=self.weight_units - other.weight_units)
+
+
+class Disk(Model):
+    """The contents of one data directory."""
+
+    peer: int
+    holdings: Amount
+    # Shares by id: received but not credited, and debited but not acknowledged.
+    staged: dict[str, Amount]
+    committed: list[str]
+    last_receipt: Receipt | None
+    rollback_count: int
+    # Serialized input to the audit under test. The checker's own totals do not use it.
+    ledger_report: bytes = b""
+
+
+class RunStarted(Model):
+    kind: Literal["run_started"] = "run_started"
+    scenario: Scenario
+    machine_index: int
+    machine_count: int
+    bounds: Bounds
+
+
+class ClockStarted(Model):
+    """Every `time_s` counts from this Unix time."""
+
+    kind: Literal["clock_started"] = "clock_started"
+    unix_time: float
+
+
+class Joined(Model):
+    kind: Literal["joined"] = "joined"
+    peer: int
+    weight: float
+    model: Vector
+
+
+class UpdateSent(Model):
+    kind: Literal["update_sent"] = "update_sent"
+    peer: int
+    update_id: str
+    delta: Vector
+
+
+class UpdateAcknowledged(Model):
+    """The reply to an update, or to its retry."""
+
+    kind: Literal["update_acknowledged"] = "update_acknowledged"
+    time_s: float
+    peer: int
+    receipt: Receipt
+
+
+class StaleUpdateProbed(Model):
+    kind: Literal["stale_update_probed"] = "stale_update_probed"
+    peer: int
+    was_refused: bool
+
+
+class Sampled(Model):
+    kind: Literal["sampled"] = "sampled"
+    # Samples are due at multiples of the sample period. This is the last multiple before the reply.
+    sample_index: int
+    peer: int
+    estimate: Vector
+    is_current: bool
+    rounds_since_mix: float
+    # Whether another running peer was reachable.
+    has_partner: bool
+    # Counter growth since the peer's previous sample.
+    counters: dict[str, int]
+
+
+class Measured(Model):
+    """Values for the report's plots, by series name."""
+
+    kind: Literal["measured"] = "measured"
+    time_s: float
+    series: dict[str, float]
+
+
+class ActionPerformed(Model):
+    kind: Literal["action_performed"] = "action_performed"
+    time_s: float
+    # The index in the schedule; None for the restart of a peer when an interrupted run resumes.
+    event_index: int | None
+    action: Action
+    # The resulting state of each peer that the action named.
+    states: dict[int, PeerState]
+    timed_out: bool = False
+
+
+class PeerFailed(Model):
+    """A peer exited, or refused a valid call, with no fault injected into it."""
+
+    kind: Literal["peer_failed"] = "peer_failed"
+    time_s: float
+    peer: int
+    description: str
+
+
+class DiskLost(Model):
+    kind: Literal["disk_lost"] = "disk_lost"
+    disk: Disk
+
+
+class DiskCopied(Model):
+    """A backup or clone of a disk of `source_peer` is about to start as `disk.peer`."""
+
+    kind: Literal["disk_copied"] = "disk_copied"
+    time_s: float
+    source_peer: int
+    disk: Disk
+
+
+class Inspected(Model):
+    """Every disk at one instant, read with all peers paused or stopped."""
+
+    kind: Literal["inspected"] = "inspected"
+    time_s: float
+    purpose: Literal["evidence", "inspect", "expect_convergence", "final"]
+    disks: list[Disk]
+    # The running peers on each side of the partition.
+    groups: list[list[int]]
+    estimates: dict[int, Vector] = {}
+
+    @property
+    def running_peers(self) -> list[int]:
+        return [peer for group in self.groups for peer in group]
+
+
+Record = (
+    RunStarted
+    | ClockStarted
+    | Joined
+    | UpdateSent
+    | UpdateAcknowledged
+    | StaleUpdateProbed
+    | Sampled
+    | Measured
+    | ActionPerformed
+    | PeerFailed
+    | DiskLost
+    | DiskCopied
+    | Inspected
+)
+_RECORD_ADAPTER: pydantic.TypeAdapter[Record] = pydantic.TypeAdapter(Annotated[Record, pydantic.Discriminator("kind")])
+
+
+class HistoryWriter:
+    """Appends records from any thread. Opening discards a last line that a crash left incomplete."""
+
+    def __init__(self, path: Path) -> None:
+        self._lock = threading.Lock()
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            self._file = path.open("a+b")
+        except OSError as error:
+            raise InvalidInputError(f"cannot write the history to {path}: {error.strerror}") from error
+        self._file.seek(0)
+        self._file.truncate(sum(len(line) for line in self._file if line.endswith(b"\n")))
+
+    def append_record(self, record: Record) -> None:
+        line = record.model_dump_json().encode() + b"\n"
+        with self._lock:
+            self._file.write(line)
+            self._file.flush()
+        if not isinstance(record, Sampled | Measured):
+            os.fsync(self._file.fileno())
+
+    def close(self) -> None:
+        with self._lock:
+            self._file.close()
+
+
+def read_history(path: Path) -> Iterator[Record]:
+    with path.open("rb") as file:
+        for line_number, line in enumerate(file, 1):
+            try:
+                if line.endswith(b"\n"):
+                    yield _RECORD_ADAPTER.validate_json(line)
+            except pydantic.ValidationError as error:
+                raise InvalidInputError(f"{path}, line {line_number}: {describe_validation_error(error)}") from error

@@ -1,0 +1,242 @@
+"""Performs a schedule's actions on a `Cluster`, and records what each one did to the disks."""
+
+import contextlib
+import shutil
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any, Literal, TypeVar
+
+from pushsum.arrays import Float64Array
+from pushsum.cluster import Cluster
+from pushsum.errors import PeerTimeoutError, PeerUnavailableError, PushsumError
+from pushsum.testing.oracle import history
+from pushsum.testing.oracle.disks import has_left, read_disk
+from pushsum.testing.scenarios.schedule import Event, PeerState
+from pushsum.testing.scenarios.session import PeerSession, RunContext
+from pushsum.threads import map_in_threads
+
+T = TypeVar("T")
+# These pause peers or change the network, so no other action may run beside them.
+EXCLUSIVE_ACTIONS = frozenset({"inspect", "expect_convergence", "restore"})
+_HANDOVER_TIMEOUT_ROUNDS = 40
+# Each thread may hold a few copies of the model.
+THREAD_COUNT = 4
+
+
+class ActionPerformer:
+    """Actions on different peers may run concurrently, except for `EXCLUSIVE_ACTIONS`."""
+
+    def __init__(
+        self, cluster: Cluster, context: RunContext, sessions: dict[int, PeerSession], options: list[dict[str, Any]]
+    ) -> None:
+        self._cluster = cluster
+        self._context = context
+        self._sessions = sessions
+        self._options = options
+        self._isolated: frozenset[int] = frozenset()
+
+    def perform_event(self, event_index: int | None, event: Event) -> None:
+        sessions = [self._sessions[index] for index in event.peers]
+        timed_out = False
+        if event.action in ("partition", "heal"):
+            self._isolated = frozenset(event.peers)
+            self._cluster.partition(event.peers)
+        elif event.action == "inspect" or event.action == "expect_convergence":
+            self._inspect_disks(event.action)
+        else:
+            self.check_process(sessions[0])
+            try:
+                self._perform_peer_action(event, sessions[0])
+            except PeerTimeoutError:
+                timed_out = True
+            except PushsumError as error:
+                sessions[0].record_failure(f"failed to {event.action}: {type(error).__name__}: {error}")
+        record = history.ActionPerformed(
+            time_s=self._context.get_time_s(),
+            event_index=event_index,
+            action=event.action,
+            states={session.index: session.state for session in sessions},
+            timed_out=timed_out,
+        )
+        self._context.writer.append_record(record)
+
+    def join_peer(self, session: PeerSession) -> None:
+        context, index = self._context, session.index
+        self._start_peer(index, adopt=context.scenario.adopt and context.get_time_s() > 0)
+        model = self._cluster.get_client(index).get_join_receipt().adopted_tensors or context.workload.get_model(index)
+        weight, projected = context.workload.get_weight(index), context.projection.project_tensors(model)
+        context.writer.append_record(history.Joined(peer=index, weight=weight, model=projected))
+        session.mark_started()
+
+    def check_process(self, session: PeerSession) -> None:
+        """Record a process that exited although no action stopped it."""
+        if session.state in ("running", "paused") and not self._cluster.is_running(session.index):
+            session.set_state("stopped")
+            lines = self._cluster.get_log_path(session.index).read_text(errors="replace").splitlines()
+            session.record_failure(f"had exited by itself; its log ends with {lines[-3:]}")
+
+    def has_partner(self, index: int) -> bool:
+        is_isolated = index in self._isolated
+        return any(
+            other.state == "running"
+            and other.index != index
+            and (other.index in self._isolated) == is_isolated
+            and not (self._options[index].get("dial_only") and self._options[other.index].get("dial_only"))
+            for other in self._sessions.values()
+        )
+
+    def finish_run(self) -> None:
+        """Read every estimate, kill every peer, and record the final inspection."""
+        for session in self._sessions.values():
+            self.check_process(session)
+        self._call_running_peers(PeerSession.probe_staleness)
+        estimates = self._call_running_peers(PeerSession.fetch_estimate)
+        time_s = self._context.get_time_s()
+        self._cluster.close()
+        self._record_inspection("final", time_s, estimates)
+
+    def abandon_run(self) -> None:
+        """Record every disk as lost, for a machine that will not return."""
+        for session in self._list_sessions("running", "paused", "stopped", "left"):
+            self._context.writer.append_record(history.DiskLost(disk=self._read_disk(session.index)))
+            session.set_state("destroyed")
+        time_s = min(self._context.get_time_s(), self._context.scenario.duration_s)
+        self._context.writer.append_record(
+            history.ActionPerformed(
+                time_s=time_s, event_index=None, action="destroy", states=dict.fromkeys(self._sessions, "destroyed")
+            )
+        )
+        self._record_inspection("final", time_s, {})
+
+    def _perform_peer_action(self, event: Event, session: PeerSession) -> None:
+        index = session.index
+        match event.action:
+            case "join" if session.state == "absent":
+                self.join_peer(session)
+            case "kill":
+                self._kill_peer(session)
+            case "restart" if session.state == "stopped":
+                self._restart_peer(session)
+            case "pause" if session.state == "running":
+                session.set_state("paused")
+                self._cluster.pause_peer(index)
+            case "resume" if session.state == "paused":
+                self._cluster.resume_peer(index)
+                session.set_state("running")
+            case "suspend" if session.state == "running":
+                self._hand_over(session, self._cluster.suspend_peer, "stopped")
+            case "leave" if session.state == "running":
+                self._hand_over(session, self._cluster.leave_peer, "left")
+            case "destroy" if session.state not in ("absent", "destroyed"):
+                self._destroy_disk(session)
+                session.set_state("destroyed")
+            case "empty_disk":
+                self._destroy_disk(session)
+                self.join_peer(session)
+            case "backup":
+                self._copy_disk(session, self._get_backup_directory(index))
+            case "restore":
+                self._destroy_disk(session)
+                self._get_backup_directory(index).rename(self._cluster.get_data_directory(index))
+                self._start_copy(index, session, records_evidence=True)
+            case "clone":
+                self._copy_disk(session, self._cluster.get_data_directory(event.peers[1]))
+                self._start_copy(index, self._sessions[event.peers[1]], records_evidence=False)
+
+    def _start_peer(self, index: int, *, adopt: bool = False) -> None:
+        workload = self._context.workload
+        model, weight = workload.get_model(index), workload.get_weight(index)
+        self._cluster.start_peer(index, model=model, weight=weight, adopt=adopt, **self._options[index])
+
+    def _restart_peer(self, session: PeerSession) -> None:
+        # The run may have been interrupted between a leave and its record.
+        if has_left(self._cluster.get_data_directory(session.index)):
+            session.set_state("left")
+        else:
+            self._start_peer(session.index)
+            session.mark_started()
+
+    def _kill_peer(self, session: PeerSession) -> None:
+        if session.state in ("running", "paused"):
+            session.set_state("stopped")
+            self._cluster.kill_peer(session.index)
+
+    def _hand_over(self, session: PeerSession, hand_over: Callable[[int, float], None], state: PeerState) -> None:
+        timeout_s = _HANDOVER_TIMEOUT_ROUNDS * self._context.scenario.settings.round_period_s
+        session.set_state("stopped")
+        try:
+            hand_over(session.index, timeout_s * self._options[session.index].get("slowdown", 1.0))
+            session.set_state(state)
+        except PushsumError:
+            session.set_state("running")
+            raise
+
+    def _destroy_disk(self, session: PeerSession) -> None:
+        self._kill_peer(session)
+        with session.update_lock:
+            self._context.writer.append_record(history.DiskLost(disk=self._read_disk(session.index)))
+            session.mark_disk_lost()
+            session.set_state("absent")
+            self._cluster.destroy_peer(session.index)
+
+    def _copy_disk(self, session: PeerSession, destination: Path) -> None:
+        shutil.rmtree(destination, ignore_errors=True)
+        with self._pause_peers([session]):
+            shutil.copytree(self._cluster.get_data_directory(session.index), destination)
+
+    def _start_copy(self, source_index: int, session: PeerSession, *, records_evidence: bool) -> None:
+        disk = self._read_disk(session.index)
+        record = history.DiskCopied(time_s=self._context.get_time_s(), source_peer=source_index, disk=disk)
+        self._context.writer.append_record(record)
+        session.set_state("stopped")
+        if records_evidence:
+            # The shares that the overwritten disk committed are now only on their receivers' disks.
+            self._inspect_disks("evidence")
+        self._restart_peer(session)
+
+    def _inspect_disks(self, purpose: Literal["evidence", "inspect", "expect_convergence"]) -> None:
+        estimates = self._call_running_peers(PeerSession.fetch_estimate) if purpose == "expect_convergence" else {}
+        with self._context.disk_lock, self._pause_peers(self._sessions.values()):
+            self._record_inspection(purpose, self._context.get_time_s(), estimates)
+
+    def _record_inspection(self, purpose: Any, time_s: float, estimates: dict[int, Float64Array]) -> None:
+        indexes = [session.index for session in self._list_sessions("running", "paused", "stopped", "left")]
+        disks = [self._read_disk(index) for index in indexes]
+        if purpose != "final":
+            disks = [disk.model_copy(update={"ledger_report": b""}) for disk in disks]
+        running = {session.index for session in self._list_sessions("running")}
+        groups = [sorted(side) for side in (running - self._isolated, running & self._isolated) if side]
+        record = history.Inspected(time_s=time_s, purpose=purpose, disks=disks, groups=groups, estimates=estimates)
+        self._context.writer.append_record(record)
+
+    @contextlib.contextmanager
+    def _pause_peers(self, sessions: Iterable[PeerSession]) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for session in sessions:
+                self.check_process(session)
+                if session.state == "running":
+                    self._cluster.pause_peer(session.index)
+                    stack.callback(self._cluster.resume_peer, session.index)
+            yield
+
+    def _call_running_peers(self, function: Callable[[PeerSession], T]) -> dict[int, T]:
+        results = {}
+
+        def call_peer(session: PeerSession) -> None:
+            try:
+                results[session.index] = function(session)
+            except PeerUnavailableError as error:
+                session.record_failure(f"did not answer: {error}")
+
+        map_in_threads(call_peer, self._list_sessions("running"), THREAD_COUNT)
+        return results
+
+    def _list_sessions(self, *states: PeerState) -> list[PeerSession]:
+        return [session for session in self._sessions.values() if session.state in states]
+
+    def _read_disk(self, index: int) -> history.Disk:
+        with self._context.disk_lock:
+            return read_disk(index, self._cluster.get_data_directory(index), self._context.projection)
+
+    def _get_backup_directory(self, index: int) -> Path:
+        return self._cluster.directory / "backups" / str(index)

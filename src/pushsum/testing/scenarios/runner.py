@@ -1,0 +1,264 @@
+"""Runs one machine's part of a scenario: starts its peers, drives the schedule and writes the history.
+
+Machines exchange no control messages. Each owns the peers whose index is its own modulo the machine count, and
+follows the schedule by the wall clock. A run that was interrupted resumes from its history.
+"""
+
+import contextlib
+import dataclasses
+import functools
+import logging
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from pushsum.cluster import Cluster
+from pushsum.errors import InvalidInputError
+from pushsum.testing.oracle import accounting, history
+from pushsum.testing.oracle.projection import Projection
+from pushsum.testing.scenarios.actions import EXCLUSIVE_ACTIONS, THREAD_COUNT, ActionPerformer
+from pushsum.testing.scenarios.definition import TRAINING_WORKLOAD_NAME, Scenario
+from pushsum.testing.scenarios.monitor import monitor_cluster
+from pushsum.testing.scenarios.schedule import Event, assign_device_options, build_schedule
+from pushsum.testing.scenarios.session import PeerSession, RunContext
+from pushsum.testing.scenarios.training_load import TrainingSession, TrainingWorkload
+from pushsum.testing.workloads import create_workload
+from pushsum.threads import map_in_threads
+
+_logger = logging.getLogger(__name__)
+_ACTION_THREAD_COUNT = 256
+# The key under which partitions and heals queue, as other actions do under their peer's index.
+_NETWORK_QUEUE = -1
+
+
+@dataclass(frozen=True, slots=True)
+class Machine:
+    """This machine's role in a run. The default runs every peer on loopback."""
+
+    index: int = 0
+    count: int = 1
+    swarm_directory: Path | None = None
+    advertise_host: str | None = None
+    base_port: int | None = None
+    seeds: Sequence[str] = ()
+    # None starts the clock as soon as the initial peers have joined.
+    start_unix_time: float | None = None
+
+
+def run_scenario(
+    scenario: Scenario, data_directory: Path, history_path: Path, machine: Machine, *, abandon: bool = False
+) -> None:
+    """Start or resume the run, and return once its history is complete. `abandon` gives up its disks instead."""
+    events = build_schedule(scenario, machine.count)
+    total_peer_count = max([scenario.peer_count, *(index + 1 for event in events for index in event.peers)])
+    options = assign_device_options(scenario, total_peer_count)
+    load = scenario.load
+    sizes = scenario.peer_count, load.parameter_count, scenario.seed
+    is_training = load.workload == TRAINING_WORKLOAD_NAME
+    workload = TrainingWorkload(*sizes) if is_training else create_workload(load.workload, *sizes)
+    session_class = TrainingSession if is_training else PeerSession
+    projection = Projection(workload.get_model(0), scenario.checks.projection_size)
+    started = history.RunStarted(
+        scenario=scenario, machine_index=machine.index, machine_count=machine.count, bounds=projection.bounds
+    )
+    is_resumed = _check_previous_run(started, history_path, data_directory)
+    if abandon and not is_resumed:
+        raise InvalidInputError(f"{history_path} holds no run to abandon")
+    with (
+        _create_cluster(scenario, data_directory, machine) as cluster,
+        contextlib.closing(history.HistoryWriter(history_path)) as writer,
+    ):
+        if not is_resumed:
+            writer.append_record(started)
+        context = RunContext(scenario, workload, projection, writer, lambda index: performer.has_partner(index))
+        indexes = range(machine.index, total_peer_count, machine.count)
+        sessions = {index: session_class(index, context, cluster.get_client) for index in indexes}
+        performer: ActionPerformer = ActionPerformer(cluster, context, sessions, options)
+        run = _Run(cluster, context, sessions, performer, machine)
+        if run.replay_history(history_path):
+            return
+        if abandon:
+            performer.abandon_run()
+            return
+        try:
+            run.start_peers()
+            run.perform_events(events)
+            run.wait_for_convergence()
+            run.stop_clients()
+            performer.finish_run()
+        finally:
+            # Killing the peers first unblocks any thread that waits for one.
+            context.stop_event.set()
+            cluster.close()
+            run.join_clients()
+
+
+def _check_previous_run(started: history.RunStarted, history_path: Path, data_directory: Path) -> bool:
+    """Return whether the history holds the start of this run. Raise if the directories hold anything else."""
+    previous = next(history.read_history(history_path), None) if history_path.exists() else None
+    if previous is None and any((data_directory / "data").glob("*")):
+        raise InvalidInputError(f"{data_directory} holds peers that {history_path} has no record of")
+    if previous is not None and previous != started:
+        raise InvalidInputError(f"{history_path} belongs to another scenario or machine; use an empty directory")
+    return previous is not None
+
+
+def _create_cluster(scenario: Scenario, data_directory: Path, machine: Machine) -> Cluster:
+    return Cluster(
+        data_directory,
+        # Of this many consecutive indexes, `scenario.peers_per_process` are local.
+        peers_per_process=1 if scenario.peers_per_process == 1 else scenario.peers_per_process * machine.count,
+        swarm_directory=machine.swarm_directory,
+        listen_host="127.0.0.1" if machine.advertise_host is None else "0.0.0.0",
+        advertise_host=machine.advertise_host,
+        base_port=machine.base_port,
+        port_stride=machine.count,
+        seeds=machine.seeds,
+        **dataclasses.asdict(scenario.settings),
+    )
+
+
+class _Run:
+    def __init__(
+        self,
+        cluster: Cluster,
+        context: RunContext,
+        sessions: dict[int, PeerSession],
+        performer: ActionPerformer,
+        machine: Machine,
+    ) -> None:
+        self._cluster = cluster
+        self._context = context
+        self._sessions = sessions
+        self._performer = performer
+        self._machine = machine
+        self._performed_indexes: set[int | None] = set()
+        self._client_executor = ThreadPoolExecutor(len(sessions) + 1)
+        self._client_futures: list[Future[None]] = []
+
+    def replay_history(self, path: Path) -> bool:
+        """Restore the state of an interrupted run, and return whether it had finished."""
+        copied_indexes: set[int] = set()
+        for record in history.read_history(path):
+            match record:
+                case history.DiskCopied():
+                    copied_indexes.add(record.disk.peer)
+                case history.ClockStarted():
+                    self._context.start_unix_time = record.unix_time
+                case history.Joined():
+                    self._sessions[record.peer].set_state("running")
+                case history.UpdateSent():
+                    self._sessions[record.peer].mark_update_sent(record.update_id)
+                case history.DiskLost():
+                    self._sessions[record.disk.peer].mark_disk_lost()
+                    self._sessions[record.disk.peer].set_state("absent")
+                case history.ActionPerformed():
+                    self._performed_indexes.add(record.event_index)
+                    copied_indexes -= record.states.keys()
+                    for index, state in record.states.items():
+                        self._sessions[index].set_state(state)
+                case history.Inspected(purpose="final"):
+                    return True
+        if copied_indexes:
+            # Repeating the action would destroy the copy, or record it twice.
+            raise InvalidInputError(
+                f"{path} was interrupted while a copied disk started as peer {min(copied_indexes)}, "
+                "and cannot be resumed; use a new output directory"
+            )
+        return False
+
+    def start_peers(self) -> None:
+        """Join the initial peers, or restart those that an interruption killed, and start the clients."""
+        context, sessions = self._context, list(self._sessions.values())
+        is_clock_running = context.get_time_s() > -float("inf")
+        interrupted = [session for session in sessions if session.state in ("running", "paused")]
+        for session in interrupted:
+            session.set_state("stopped")
+        restarts = [Event(0.0, "restart", (session.index,)) for session in interrupted]
+        map_in_threads(lambda event: self._performer.perform_event(None, event), restarts, THREAD_COUNT)
+        if not is_clock_running:
+            joining = [s for s in sessions if s.state == "absent" and s.index < context.scenario.peer_count]
+            _logger.info("starting %d peers", len(joining))
+            for batch in (joining[:1], joining[1:]):
+                map_in_threads(self._performer.join_peer, batch, THREAD_COUNT)
+            context.start_unix_time = self._machine.start_unix_time or time.time()
+            context.writer.append_record(history.ClockStarted(unix_time=context.start_unix_time))
+        _logger.info("peers are running at %.1f s", context.get_time_s())
+        self._sleep_until(0.0)
+        monitor = functools.partial(monitor_cluster, self._cluster, context, has_all_peers=self._machine.count == 1)
+        tasks: list[Callable[[], None]] = [monitor, *(session.run_client for session in sessions)]
+        self._client_futures = [self._client_executor.submit(task) for task in tasks]
+
+    def perform_events(self, events: Sequence[Event]) -> None:
+        """Start each local event at its time, or once the previous event on its peers has ended."""
+        last_futures: dict[int, Future[None]] = {}
+
+        def perform_after(predecessors: list[Future[None]], event_index: int) -> None:
+            for predecessor in predecessors:
+                predecessor.result()
+            self._performer.perform_event(event_index, events[event_index])
+
+        executor = ThreadPoolExecutor(_ACTION_THREAD_COUNT)
+        try:
+            for event_index, event in enumerate(events):
+                if event_index in self._performed_indexes or not self._sessions.keys() >= set(event.peers):
+                    continue
+                self._sleep_until(event.time_s)
+                _logger.debug("%.1f s: %s %s", event.time_s, event.action, list(event.peers))
+                if event.action in EXCLUSIVE_ACTIONS:
+                    perform_after(list(last_futures.values()), event_index)
+                    continue
+                queues = (_NETWORK_QUEUE,) if event.action in ("partition", "heal") else event.peers
+                predecessors = [last_futures[queue] for queue in queues if queue in last_futures]
+                last_futures |= dict.fromkeys(queues, executor.submit(perform_after, predecessors, event_index))
+            self._sleep_until(self._context.scenario.duration_s)
+            for future in last_futures.values():
+                future.result()
+        finally:
+            executor.shutdown(wait=False, cancel_futures=True)
+
+    def wait_for_convergence(self) -> None:
+        """Wait for the allowed rounds. A machine that has every peer stops early once they keep agreeing."""
+        context, scenario = self._context, self._context.scenario
+        checks, round_period_s = scenario.checks, scenario.settings.round_period_s
+        _logger.info("faults have ended at %.1f s; waiting for convergence", context.get_time_s())
+        has_all_peers = self._machine.count == 1
+        # Several machines must stop together, so their deadline does not depend on local delays.
+        deadline_s = context.get_time_s() if has_all_peers else scenario.duration_s
+        deadline_s += (checks.convergence_rounds + checks.stable_rounds + 0.5) * round_period_s
+        disagreed_at_s = context.get_time_s()
+        while (time_s := context.get_time_s()) < deadline_s:
+            if not (has_all_peers and self._peers_agree()):
+                disagreed_at_s = time_s
+            elif time_s - disagreed_at_s > checks.stable_rounds * round_period_s + scenario.sample_period_s:
+                return
+            self._sleep_until(min(time_s + round_period_s, deadline_s))
+
+    def stop_clients(self) -> None:
+        """Wait for the clients and the monitor to end, and raise what any of them raised."""
+        self._context.stop_event.set()
+        for future in self._client_futures:
+            future.result()
+
+    def join_clients(self) -> None:
+        self._client_executor.shutdown()
+
+    def _peers_agree(self) -> bool:
+        """Decide only when to stop. Whether the peers agree on the right value is for the checker to say."""
+        running = [session for session in self._sessions.values() if session.state == "running"]
+        samples = [session.last_sample for session in running if session.is_quiet() and session.last_sample]
+        if len(samples) < len(running) or not all(sample.is_current for sample in samples):
+            return False
+        if not samples:
+            return True
+        estimates, bounds = [sample.estimate for sample in samples], self._context.projection.bounds
+        mean = np.mean(estimates, axis=0)
+        spread = accounting.divide_norms(accounting.compute_worst_distances(estimates, mean, bounds), mean, bounds)
+        return bool(spread.max() <= self._context.scenario.checks.target_error / 2)
+
+    def _sleep_until(self, time_s: float) -> None:
+        time.sleep(max(0.0, time_s - self._context.get_time_s()))

@@ -1,0 +1,227 @@
+"""The checker must fail: each test falsifies one part of a real run's history, as a bug in a peer would."""
+
+import ast
+import dataclasses
+import math
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from pushsum.errors import InvalidInputError
+from pushsum.protocol.audit import compute_audit
+from pushsum.testing.oracle import accounting, history
+from pushsum.testing.oracle.checker import check_summaries
+from pushsum.testing.oracle.history import Amount
+from pushsum.testing.oracle.ledger_reports import decode_report
+from pushsum.testing.oracle.summary import summarize_history
+from pushsum.testing.scenarios.definition import Checks, Scenario
+from pushsum.testing.scenarios.runner import Machine, run_scenario
+
+SCENARIO = Scenario(
+    peer_count=4,
+    duration_s=3,
+    swarm={"round_period_s": 0.2},
+    load={"update_period_s": 0.2, "parameter_count": 100},
+    faults=[
+        {"action": "kill", "at_s": 1, "peers": [0], "duration_s": 0.5},
+        {"action": "destroy", "at_s": 3, "peers": [3]},
+    ],
+)
+
+
+@pytest.fixture(scope="module")
+def history_path(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("run")
+    run_scenario(SCENARIO, directory / "peers", directory / "history.jsonl", Machine())
+    return directory / "history.jsonl"
+
+
+@pytest.fixture
+def records(history_path):
+    return list(history.read_history(history_path))
+
+
+@pytest.fixture
+def find_broken_promises(records, tmp_path):
+    def find():
+        path = tmp_path / "history.jsonl"
+        path.write_text("".join(record.model_dump_json() + "\n" for record in records))
+        verdict, _ = check_summaries([summarize_history(path)])
+        assert verdict.passed == all(verdict.promises_kept.values())
+        return {name for name, is_kept in verdict.promises_kept.items() if not is_kept}
+
+    return find
+
+
+def select_records(records, record_type):
+    return [record for record in records if isinstance(record, record_type)]
+
+
+def test_true_history_passes(find_broken_promises):
+    assert find_broken_promises() == set()
+
+
+def test_one_unit_of_extra_weight_is_caught(records, find_broken_promises):
+    records[-1].disks[0].holdings.weight_units += 1
+    assert find_broken_promises() == {"conservation"}
+
+
+def test_tiny_mass_drift_is_caught(records, find_broken_promises):
+    holdings = records[-1].disks[0].holdings
+    holdings.mass = holdings.mass + 1e-9
+    assert find_broken_promises() == {"conservation"}
+
+
+def test_update_applied_twice_is_caught(records, find_broken_promises):
+    holdings = records[-1].disks[0].holdings
+    holdings.mass = holdings.mass + select_records(records, history.UpdateSent)[0].delta
+    assert "conservation" in find_broken_promises()
+
+
+def test_wrong_departed_weight_is_caught(records, find_broken_promises):
+    """The total is right, but the survivors' ledgers disagree with the destroyed disk."""
+    select_records(records, history.DiskLost)[0].disk.holdings.weight_units -= 2**30
+    records[-1].disks[0].holdings.weight_units += 2**30
+    assert find_broken_promises() == {"conservation"}
+
+
+def test_acknowledged_update_missing_from_the_disk_is_caught(records, find_broken_promises):
+    records[-1].disks[0].last_receipt = None
+    assert find_broken_promises() == {"saved"}
+
+
+def test_retry_with_another_receipt_is_caught(records, find_broken_promises):
+    last = select_records(records, history.UpdateAcknowledged)[-1]
+    receipt = dataclasses.replace(last.receipt, update_index=last.receipt.update_index + 1)
+    records.insert(-1, last.model_copy(update={"receipt": receipt}))
+    assert find_broken_promises() == {"saved"}
+
+
+def test_agreement_on_a_wrong_value_is_caught(records, find_broken_promises):
+    records[-1].estimates = dict.fromkeys(records[-1].estimates, records[-1].estimates[0] * 1.01)
+    assert find_broken_promises() == {"convergence"}
+
+
+def test_late_divergence_is_caught(records, find_broken_promises):
+    sample = select_records(records, history.Sampled)[-1]
+    records.insert(-1, sample.model_copy(update={"sample_index": 100, "estimate": sample.estimate + 1}))
+    records[-1].time_s = 21.0
+    assert find_broken_promises() == {"convergence"}
+
+
+def test_saved_stale_update_is_caught(records, find_broken_promises):
+    records.insert(-1, history.StaleUpdateProbed(peer=0, was_refused=False))
+    assert find_broken_promises() == {"staleness"}
+
+
+def test_stale_estimate_reported_as_current_is_caught(records, find_broken_promises):
+    sample = select_records(records, history.Sampled)[-1]
+    sample.is_current, sample.rounds_since_mix = True, 50
+    assert find_broken_promises() == {"staleness"}
+
+
+def test_peer_that_never_catches_up_is_caught(records, find_broken_promises):
+    sample = select_records(records, history.Sampled)[-1]
+    records[-1:-1] = [sample.model_copy(update={"is_current": False})] * 61
+    assert find_broken_promises() == {"progress"}
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "expected_violations"),
+    [
+        ("memory_bytes", [50, 52, 54, 53, 54, 54], []),
+        ("memory_bytes", [50, 52, 54, 56, 58, 60], ["limit: memory_bytes grew from 50 to 60"]),
+        ("loss", [5, 2, 2, 2, 2, 2], []),
+        ("loss", [5, 2, 547, 2, 2, 2], ["limit: loss reached 547"]),
+        ("loss", [5, 2, 2, 2, 2, math.inf], ["limit: loss reached inf"]),
+        ("loss", [5, 2, 2], ["limit: loss has a limit, but was not measured in both"]),
+    ],
+)
+def test_exceeded_limit_fails_a_run_that_keeps_every_promise(history_path, name, values, expected_violations):
+    summary = summarize_history(history_path)
+    limits = {"max_values": {name: 3}} if name == "loss" else {"max_growth": {name: 8}}
+    summary.scenario.checks = Checks(**limits)
+    summary.measurements = [
+        history.Measured(time_s=index * SCENARIO.duration_s / 6, series={name: value})
+        for index, value in enumerate(values, 1)
+    ]
+    verdict, _ = check_summaries([summary])
+    assert all(verdict.promises_kept.values())
+    assert verdict.passed == (not expected_violations)
+    for violation, prefix in zip(verdict.violations, expected_violations, strict=True):
+        assert violation.startswith(prefix)
+
+
+def test_summary_lists_each_join_once_and_gives_the_same_audit(history_path, records):
+    originals = [decode_report(disk.ledger_report) for disk in records[-1].disks]
+    reports = [decode_report(report) for report in summarize_history(history_path).ledger_reports]
+    assert sum(len(report.joins) for report in originals) > SCENARIO.peer_count
+    assert sum(len(report.joins) for report in reports) == SCENARIO.peer_count
+    assert compute_audit(reports) == compute_audit(originals)
+
+
+def test_unwritable_history_path_is_invalid_input(history_path):
+    with pytest.raises(InvalidInputError, match="cannot write the history"):
+        history.HistoryWriter(history_path / "history.jsonl")
+
+
+@pytest.mark.parametrize(("missing_fraction", "is_accepted"), [(0, True), (1, True), (0.5, False), (2, False)])
+def test_ambiguous_share_counts_whole_or_not_at_all(missing_fraction, is_accepted):
+    bounds = (0, 2)
+    share = Amount(mass=np.array([1.0, 2.0]), weight_units=8)
+    contributed = Amount(mass=np.array([10.0, 10.0]), weight_units=80)
+    missing = Amount(mass=share.mass * missing_fraction, weight_units=int(8 * missing_fraction))
+    balance = accounting.Balance(
+        contributed=contributed,
+        live=accounting.DiskTotals(holdings=contributed - missing, staged={}, committed=set()),
+        lost=accounting.sum_disks([], bounds),
+        ambiguous={"a-1": share},
+    )
+    assert (accounting.reconcile_balance(balance, bounds).list_violations() == []) == is_accepted
+
+
+@pytest.mark.parametrize(
+    ("is_original_lost", "clone_units", "rollback_count", "is_accepted"),
+    [
+        (False, 0, 1, True),
+        (False, 2**64, 0, False),
+        (True, 0, 1, True),
+        (True, 2**64, 0, True),
+        (True, 2**64, 1, False),
+    ],
+)
+def test_clone_keeps_its_weight_only_in_place_of_a_lost_original(
+    is_original_lost, clone_units, rollback_count, is_accepted
+):
+    def create_disk(peer, units, rollback_count=0):
+        holdings = Amount(mass=np.array([units / 2**64]), weight_units=units)
+        return history.Disk(
+            peer=peer, holdings=holdings, staged={}, committed=[], last_receipt=None, rollback_count=rollback_count
+        )
+
+    book = accounting.ReceiptBook((0, 1))
+    book.add_join(history.Joined(peer=0, weight=1.0, model=np.ones(1)))
+    book.add_copy(history.DiskCopied(time_s=0, source_peer=0, disk=create_disk(1, 2**64)))
+    disks = [create_disk(1, clone_units, rollback_count), create_disk(0, 2**64)]
+    if is_original_lost:
+        book.add_lost_disk(disks.pop())
+    result = accounting.reconcile_balance(book.build_balance(disks), (0, 1))
+    assert (result.list_violations() == []) == is_accepted
+
+
+def test_accounting_imports_no_peer_code():
+    tree = ast.parse(Path(accounting.__file__).read_text(encoding="utf-8"))
+    packages = {
+        node.module.split(".")[1] for node in ast.walk(tree) if getattr(node, "module", "").startswith("pushsum")
+    }
+    assert packages == {"arrays", "results", "testing"}
+
+
+def test_incomplete_last_line_is_discarded_on_reopening(history_path, records, tmp_path):
+    path = tmp_path / "history.jsonl"
+    path.write_bytes(history_path.read_bytes()[:-10])
+    writer = history.HistoryWriter(path)
+    writer.append_record(records[-1])
+    writer.close()
+    assert path.read_bytes() == history_path.read_bytes()

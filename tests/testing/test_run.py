@@ -1,0 +1,141 @@
+"""`pushsum run` and `pushsum check` on real processes."""
+
+import contextlib
+import json
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from pushsum.testing.oracle import history
+
+EXAMPLES = Path(__file__).parents[2] / "examples" / "scenarios"
+
+
+def start_command(*arguments):
+    command = [sys.executable, "-m", "pushsum", *map(str, arguments), "--json"]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+
+
+def read_result(process, expected_exit_code=0):
+    output = process.communicate()[0]
+    assert process.returncode == expected_exit_code, output
+    return json.loads(output)
+
+
+def run_example(name, *arguments):
+    verdict = read_result(start_command("run", EXAMPLES / f"{name}.toml", *arguments))
+    assert verdict["violations"] == []
+    assert verdict["weight_error"] == 0
+    assert verdict["mass_drift"] <= 1e-12
+    assert verdict["tensor_error"] <= 1e-3
+    return verdict
+
+
+def test_crashes_under_load_lose_nothing(tmp_path):
+    verdict = run_example("crashes", "--report", tmp_path / "report.html")
+    assert verdict["departed_weight"] == 0
+    assert verdict["error_against_receipts"] <= 1e-3
+    assert verdict["update_count"] > verdict["peer_count"]
+    assert "Weight ledger" in (tmp_path / "report.html").read_text(encoding="utf-8")
+
+
+def test_departed_weight_equals_the_destroyed_disks():
+    verdict = run_example("departures")
+    assert verdict["departed_weight"] > 0
+    assert verdict["error_against_receipts"] > verdict["error"]
+
+
+def test_old_disks_are_never_spent_twice(tmp_path):
+    assert run_example("old-disks", "--output-directory", tmp_path)["counters"]["rollbacks"] == 2
+    # A run that is interrupted in the middle of a copy cannot be resumed.
+    path = tmp_path / "history.jsonl"
+    lines = path.read_bytes().splitlines(keepends=True)
+    last_copy_index = max(index for index, line in enumerate(lines) if b'"disk_copied"' in line)
+    path.write_bytes(b"".join(lines[: last_copy_index + 1]))
+    process = start_command("run", EXAMPLES / "old-disks.toml", "--output-directory", tmp_path)
+    assert "interrupted while a copied disk started" in str(read_result(process, expected_exit_code=1))
+
+
+def test_split_groups_converge_alone_and_reconcile():
+    verdict = run_example("split")
+    assert verdict["departed_weight"] == 0
+    assert verdict["error_against_receipts"] <= 1e-3
+
+
+def test_training_under_faults_is_fully_receipted(tmp_path):
+    path = tmp_path / "training.toml"
+    path.write_text(
+        "peer_count = 4\nduration_s = 5\nadopt = true\n[swarm]\nround_period_s = 0.2\n"
+        '[load]\nworkload = "training"\nupdate_period_s = 0.2\n'
+        '[[faults]]\naction = "kill"\ninterval_s = 1.5\nduration_s = 0.3\n[[faults]]\naction = "join"\nat_s = 2'
+    )
+    verdict = read_result(start_command("run", path))
+    assert verdict["update_count"] > 0
+    assert verdict["error_against_receipts"] <= 1e-3
+
+
+def test_broken_promise_gives_exit_code_1(tmp_path):
+    path = tmp_path / "impossible.toml"
+    path.write_text(
+        "peer_count = 3\n[swarm]\nround_period_s = 0.1\n[checks]\ntarget_error = 1e-30\nconvergence_rounds = 2"
+    )
+    verdict = read_result(start_command("run", path), expected_exit_code=1)
+    assert [name for name, is_kept in verdict["promises_kept"].items() if not is_kept] == ["convergence"]
+
+
+def wait_for_receipts(process, history_path, count):
+    while process.poll() is None:
+        records = history.read_history(history_path) if history_path.exists() else ()
+        if sum(isinstance(record, history.UpdateAcknowledged) for record in records) >= count:
+            return
+        time.sleep(0.05)
+    pytest.fail(f"the run ended with exit code {process.returncode} before {count} receipts")
+
+
+def test_run_on_three_machines_survives_one_crash_and_one_loss(tmp_path, free_port_range):
+    scenario_path = tmp_path / "scenario.toml"
+    scenario_path.write_text(
+        "peer_count = 6\nduration_s = 10\n[swarm]\nround_period_s = 0.2\n[load]\nupdate_period_s = 0.2"
+    )
+    read_result(start_command("init", tmp_path / "swarm", "--round-period-s", 0.2))
+    # Starting takes over 10 s on two busy cores, and must not use up the phase with updates.
+    start_time = time.time() + 20
+
+    def start_machine(index, *arguments):
+        return start_command(
+            *("run", scenario_path, "--machine-count", 3, "--machine-index", index, "--swarm", tmp_path / "swarm"),
+            *("--host", "127.0.0.1", "--base-port", free_port_range[2 * index], "--start-time", start_time),
+            *("--seed", f"127.0.0.1:{free_port_range[0]}", "--output-directory", tmp_path / str(index), *arguments),
+        )
+
+    processes = [start_machine(index) for index in range(3)]
+    try:
+        for index, arguments in ((1, ()), (2, ("--abandon",))):
+            wait_for_receipts(processes[index], tmp_path / str(index) / "history.jsonl", 20)
+            processes[index].kill()
+            processes[index].communicate()
+            processes[index] = start_machine(index, *arguments)
+        summary_paths = [read_result(process)["summary_path"] for process in processes]
+    finally:
+        for process in processes:
+            process.kill()
+    verdict = read_result(start_command("check", *summary_paths))
+    assert (verdict["peer_count"], verdict["weight_error"]) == (4, 0)
+    assert verdict["departed_weight"] > 0
+    error = read_result(start_command("check", *summary_paths[:2]), expected_exit_code=1)
+    assert "summary of machine 2" in error["message"]
+
+
+@pytest.fixture
+def free_port_range():
+    """Six consecutive free ports, below the range that the kernel hands out."""
+    for first_port in range(21_000, 30_000, 6):
+        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+            for port in range(first_port, first_port + 6):
+                stack.enter_context(socket.create_server(("", port)))
+            return range(first_port, first_port + 6)
+    pytest.fail("no six consecutive ports are free")
