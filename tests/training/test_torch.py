@@ -56,6 +56,7 @@ def test_only_trainable_floating_point_tensors_are_shared():
 def test_two_peers_train_a_real_state_dict(tmp_path, swarm, dtype):
     torch.manual_seed(0)
     models = [AwkwardModel().to(dtype), AwkwardModel().to(dtype)]
+    models[1].frozen.load_state_dict(models[0].frozen.state_dict())
     before = {name: tensor.clone() for name, tensor in models[1].state_dict().items()}
     parameter_ids = list(map(id, models[1].parameters()))
     settings = pushsum.TrainerSettings(steps_per_update=4, drift_gain=0)

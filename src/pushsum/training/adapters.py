@@ -1,13 +1,15 @@
 """How the trainer reads and writes a model's tensors, and the adapter for a dictionary of NumPy arrays."""
 
+import abc
 import enum
 from collections.abc import MutableMapping
-from typing import Protocol
+from typing import Any
 
 import numpy as np
 
 from pushsum.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
+from pushsum.training.selection import TensorSelection
 
 
 class TensorRole(enum.Enum):
@@ -17,26 +19,58 @@ class TensorRole(enum.Enum):
     STATISTIC = enum.auto()
     # A statistic that must stay positive.
     VARIANCE = enum.auto()
-    # Frozen, integer or boolean. The trainer neither submits nor overwrites it.
+    # Frozen, excluded, or of a kind that has no average. The trainer neither submits nor overwrites it.
     LOCAL = enum.auto()
 
 
-class ModelAdapter(Protocol):
+class ModelAdapter(abc.ABC):
+    @abc.abstractmethod
     def get_roles(self) -> dict[str, TensorRole]:
-        """Return the role of every tensor, under each of its names."""
+        """Return the role of every tensor that the model has now, under each of its names."""
 
+    @abc.abstractmethod
     def get_storage_key(self, name: str) -> object:
         """Return a hashable key that is equal for tied tensors."""
 
+    @abc.abstractmethod
+    def get_shape(self, name: str) -> tuple[int, ...]: ...
+
+    @abc.abstractmethod
     def read_tensor(self, name: str) -> Array:
         """Return the current values as float32 or float64. The result may alias the model."""
 
+    @abc.abstractmethod
     def write_tensor(self, name: str, values: Array) -> None:
-        """Overwrite the tensor in place, rounding `values` to its dtype."""
+        """Overwrite the tensor, in place if it is mutable, rounding `values` to its dtype."""
+
+    def compute_constants(self) -> dict[str, str]:
+        """Return a digest of each frozen tensor's values, by name."""
+        return {}
+
+    def create_prefixed_adapter(self) -> "ModelAdapter | None":
+        """Return an adapter whose names keep the prefixes of the model's wrappers, or None if it has no wrapper."""
+        return None
 
 
 def get_buffer_role(name: str) -> TensorRole:
     return TensorRole.VARIANCE if name.endswith("running_var") else TensorRole.STATISTIC
+
+
+def create_unsupported_error(name: str, reason: str) -> InvalidInputError:
+    return InvalidInputError(f"tensor {name!r} cannot be averaged: {reason}; exclude=[{name!r}] keeps it on this peer")
+
+
+def widen_values(values: Array) -> Array:
+    """Return `values` as float32 or float64, without a copy if they already are."""
+    return np.asarray(values, dtype=np.float64 if values.dtype.itemsize > 4 else np.float32)
+
+
+def clip_values(values: Array, dtype: np.dtype[Any]) -> Array:
+    """Return `values` such that a cast to `dtype` is finite. Only float16 has a smaller range than an estimate."""
+    if dtype != np.float16:
+        return values
+    limit = float(np.finfo(np.float16).max)
+    return np.asarray(np.clip(values, -limit, limit))
 
 
 def list_shared_names(adapter: ModelAdapter) -> list[str]:
@@ -46,7 +80,7 @@ def list_shared_names(adapter: ModelAdapter) -> list[str]:
         if role is not TensorRole.LOCAL:
             names_by_key.setdefault(adapter.get_storage_key(name), name)
     if not names_by_key:
-        raise InvalidInputError("model has no trainable floating-point tensor")
+        raise InvalidInputError("model has no trainable floating-point tensor that is not excluded")
     return list(names_by_key.values())
 
 
@@ -55,43 +89,52 @@ def copy_shared_tensors(adapter: ModelAdapter) -> Tensors:
     return {name: np.array(adapter.read_tensor(name)) for name in list_shared_names(adapter)}
 
 
-class NumpyAdapter:
+class NumpyAdapter(ModelAdapter):
     """Looks each array up on every access, so a training loop may rebind entries as well as update them in place."""
 
-    def __init__(self, tensors: MutableMapping[str, Array]) -> None:
+    def __init__(self, tensors: MutableMapping[str, Array], selection: TensorSelection | None = None) -> None:
         if not isinstance(tensors, MutableMapping):
             raise InvalidInputError(
                 f"model must be a dict of NumPy arrays, got {type(tensors).__name__}; "
                 "use pushsum.TorchTrainer for a torch.nn.Module"
             )
+        if invalid_names := [name for name in tensors if not isinstance(name, str)]:
+            raise InvalidInputError(f"tensor names must be strings, got {invalid_names!r:.100}")
         self._tensors = tensors
+        self._selection = selection or TensorSelection()
+        self._selection.check_patterns(tensors)
 
     def get_roles(self) -> dict[str, TensorRole]:
-        return {name: self._get_role(name) for name in self._tensors}
+        excluded_keys = {self.get_storage_key(name) for name in self._tensors if self._selection.is_excluded(name)}
+        return {
+            name: TensorRole.LOCAL if self.get_storage_key(name) in excluded_keys else self._get_role(name)
+            for name in self._tensors
+        }
 
     def _get_role(self, name: str) -> TensorRole:
         tensor = self._tensors[name]
         if not isinstance(tensor, np.ndarray | np.generic):
-            raise InvalidInputError(f"tensor {name!r} must be a NumPy array, got {type(tensor).__name__}")
+            raise create_unsupported_error(name, f"it must be a NumPy array, got {type(tensor).__name__}")
         if tensor.dtype.kind in "biu":
             return TensorRole.LOCAL
         if tensor.dtype.kind != "f" and tensor.dtype.name != "bfloat16":
-            raise InvalidInputError(f"tensor {name!r} has the unsupported dtype {tensor.dtype}")
+            raise create_unsupported_error(name, f"it has the unsupported dtype {tensor.dtype}")
         return get_buffer_role(name) if name.endswith(("running_mean", "running_var")) else TensorRole.PARAMETER
 
     def get_storage_key(self, name: str) -> object:
         return id(self._tensors[name])
 
+    def get_shape(self, name: str) -> tuple[int, ...]:
+        return np.shape(self._tensors[name])
+
     def read_tensor(self, name: str) -> Array:
-        tensor = self._tensors[name]
-        return np.asarray(tensor, dtype=np.float64 if tensor.dtype.itemsize > 4 else np.float32)
+        return widen_values(self._tensors[name])
 
     def write_tensor(self, name: str, values: Array) -> None:
         tensor = self._tensors[name]
-        if tensor.dtype == np.float16:
-            limit = float(np.finfo(np.float16).max)
-            values = np.clip(values, -limit, limit)
+        values = clip_values(values, tensor.dtype)
         if tensor.flags.writeable:
             tensor[...] = values
         else:
-            self._tensors[name] = np.array(values, dtype=tensor.dtype)
+            tied_names = [other_name for other_name, other in self._tensors.items() if other is tensor]
+            self._tensors.update(dict.fromkeys(tied_names, np.array(values, dtype=tensor.dtype)))

@@ -5,23 +5,27 @@ recomputed from the values that the model really holds after each write, so roun
 never mistaken for progress, and progress is never lost to that rounding.
 """
 
+import contextlib
 import math
+from collections.abc import Iterator
 
 import numpy as np
 
 from pushsum.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
-from pushsum.training.adapters import ModelAdapter, TensorRole, list_shared_names
+from pushsum.training.adapters import ModelAdapter, TensorRole
+from pushsum.training.model_guard import ModelGuard
 
 
 class LocalModel:
     def __init__(self, adapter: ModelAdapter, estimate: Tensors) -> None:
         """Check that the model matches the peer's `estimate`, then load it."""
-        _check_tensors(adapter, estimate)
+        self._guard = ModelGuard(adapter, estimate)
         self._adapter = adapter
         roles = adapter.get_roles()
-        self._roles = {name: roles[name] for name in estimate if roles[name] is not TensorRole.LOCAL}
-        self._local_shapes = {name: values.shape for name, values in estimate.items() if name not in self._roles}
+        # The averaged tensors. A parameter that is frozen later stays among them.
+        self.roles = {name: roles[name] for name in estimate if roles[name] is not TensorRole.LOCAL}
+        self._local_shapes = {name: values.shape for name, values in estimate.items() if name not in self.roles}
         self._origin: Tensors = {}
         # The estimate that the peer would hold had it not mixed since the last load.
         self._unmixed: Tensors = {}
@@ -34,8 +38,9 @@ class LocalModel:
 
         `offset` moves the parameters until the next load, and is not progress.
         """
+        self._guard.check_structure()
         progress = self._compute_progress() if keep_progress else {}
-        for name, role in self._roles.items():
+        for name, role in self.roles.items():
             current = self._adapter.read_tensor(name)
             self._unmixed[name] = np.asarray(estimate[name], dtype=current.dtype)
             values = self._unmixed[name] + progress[name] if keep_progress else self._unmixed[name]
@@ -49,13 +54,31 @@ class LocalModel:
                 values = valid_values
             self._adapter.write_tensor(name, np.asarray(values))
         # Read back only after every write, because tied names share storage.
-        for name in self._roles:
+        for name in self.roles:
             self._origin[name] = self._adapter.read_tensor(name) - progress.get(name, 0)
+
+    def check_model(self) -> None:
+        """Raise InvalidInputError if a tensor that is not averaged is being trained. Call it before each update."""
+        self._guard.check_structure()
+        self._guard.check_constants()
+
+    @contextlib.contextmanager
+    def preserve_progress(self) -> Iterator[None]:
+        """Count no change that the block makes to the model as progress."""
+        self._guard.check_structure()
+        progress = self._compute_progress()
+        try:
+            yield
+        finally:
+            for name, values in progress.items():
+                current = self._adapter.read_tensor(name)
+                if not np.array_equal(current - self._origin[name], values):
+                    self._origin[name] = current - values
 
     def measure_progress(self) -> float:
         """Return the L2 norm of the parameters' progress since the last step."""
         progress = self._compute_progress()
-        vectors = [progress[name].ravel() for name, role in self._roles.items() if role is TensorRole.PARAMETER]
+        vectors = [progress[name].ravel() for name, role in self.roles.items() if role is TensorRole.PARAMETER]
         return math.sqrt(sum(np.einsum("i,i", vector, vector, dtype=np.float64) for vector in vectors))
 
     def take_step(self, scale: float, drift_decay: float) -> Tensors:
@@ -67,7 +90,7 @@ class LocalModel:
         for name, values in step.items():
             if not np.isfinite(values).all():
                 raise InvalidInputError(f"tensor {name!r} contains NaN or infinity after training")
-        for name, role in self._roles.items():
+        for name, role in self.roles.items():
             step[name] *= scale if role is TensorRole.PARAMETER else min(scale, 1.0)
             if name in self._drift:
                 step[name] -= self._drift[name]
@@ -81,7 +104,7 @@ class LocalModel:
         return self._add_local_zeros(
             {
                 name: np.asarray(scale * np.subtract(target[name], estimate[name], dtype=self._origin[name].dtype))
-                for name in self._roles
+                for name in self.roles
             }
         )
 
@@ -89,12 +112,12 @@ class LocalModel:
         """Return `start` with its shared tensors moved `fraction` of the way to `end`, in the dtypes of `start`."""
         return start | {
             name: np.asarray((1 - fraction) * start[name] + fraction * end[name], start[name].dtype)
-            for name in self._roles
+            for name in self.roles
         }
 
     def update_drift(self, estimate: Tensors, gain: float) -> None:
         """Account for the mixing between the last load and `estimate`. Call it before loading `estimate`."""
-        for name, role in self._roles.items():
+        for name, role in self.roles.items():
             if role is TensorRole.PARAMETER:
                 change = self._unmixed[name] - estimate[name]
                 change *= gain
@@ -111,16 +134,3 @@ class LocalModel:
     def _add_local_zeros(self, delta: Tensors) -> Tensors:
         zeros: dict[str, Array] = {name: np.zeros(shape, np.float32) for name, shape in self._local_shapes.items()}
         return delta | zeros
-
-
-def _check_tensors(adapter: ModelAdapter, estimate: Tensors) -> None:
-    roles = adapter.get_roles()
-    if unknown_names := sorted(estimate.keys() - roles.keys()):
-        raise InvalidInputError(f"the peer has tensors that the model lacks: {unknown_names}")
-    joined_keys = {adapter.get_storage_key(name) for name in estimate}
-    missing_names = [name for name in list_shared_names(adapter) if adapter.get_storage_key(name) not in joined_keys]
-    if missing_names:
-        raise InvalidInputError(f"the model has trainable tensors that the peer lacks: {missing_names}")
-    for name, values in estimate.items():
-        if (shape := adapter.read_tensor(name).shape) != values.shape:
-            raise InvalidInputError(f"tensor {name!r} has shape {shape} in the model but {values.shape} in the peer")

@@ -1,69 +1,78 @@
 """The PyTorch front end. It needs the `torch` extra."""
 
+from typing import Any
+
+import numpy as np
 import torch
 
-from pushsum.arrays import Array
 from pushsum.errors import InvalidInputError
-from pushsum.training.adapters import ModelAdapter, TensorRole, get_buffer_role
+from pushsum.training.adapters import TensorRole
+from pushsum.training.selection import TensorSelection, format_names
+from pushsum.training.torch_adapter import TorchAdapter, check_module
+from pushsum.training.torch_names import map_plain_names
+from pushsum.training.torch_tensors import describe_unsupported, is_dense, write_values
 from pushsum.training.trainer import BaseTrainer
-
-
-class TorchAdapter:
-    """Exposes a module's state dict. Writes are in place, so optimizers keep their references and their state."""
-
-    def __init__(self, module: torch.nn.Module) -> None:
-        if not isinstance(module, torch.nn.Module):
-            raise InvalidInputError(f"model must be a torch.nn.Module, got {type(module).__name__}")
-        self._module = module
-        self._roles = {
-            name: _get_role(name, tensor)
-            for name, tensor in module.state_dict(keep_vars=True).items()
-            if isinstance(tensor, torch.Tensor)
-        }
-
-    def get_roles(self) -> dict[str, TensorRole]:
-        return self._roles
-
-    def get_storage_key(self, name: str) -> object:
-        tensor = self._get_tensor(name)
-        return tensor.device, tensor.data_ptr(), tensor.shape, tensor.stride()
-
-    def read_tensor(self, name: str) -> Array:
-        tensor = self._get_tensor(name)
-        return tensor.to("cpu", torch.float64 if tensor.dtype == torch.float64 else torch.float32).numpy()
-
-    def write_tensor(self, name: str, values: Array) -> None:
-        tensor = self._get_tensor(name)
-        source = torch.tensor(values) if not values.flags.writeable else torch.from_numpy(values)
-        if tensor.element_size() < 4:
-            limit = torch.finfo(tensor.dtype).max
-            source = source.clamp(-limit, limit)
-        tensor.copy_(source)
-
-    def _get_tensor(self, name: str) -> torch.Tensor:
-        # Looked up on every access, because `module.to()` and `self.buffer = ...` replace buffers.
-        module_path, _, attribute = name.rpartition(".")
-        tensor: torch.Tensor = getattr(self._module.get_submodule(module_path), attribute)
-        return tensor.detach()
-
-
-def _get_role(name: str, tensor: torch.Tensor) -> TensorRole:
-    is_parameter = isinstance(tensor, torch.nn.Parameter)
-    if is_parameter and not tensor.requires_grad:
-        return TensorRole.LOCAL
-    if tensor.is_complex():
-        raise InvalidInputError(f"tensor {name!r} has the unsupported dtype {tensor.dtype}")
-    if is_parameter:
-        return TensorRole.PARAMETER
-    # A floating-point buffer with infinite entries is a constant attention mask, which cannot be averaged.
-    if not tensor.is_floating_point() or tensor.isinf().any():
-        return TensorRole.LOCAL
-    return get_buffer_role(name)
 
 
 class TorchTrainer(BaseTrainer[torch.nn.Module]):
     """Trains a `torch.nn.Module` with the swarm. Call `step()` after each `optimizer.step()`."""
 
+    _adapter: TorchAdapter
+
     @staticmethod
-    def create_adapter(model: torch.nn.Module) -> ModelAdapter:
-        return TorchAdapter(model)
+    def create_adapter(model: torch.nn.Module, selection: TensorSelection) -> TorchAdapter:
+        return TorchAdapter(model, selection)
+
+    def load_mixed_estimate(self, module: torch.nn.Module) -> None:
+        """Load `mixed_estimate` into `module` with a strict `load_state_dict`. It also works after `close`.
+
+        Entries that are not averaged come from the module in training. If `module` is that one, the change is not
+        submitted as progress, and the progress so far is still part of the next update.
+        """
+        check_module("module", module)
+        source_state = self._adapter.module.state_dict()
+        source = {name: source_state[key] for name, key in map_plain_names(self._adapter.module, source_state).items()}
+        # The destination's own state dict has its wrappers' prefixes and its layers' version metadata.
+        state = module.state_dict()
+        keys = map_plain_names(module, state)
+        destination = {name: state[key] for name, key in keys.items()}
+        _check_same_entries(source, destination)
+        source |= self._convert_mixed_estimate(destination)
+        state.update({key: source[name] for name, key in keys.items()})
+        with self._local_model.preserve_progress():
+            try:
+                module.load_state_dict(state, strict=True)
+            except RuntimeError as error:
+                raise InvalidInputError(f"module refused the estimate: {error}") from error
+
+    def _convert_mixed_estimate(self, destination: dict[str, Any]) -> dict[str, torch.Tensor]:
+        """Return the averaged tensors under each of their plain names, in the dtypes of `destination`."""
+        adapter, roles = self._adapter, self._local_model.roles
+        shared_names = {adapter.get_storage_key(name): name for name in roles}
+        tensors = {}
+        for name, plain_name in adapter.plain_names.items():
+            if shared_name := shared_names.get(adapter.get_storage_key(name)):
+                if reason := describe_unsupported(destination[plain_name]):
+                    raise InvalidInputError(f"cannot load tensor {plain_name!r} of module: {reason}")
+                values = self.mixed_estimate.tensors[shared_name]
+                if roles[shared_name] is TensorRole.VARIANCE:
+                    values = np.where(values > 0, values, adapter.read_tensor(name))
+                tensors[plain_name] = torch.empty(values.shape, dtype=destination[plain_name].dtype, device="cpu")
+                write_values(tensors[plain_name], values)
+        return tensors
+
+
+def _check_same_entries(source: dict[str, Any], destination: dict[str, Any]) -> None:
+    """Refuse a mismatch in advance, because `load_state_dict` reports one only after it has loaded the rest."""
+    if source.keys() != destination.keys():
+        raise InvalidInputError(
+            f"module differs from the model in training: it lacks {format_names(source.keys() - destination.keys())} "
+            f"and adds {format_names(destination.keys() - source.keys())}"
+        )
+    for name, expected in source.items():
+        actual = destination[name]
+        are_dense = all(isinstance(value, torch.Tensor) and is_dense(value) for value in (expected, actual))
+        if are_dense and actual.shape != expected.shape:
+            raise InvalidInputError(
+                f"tensor {name!r} has shape {tuple(actual.shape)} in module, expected {tuple(expected.shape)}"
+            )

@@ -11,12 +11,12 @@ import os
 import secrets
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, MutableMapping, Sequence
+from collections.abc import Callable, Collection, Iterator, MutableMapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Self, TypeVar
 
 from pushsum.arrays import Array, Tensors
-from pushsum.errors import InvalidInputError, PeerTimeoutError, PeerUnavailableError, StaleUpdateError
+from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.peer import Peer
 from pushsum.results import Estimate, Receipt
@@ -24,6 +24,7 @@ from pushsum.training.adapters import ModelAdapter, NumpyAdapter, copy_shared_te
 from pushsum.training.checkpoint import decode_checkpoint, encode_checkpoint
 from pushsum.training.local_model import LocalModel
 from pushsum.training.scaling import StepLimiter, compute_step_scale
+from pushsum.training.selection import TensorSelection
 from pushsum.training.settings import TrainerSettings
 
 logger = logging.getLogger(__name__)
@@ -59,6 +60,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
     The constructor loads the peer's estimate into `model`, and restores `step_count` and `user_state` as of the last
     saved update. `on_update(delta, receipt)` is called once for each update that the peer has saved.
+    `include` lists frozen parameters to average, and `exclude` tensors to keep on this peer; see `TensorSelection`.
     """
 
     def __init__(
@@ -68,7 +70,10 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         settings: TrainerSettings | None = None,
         *,
         on_update: UpdateCallback | None = None,
+        include: Collection[str] = (),
+        exclude: Collection[str] = (),
     ) -> None:
+        self._process_id = os.getpid()
         self.peer = peer
         self.settings = settings or TrainerSettings()
         # Event totals: updates, stale_updates, rebases, mix_timeouts and peer_unavailable.
@@ -79,7 +84,11 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._owns_peer = False
         self._status = peer.get_status()
         estimate = peer.get_estimate()
-        self._local_model = LocalModel(self.create_adapter(model), estimate.tensors)
+        self._adapter = self.create_adapter(model, TensorSelection(include, exclude))
+        prefixed_adapter = self._adapter.create_prefixed_adapter()
+        if prefixed_adapter and estimate.tensors.keys() <= prefixed_adapter.get_roles().keys():
+            self._adapter = prefixed_adapter
+        self._local_model = LocalModel(self._adapter, estimate.tensors)
         # The model to serve or evaluate: a moving average of estimates that held no unmixed step of this peer.
         self.mixed_estimate = estimate
         self._base = _drop_tensors(estimate)
@@ -98,12 +107,21 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
     @staticmethod
     @abc.abstractmethod
-    def create_adapter(model: Model) -> ModelAdapter: ...
+    def create_adapter(model: Model, selection: TensorSelection) -> ModelAdapter: ...
 
     @classmethod
-    def get_shared_tensors(cls, model: Model) -> Tensors:
+    def get_shared_tensors(
+        cls, model: Model, *, include: Collection[str] = (), exclude: Collection[str] = ()
+    ) -> Tensors:
         """Return a copy of the tensors that are averaged: the `model` argument for a peer that you open yourself."""
-        return copy_shared_tensors(cls.create_adapter(model))
+        return copy_shared_tensors(cls.create_adapter(model, TensorSelection(include, exclude)))
+
+    @classmethod
+    def compute_constants(
+        cls, model: Model, *, include: Collection[str] = (), exclude: Collection[str] = ()
+    ) -> dict[str, str]:
+        """Return a digest of each frozen tensor: the `constants` argument for a peer that you open yourself."""
+        return cls.create_adapter(model, TensorSelection(include, exclude)).compute_constants()
 
     @classmethod
     def join(
@@ -116,6 +134,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         seeds: Sequence[str] = (),
         adopt: bool | None = None,
         settings: TrainerSettings | None = None,
+        include: Collection[str] = (),
+        exclude: Collection[str] = (),
         **peer_arguments: Any,
     ) -> Self:
         """Open a `Peer`, which `close` closes, and return its trainer. Joining again resumes.
@@ -123,17 +143,18 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         `weight` is the amount of local data. A new peer with `seeds` adopts the swarm's model unless `adopt` is False.
         `peer_arguments`, such as `listen`, are passed to `Peer`.
         """
-        peer = Peer(
-            data_directory,
+        adapter = cls.create_adapter(model, TensorSelection(include, exclude))
+        peer = _open_peer(
+            adapter,
+            data_directory=data_directory,
             credentials=credentials,
-            model=cls.get_shared_tensors(model),
             weight=weight,
             seeds=seeds,
             adopt=bool(seeds) if adopt is None else adopt,
             **peer_arguments,
         )
         try:
-            trainer = cls(peer, model, settings)
+            trainer = cls(peer, model, settings, include=include, exclude=exclude)
         except BaseException:
             peer.close()
             raise
@@ -142,6 +163,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
     def step(self) -> None:
         """Call after each optimizer step. It may change the model in place, so not between forward and backward."""
+        self._check_process()
         self.step_count += 1
         if self.step_count - self._cycle_step_count >= self.settings.steps_per_update:
             self._run_update_cycle()
@@ -153,6 +175,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
         False means that the peer is unavailable, and the next call retries, or that the progress was stale.
         """
+        self._check_process()
         with self._tolerate_unavailable_peer():
             self._refresh_status()
             is_saved = self._submit_progress()
@@ -164,7 +187,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
     def close(self) -> None:
         """Close the peer if `join` opened it. Progress since the last update is not submitted."""
-        if self._owns_peer:
+        if self._owns_peer and not self._is_forked():
             self.peer.close()
 
     def __enter__(self) -> Self:
@@ -173,10 +196,21 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
         """Synchronize, unless an exception may have interrupted an optimizer step, then close."""
         try:
-            if exception_type is None:
+            if exception_type is None and not self._is_forked():
                 self.synchronize()
         finally:
             self.close()
+
+    def _is_forked(self) -> bool:
+        return os.getpid() != self._process_id
+
+    def _check_process(self) -> None:
+        # A forked child has no peer thread to answer it, and through a `Client` it would repeat its parent's progress.
+        if self._is_forked():
+            raise PeerStateError(
+                f"the trainer belongs to process {self._process_id}, and cannot be used in the forked process "
+                f"{os.getpid()}; create it in the process that trains"
+            )
 
     def _catch_up(self) -> None:
         """Give a resumed peer a few rounds to reach the swarm, so that the first steps start from a current model."""
@@ -272,6 +306,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
     def _submit_progress(self) -> bool:
         """Return False if the progress was discarded as outdated."""
+        self._local_model.check_model()
         # Both show that a partner is reachable; a peer learns that it is stale from one.
         if self._needs_rebase and (self._status.is_stale or not self._is_cut_off()) and self._rebase():
             return False
@@ -412,8 +447,20 @@ class Trainer(BaseTrainer[MutableMapping[str, Array]]):
     """Trains a dict of NumPy arrays with the swarm. Call `step()` after each local step."""
 
     @staticmethod
-    def create_adapter(model: MutableMapping[str, Array]) -> ModelAdapter:
-        return NumpyAdapter(model)
+    def create_adapter(model: MutableMapping[str, Array], selection: TensorSelection) -> ModelAdapter:
+        return NumpyAdapter(model, selection)
+
+
+def _open_peer(adapter: ModelAdapter, **arguments: Any) -> Peer:
+    """Open a peer with the model's plain names, unless its data directory or its swarm has the wrappers' prefixes."""
+    try:
+        return Peer(model=copy_shared_tensors(adapter), **arguments)
+    except InvalidInputError:
+        # Version 0.1 kept the prefixes, and a swarm's tensor names never change.
+        if prefixed_adapter := adapter.create_prefixed_adapter():
+            with contextlib.suppress(InvalidInputError):
+                return Peer(model=copy_shared_tensors(prefixed_adapter), **arguments)
+        raise
 
 
 def _create_update_id() -> str:

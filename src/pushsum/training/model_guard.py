@@ -1,0 +1,49 @@
+"""Checks that everything a model trains is in its peer, at the join and for as long as training runs.
+
+A swarm's tensors are fixed, so training any other tensor would make the peers' models differ without a sign.
+"""
+
+from pushsum.arrays import Tensors
+from pushsum.errors import InvalidInputError
+from pushsum.training.adapters import ModelAdapter, TensorRole, list_shared_names
+from pushsum.training.selection import format_names
+
+
+class ModelGuard:
+    def __init__(self, adapter: ModelAdapter, estimate: Tensors) -> None:
+        """Raise InvalidInputError unless the model matches the peer's `estimate`."""
+        self._adapter = adapter
+        self._shapes = {name: values.shape for name, values in estimate.items()}
+        self.check_structure()
+        self._check_joined(list_shared_names(adapter))
+        self._constants = adapter.compute_constants()
+
+    def check_structure(self) -> None:
+        """Raise InvalidInputError if a parameter was unfrozen, added, untied, removed or resized."""
+        roles = self._adapter.get_roles()
+        if unknown_names := self._shapes.keys() - roles.keys():
+            raise InvalidInputError(f"the peer has tensors that the model lacks: {format_names(unknown_names)}")
+        self._check_joined([name for name, role in roles.items() if role is TensorRole.PARAMETER])
+        for name, peer_shape in self._shapes.items():
+            if (shape := self._adapter.get_shape(name)) != peer_shape:
+                raise InvalidInputError(f"tensor {name!r} has shape {shape} in the model but {peer_shape} in the peer")
+
+    def check_constants(self) -> None:
+        """Raise InvalidInputError if a frozen tensor has changed, as when it is unfrozen only during each step."""
+        if not self._constants:
+            return
+        digests = self._adapter.compute_constants()
+        if changed_names := [name for name, digest in self._constants.items() if digests.get(name) != digest]:
+            raise InvalidInputError(
+                f"tensors that were frozen at the join have been changed or unfrozen: {format_names(changed_names)}; "
+                "list them in include to average them, or in exclude to keep them on this peer"
+            )
+
+    def _check_joined(self, names: list[str]) -> None:
+        joined_keys = {self._adapter.get_storage_key(name) for name in self._shapes}
+        if missing_names := [name for name in names if self._adapter.get_storage_key(name) not in joined_keys]:
+            raise InvalidInputError(
+                f"the model has trainable tensors that the peer lacks: {format_names(missing_names)}; "
+                "a swarm's tensors are fixed at the join, so list them in exclude to keep them on this peer, "
+                "or start a swarm that has them, with include if they are frozen at first"
+            )

@@ -1,0 +1,139 @@
+"""The adapter for a `torch.nn.Module`: which entries of its state dict are averaged, frozen or local."""
+
+from typing import Self
+
+import numpy as np
+import torch
+
+from pushsum.arrays import Array
+from pushsum.errors import InvalidInputError
+from pushsum.tensors.schema import MAX_MAGNITUDE
+from pushsum.training.adapters import ModelAdapter, TensorRole, create_unsupported_error, get_buffer_role
+from pushsum.training.selection import TensorSelection
+from pushsum.training.torch_names import map_plain_names
+from pushsum.training.torch_tensors import compute_digest, describe_unsupported, is_dense, read_values, write_values
+
+
+class TorchAdapter(ModelAdapter):
+    """Writes are in place, so optimizers keep their references and their state."""
+
+    def __init__(self, module: torch.nn.Module, selection: TensorSelection, *, keeps_prefixes: bool = False) -> None:
+        check_module("model", module)
+        self.module = module
+        self._selection = selection
+        self._keeps_prefixes = keeps_prefixes
+        self._scan_module()
+        selection.check_patterns(self.plain_names.values())
+
+    def create_prefixed_adapter(self) -> Self | None:
+        return type(self)(self.module, self._selection, keeps_prefixes=True) if self._has_prefixes else None
+
+    def get_roles(self) -> dict[str, TensorRole]:
+        self._scan_module()
+        roles = dict.fromkeys(self.plain_names, TensorRole.LOCAL)
+        return roles | {name: self._get_role(name) for name in self._list_selected_names() if name in self._paths}
+
+    def compute_constants(self) -> dict[str, str]:
+        roles = self.get_roles()
+        shared_keys = {self.get_storage_key(name) for name, role in roles.items() if role is not TensorRole.LOCAL}
+        return {
+            self.plain_names[name]: compute_digest(value)
+            for name in self._list_selected_names()
+            if _is_frozen(value := self._get_value(name)) and self.get_storage_key(name) not in shared_keys
+        }
+
+    def get_storage_key(self, name: str) -> object:
+        tensor = self._get_value(name)
+        if not isinstance(tensor, torch.Tensor) or not is_dense(tensor):
+            return id(tensor)
+        return tensor.device, tensor.data_ptr(), tensor.shape, tensor.stride()
+
+    def get_shape(self, name: str) -> tuple[int, ...]:
+        return tuple(self._get_tensor(name).shape)
+
+    def read_tensor(self, name: str) -> Array:
+        return read_values(self._get_tensor(name))
+
+    def write_tensor(self, name: str, values: Array) -> None:
+        write_values(self._get_tensor(name), values)
+
+    def _scan_module(self) -> None:
+        module = self.module
+        state = module.state_dict(keep_vars=True)
+        # The base class's methods, because wrappers override them to return names that are not attribute paths.
+        parameters = dict(torch.nn.Module.named_parameters(module))
+        registered = parameters | dict(torch.nn.Module.named_buffers(module))
+        paths_by_id = {id(tensor): path for path, tensor in registered.items()}
+        paths = {}
+        for key, value in state.items():
+            # A state dict hook may copy a tensor or rename it.
+            if isinstance(tensor := _resolve_path(module, key), torch.Tensor) and (
+                tensor is value or id(value) not in paths_by_id
+            ):
+                paths[key] = key
+            elif id(value) in paths_by_id:
+                paths[key] = paths_by_id[id(value)]
+        listed_ids = {id(_resolve_path(module, path)) for path in paths.values()}
+        self._unlisted_paths = {
+            path for path, tensor in parameters.items() if tensor.requires_grad and id(tensor) not in listed_ids
+        }
+        paths |= {path: path for path in sorted(self._unlisted_paths)}
+        keys = map_plain_names(module, [*state, *paths])
+        names = {key: key if self._keeps_prefixes else plain_name for plain_name, key in keys.items()}
+        self._has_prefixes = any(plain_name != key for plain_name, key in keys.items())
+        # For each name that the peer uses, the name without wrapper prefixes.
+        self.plain_names = {names[key]: plain_name for plain_name, key in keys.items()}
+        self._paths = {name: paths[key] for key, name in names.items() if key in paths}
+        # Entries that `state_dict` computes, such as extra state and packed weights. They cannot be written in place.
+        self._computed_values = {name: state[key] for key, name in names.items() if key not in paths}
+
+    def _list_selected_names(self) -> list[str]:
+        """Return the names of the tensors that are not excluded under any of their names."""
+        names = self.plain_names
+        excluded_keys = {self.get_storage_key(name) for name in names if self._selection.is_excluded(names[name])}
+        return [name for name in names if self.get_storage_key(name) not in excluded_keys]
+
+    def _get_role(self, name: str) -> TensorRole:
+        tensor, plain_name = self._get_tensor(name), self.plain_names[name]
+        reason = describe_unsupported(tensor)
+        if isinstance(tensor, torch.nn.Parameter):
+            if not tensor.requires_grad and not self._selection.is_included(plain_name):
+                return TensorRole.LOCAL
+            if reason or self._paths[name] in self._unlisted_paths:
+                raise create_unsupported_error(plain_name, reason or "it is trainable, but state_dict() omits it")
+            return TensorRole.PARAMETER
+        if reason and isinstance(tensor, torch.nn.UninitializedBuffer):
+            raise create_unsupported_error(plain_name, reason)
+        # A buffer with infinite or nearly infinite entries is a constant attention mask, which cannot be averaged.
+        if reason or (np.abs(read_values(tensor)) > MAX_MAGNITUDE).any():
+            return TensorRole.LOCAL
+        return get_buffer_role(name)
+
+    def _get_value(self, name: str) -> object:
+        # Looked up on every access, because `module.to()` and `self.buffer = ...` replace buffers.
+        return _resolve_path(self.module, self._paths[name]) if name in self._paths else self._computed_values.get(name)
+
+    def _get_tensor(self, name: str) -> torch.Tensor:
+        if not isinstance(tensor := self._get_value(name), torch.Tensor):
+            raise InvalidInputError(f"the model's {name!r} must be a tensor, got {type(tensor).__name__}")
+        return tensor
+
+
+def check_module(argument: str, module: object) -> None:
+    if not isinstance(module, torch.nn.Module):
+        raise InvalidInputError(f"{argument} must be a torch.nn.Module, got {type(module).__name__}")
+
+
+def _resolve_path(owner: object, path: str) -> object:
+    for attribute in path.split("."):
+        owner = getattr(owner, attribute, None)
+    return owner
+
+
+def _is_frozen(value: object) -> bool:
+    """Return whether `value` holds weights that are not trained. A buffer may be per-peer state, so it never does."""
+    if isinstance(value, tuple):
+        return any(map(_is_frozen, value))
+    if isinstance(value, torch.nn.Parameter):
+        return not value.requires_grad and not isinstance(value, torch.nn.UninitializedParameter)
+    return isinstance(value, torch.Tensor) and value.is_quantized

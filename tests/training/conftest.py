@@ -1,0 +1,36 @@
+import contextlib
+import itertools
+
+import pytest
+
+import pushsum
+
+
+@pytest.fixture
+def join_trainer(tmp_path, swarm):
+    """Return a function that joins a model to one swarm, and returns its trainer, which is closed after the test."""
+    indexes = itertools.count()
+
+    def join_model(model, *, trainer_class=None, seed=None, **arguments):
+        defaults = {
+            "data_directory": tmp_path / f"peer-{next(indexes)}",
+            "credentials": swarm.enroll_device(),
+            "weight": 1.0,
+            "listen": "127.0.0.1:0",
+            "seeds": [seed.peer.address] if seed else [],
+        }
+        trainer = (trainer_class or pushsum.TorchTrainer).join(model=model, **defaults | arguments)
+        return stack.enter_context(contextlib.closing(trainer))
+
+    with contextlib.ExitStack() as stack:
+        yield join_model
+
+
+@pytest.fixture
+def process_group(monkeypatch):
+    """Make this process the only rank of the default process group."""
+    distributed = pytest.importorskip("torch.distributed")
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    distributed.init_process_group("gloo", store=distributed.HashStore(), rank=0, world_size=1)
+    yield
+    distributed.destroy_process_group()
