@@ -1,3 +1,5 @@
+import unicodedata
+
 import numpy as np
 import pytest
 
@@ -37,6 +39,11 @@ def test_unreadable_files_are_named(tmp_path, content, message):
     (tmp_path / "notes.txt").write_bytes(content)
     with pytest.raises(InvalidInputError, match=f"notes.txt: .*{message}"):
         corpus.read_document(tmp_path / "notes.txt")
+
+
+@pytest.mark.parametrize("text", ["नमस्ते दुनिया", "আমি বাংলায় গাই", "வணக்கம் உலகம்", "كَتَبَ الوَلَدُ", "क्\u200cष क्\u200dष"])
+def test_combining_marks_stay_inside_their_words(text):
+    assert corpus.tokenize_text(text) == unicodedata.normalize("NFKC", text).split()
 
 
 def test_an_oversized_file_is_refused_unread(tmp_path):

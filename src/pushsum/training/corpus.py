@@ -1,6 +1,8 @@
 """Per-peer token sequences for next-word training, from text files or from a synthetic language."""
 
+import functools
 import re
+import sys
 import unicodedata
 from collections import Counter
 from collections.abc import Sequence
@@ -16,8 +18,6 @@ from pushsum.training.next_word import create_examples
 MIN_TOKEN_COUNT = 50
 MAX_FILE_SIZE_BYTES = 20_000_000
 HELD_OUT_INTERVAL = 10
-# A word with its inner apostrophes, or one punctuation mark. Scripts without spaces get one token per character.
-_TOKEN_PATTERN = re.compile(r"[\u3040-\u30ff\u3400-\u9fff]|\w+(?:'\w+)*|[^\w\s]")
 _PUNCTUATION_TABLE = str.maketrans("\u2018\u2019\u201c\u201d\u2013\u2014", "''\"\"--", "\ufeff\u200b\x1a")
 
 
@@ -42,8 +42,17 @@ def split_dataset(sequences: Sequence[Array], context_length: int, max_held_out_
     return Dataset(training_sets, held_out[:max_held_out_count])
 
 
+@functools.cache
+def _compile_token_pattern() -> re.Pattern[str]:
+    """Match a word with its inner apostrophes, one punctuation mark, or one character of a script without spaces."""
+    # `\w` omits combining marks and the two zero-width joiners, which Indic and Arabic words contain.
+    marks = "".join(chr(code) for code in range(sys.maxunicode) if unicodedata.category(chr(code))[0] == "M")
+    word = rf"\w[\w\u200c\u200d{marks}]*"
+    return re.compile(rf"[\u3040-\u30ff\u3400-\u9fff]|{word}(?:'{word})*|[^\w\s]")
+
+
 def tokenize_text(text: str) -> list[str]:
-    return _TOKEN_PATTERN.findall(unicodedata.normalize("NFKC", text).translate(_PUNCTUATION_TABLE).lower())
+    return _compile_token_pattern().findall(unicodedata.normalize("NFKC", text).translate(_PUNCTUATION_TABLE).lower())
 
 
 def encode_documents(documents: Sequence[Sequence[str]], vocabulary_size: int) -> list[Array]:
