@@ -25,8 +25,9 @@ import torch.multiprocessing
 from hivemind.compression import Float16Compression
 
 from pushsum.testing.benchmark.config import ERROR_THRESHOLD, BenchmarkConfig
-from pushsum.testing.benchmark.machine import describe_machine, measure_pss_bytes
+from pushsum.testing.benchmark.machine import describe_machine
 from pushsum.testing.benchmark.runner import run_benchmark
+from pushsum.testing.scenarios.monitor import measure_pss_bytes
 from pushsum.testing.workloads import create_workload
 
 # Several of these default to on, and would probe the gateway or contact public relays.
@@ -173,7 +174,7 @@ def measure_hivemind(workload):
             "duration_s": duration_s,
             "mean_bytes_sent": byte_count / peer_count,
             "cpu_s_per_peer": cpu_s / peer_count,
-            "pss_bytes_per_peer": measure_pss_bytes(process.pid for process in swarm.list_processes()) / peer_count,
+            "pss_bytes_per_peer": measure_pss_bytes({process.pid for process in swarm.list_processes()}) / peer_count,
             "drift_without_fault": compute_distance(swarm.compute_average(), target),
         }
         return figures | measure_hivemind_kill(swarm)
@@ -199,16 +200,18 @@ def measure_hivemind_kill(swarm):
 
 def measure_pushsum(config):
     result = run_benchmark(config)
-    convergence, swarm = result.figures["convergence"], result.figures["swarm"]
+    if result.failures:
+        return {"is_correct": False, "failures": result.failures}
+    convergence = result.figures["convergence"]
     return {
-        "is_correct": not result.failures,
+        "is_correct": True,
         "error": convergence["error"],
         "rounds": convergence["rounds"],
         "duration_s": convergence["rounds"] * config.round_period_s,
         "mean_bytes_sent": convergence["mean_bytes_sent"],
-        "cpu_s_per_peer": convergence["cpu_ms_per_peer_round"] * convergence["rounds"] / 1e3,
-        "pss_bytes_per_peer": swarm["pss_bytes_per_peer"],
-        "drift": swarm["drift"],
+        "cpu_s_per_peer": convergence["cpu_s_per_peer"],
+        "pss_bytes_per_peer": convergence["pss_bytes_per_peer"],
+        "drift": result.figures["faults_kill"]["drift"],
     }
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,15 +11,14 @@ import pytest
 from click.testing import CliRunner
 
 from pushsum.cli.main import main
-from pushsum.cluster import Cluster
 from pushsum.errors import StorageError
-from pushsum.settings import SwarmSettings
 from pushsum.testing.benchmark.config import BenchmarkConfig
-from pushsum.testing.benchmark.convergence import sample_errors
-from pushsum.testing.benchmark.probes import Usage, start_updates, stop_updates
+from pushsum.testing.benchmark.figures import RunRecords
 from pushsum.testing.benchmark.runner import RunResult, summarize_runs
-from pushsum.testing.benchmark.swarm import BenchmarkSwarm, WrongAnswerError
-from pushsum.testing.benchmark.usage import UsageInterval
+from pushsum.testing.oracle import history
+from pushsum.testing.scenarios.context import RunContext
+from pushsum.testing.scenarios.definition import Scenario
+from pushsum.testing.scenarios.in_process_load import submit_updates
 from pushsum.testing.workloads import create_workload
 
 SMALL_RUN = "bench --peers 4 --parameters 2000 --round-period 0.1 --link unlimited --warmup-rounds 1 --phase-rounds 4"
@@ -29,30 +29,44 @@ def run_bench(directory, arguments):
 
 
 @pytest.mark.parametrize(
-    ("arguments", "phases"),
+    ("arguments", "positive_figures"),
     [
-        ("--phase load --phase idle --churn-per-hour 45", {"churn", "load", "idle"}),
-        ("--phase faults --phase throughput --dial-only-fraction 0.25", {"faults", "throughput"}),
+        ("--peers-per-process 2", {"convergence": "bytes_per_parameter"}),
+        ("--churn-per-hour 45", {"convergence": "rounds"}),
+        ("--peers 3 --churn-per-hour 360", {"convergence": "replaced_peer_count"}),
+        (
+            "--phase faults --dial-only-fraction 0.25",
+            {"convergence": "rounds", "faults_kill": "recovery_s", "faults_pause": "rounds"},
+        ),
+        ("--no-convergence --phase load --phase idle", {"load": "recovery_s", "idle": "peak_rss_bytes"}),
+        (
+            "--no-convergence --phase tracking --phase throughput",
+            {"tracking": "median_error", "throughput": "updates_per_s"},
+        ),
+        (
+            "--no-convergence --phase outage",
+            {"outage_kill": "worst_publish_gap_rounds", "outage_pause": "worst_publish_gap_rounds"},
+        ),
+        ("--no-convergence --phase suspend", {"suspend": "max_duration_s", "suspend_after_update": "max_duration_s"}),
     ],
 )
-def test_phases_reach_the_average_of_receipts(tmp_path, arguments, phases):
+def test_phases_reach_the_average_of_receipts(tmp_path, arguments, positive_figures):
     result = run_bench(tmp_path, f"--json --set staleness_limit_rounds=50 {arguments}")
     assert result.exit_code == 0, result.output
     report = json.loads(result.stdout)
-    figures = report["runs"][0]["figures"]
-    assert figures.keys() == {"swarm", "convergence"} | phases
     assert report["is_correct"] and report["config"]["settings"] == {"staleness_limit_rounds": 50}
-    assert 0 < figures["convergence"]["error"] <= 1e-3
-    assert figures["convergence"]["pushes_per_peer"] > 1 and figures["convergence"]["bytes_per_parameter"] > 1
-    assert figures["swarm"]["weight_error"] == 0 and figures["swarm"]["drift"] <= 1e-12
-    assert figures["swarm"]["process_count"] == 4
+    assert report["runs"][0]["figures"].keys() == positive_figures.keys()
+    for phase, figures in report["runs"][0]["figures"].items():
+        assert figures[positive_figures[phase]] > 0
+        assert 0 < figures["error"] <= 1e-3
+        assert figures["weight_error"] == 0 and figures["drift"] <= 1e-12
     assert not list(tmp_path.iterdir())
 
 
 def test_run_that_does_not_converge_fails(tmp_path):
     result = run_bench(tmp_path, "--max-rounds 1 --repeats 2 --slow-fraction 1 --link phone")
     assert result.exit_code == 1
-    assert "seed 0: convergence.error" in result.stdout and "seed 1: convergence.error" in result.stdout
+    assert all(f"seed {seed}: phase convergence: convergence:" in result.stdout for seed in (0, 1))
 
 
 @pytest.mark.parametrize(
@@ -65,6 +79,7 @@ def test_run_that_does_not_converge_fails(tmp_path):
         ("--peers 0", "peer_count"),
         ("--parameters 100000000000", "parameter_count must be at most"),
         ("--peers 2 --phase faults", "at least 3 peers"),
+        ("--no-convergence", "needs a --phase"),
     ],
 )
 def test_bad_flags_are_refused(tmp_path, arguments, message):
@@ -72,48 +87,13 @@ def test_bad_flags_are_refused(tmp_path, arguments, message):
     assert result.exit_code != 0 and message in result.stderr
 
 
-def test_checks_notice_an_update_that_was_never_saved(tmp_path):
-    workload = create_workload("mixed-scales", 1, 200_000, 0)
-    with Cluster(tmp_path) as cluster:
-        swarm = BenchmarkSwarm(BenchmarkConfig(peer_count=1), workload, cluster)
-        swarm.start_peers()
-        update_index = swarm.prepare_updates()
-        (sample,) = sample_errors(swarm, [0]).values()
-        with pytest.raises(WrongAnswerError):
-            swarm.verify_receipts(update_index)
-    model, update = workload.get_model(0), workload.create_update(0)
-    distances = np.array([np.linalg.norm(update[name]) for name in model])
-    norms = np.array([np.linalg.norm(model[name] + update[name]) for name in model])
-    expected_error = np.linalg.norm(distances) / np.linalg.norm(norms)
-    assert sample.error == pytest.approx(expected_error, rel=1e-4)
-    assert sample.worst_tensor_error == pytest.approx(max(distances / norms), rel=1e-4)
-    assert swarm.target.measure_drift([cluster.get_data_directory(0)]) == pytest.approx(expected_error, rel=1e-4)
+def test_a_failed_in_process_update_fails_the_probe():
+    async def submit_update(delta, update_id):
+        raise StorageError("the disk is full")
 
-
-def test_churn_waits_when_every_peer_is_being_replaced(tmp_path):
-    config = BenchmarkConfig(peer_count=3, parameter_count=10, round_period_s=1e-3, churn_per_hour=360)
-    with Cluster(tmp_path, round_period_s=0.1) as cluster:
-        swarm = BenchmarkSwarm(config, create_workload("reference", 3, 10, 0), cluster)
-        swarm.start_peers()
-        assert swarm.run_churn(2) == 6
-        assert sorted(swarm.indexes) == cluster.get_running_indexes() and len(swarm.indexes) == 3
-
-
-def test_a_failed_background_update_fails_the_phase():
-    async def run_updates():
-        has_failed = asyncio.Event()
-
-        async def submit_update(delta, update_id):
-            has_failed.set()
-            raise StorageError("the disk is full")
-
-        driver = SimpleNamespace(settings=SwarmSettings(), submit_update=submit_update)
-        await start_updates(driver, 0, create_workload("reference", 1, 10, 0), 0, 1)
-        await has_failed.wait()
-        await stop_updates(driver, 0)
-
+    driver, workload = SimpleNamespace(submit_update=submit_update), create_workload("reference", 1, 10, 0)
     with pytest.raises(StorageError, match="the disk is full"):
-        asyncio.run(run_updates())
+        asyncio.run(submit_updates(driver, 0, workload, time.time(), 1000, 1))
 
 
 def test_summary_skips_runs_that_did_not_measure_a_figure():
@@ -124,16 +104,36 @@ def test_summary_skips_runs_that_did_not_measure_a_figure():
 
 
 def test_link_scales_with_the_model_and_the_round():
-    phone = BenchmarkConfig(parameter_count=5_000_000, round_period_s=10).create_shaping(is_slow=False)
-    assert (phone.bandwidth_bits_per_s, phone.delay_s, phone.slowdown) == (20e6, 0.025, 1)
-    small = BenchmarkConfig(parameter_count=100_000, round_period_s=1).create_shaping(is_slow=True)
-    assert (small.bandwidth_bits_per_s, small.delay_s, small.slowdown) == pytest.approx((4e6, 0.0025, 10))
+    phone = BenchmarkConfig(parameter_count=5_000_000, round_period_s=10).create_peer_groups()[0]
+    assert (phone.bandwidth_bits_per_s, phone.delay_s) == (20e6, 0.025)
+    small = BenchmarkConfig(parameter_count=100_000, round_period_s=1).create_peer_groups()[0]
+    assert (small.bandwidth_bits_per_s, small.delay_s) == pytest.approx((4e6, 0.0025))
 
 
-def test_cpu_time_of_a_shared_process_counts_once():
-    def read_usage(cpu_s, byte_count):
-        return {index: Usage({"bytes_sent": byte_count}, False, 7, cpu_s, 0) for index in range(3)}
+def test_cpu_time_of_a_shared_process_counts_once(monkeypatch):
+    monkeypatch.setattr("psutil.Process", lambda pid: SimpleNamespace(cpu_times=lambda: (1.5, 0.5)))
+    cluster = SimpleNamespace(get_pid=lambda index: 7)
+    context = RunContext(None, None, SimpleNamespace(bounds=(0, 1)), cluster, None, None)
+    assert [context.read_cpu_increase_ms(index) for index in range(3)] == [2000, 0, 0]
 
-    interval = UsageInterval(read_usage(1.0, 100), read_usage(3.0, 500), round_count=4)
-    assert interval.compute_cpu_s() == 2.0
-    assert interval.compute_mean_per_round("bytes_sent") == 100
+
+def test_publish_gap_is_the_longest_wait_of_a_healthy_peer():
+    def create_action(time_s, action, state):
+        return history.ActionPerformed(time_s=time_s, event_index=0, action=action, states={2: state})
+
+    completion_times_s = {0: range(12), 1: [0, 1, 2, 3, 7, 8, 9, 10, 11], 2: [0, 1]}
+    samples = [
+        history.Sampled.model_construct(
+            time_s=time_s, peer=peer, estimate=np.zeros(1), counters={"rounds_completed": 1}
+        )
+        for peer, times_s in completion_times_s.items()
+        for time_s in times_s
+    ]
+    records = [*samples, create_action(2, "kill", "stopped"), create_action(10, "restart", "running")]
+    run = RunRecords(Scenario(peer_count=3, swarm={"round_period_s": 1}), None, records)
+    assert run.summarize_publish_gaps() == {
+        "median_publish_gap_rounds": 2.5,
+        "worst_publish_gap_rounds": 4,
+        "outage_rounds": 8,
+    }
+    assert run.summarize_costs(3, 7)["rounds_completed_per_round"] == (1 + 1 / 4) / 2

@@ -2,6 +2,7 @@
 
 import ast
 import dataclasses
+import gzip
 import math
 from pathlib import Path
 
@@ -12,11 +13,11 @@ from pushsum.errors import InvalidInputError
 from pushsum.protocol.audit import compute_audit
 from pushsum.testing.oracle import accounting, history
 from pushsum.testing.oracle.checker import check_summaries
+from pushsum.testing.oracle.disks import decode_report
 from pushsum.testing.oracle.history import Amount
-from pushsum.testing.oracle.ledger_reports import decode_report
-from pushsum.testing.oracle.summary import summarize_history
+from pushsum.testing.oracle.summary import MAX_SUMMARY_SIZE_BYTES, read_summary, summarize_history
 from pushsum.testing.scenarios.definition import Checks, Scenario
-from pushsum.testing.scenarios.runner import Machine, run_scenario
+from pushsum.testing.scenarios.runner import run_scenario
 
 SCENARIO = Scenario(
     peer_count=4,
@@ -33,7 +34,7 @@ SCENARIO = Scenario(
 @pytest.fixture(scope="module")
 def history_path(tmp_path_factory):
     directory = tmp_path_factory.mktemp("run")
-    run_scenario(SCENARIO, directory / "peers", directory / "history.jsonl", Machine())
+    run_scenario(SCENARIO, directory)
     return directory / "history.jsonl"
 
 
@@ -105,7 +106,7 @@ def test_agreement_on_a_wrong_value_is_caught(records, find_broken_promises):
 
 def test_late_divergence_is_caught(records, find_broken_promises):
     sample = select_records(records, history.Sampled)[-1]
-    records.insert(-1, sample.model_copy(update={"sample_index": 100, "estimate": sample.estimate + 1}))
+    records.insert(-1, sample.model_copy(update={"time_s": 20.0, "estimate": sample.estimate + 1}))
     records[-1].time_s = 21.0
     assert find_broken_promises() == {"convergence"}
 
@@ -161,6 +162,25 @@ def test_summary_lists_each_join_once_and_gives_the_same_audit(history_path, rec
     assert compute_audit(reports) == compute_audit(originals)
 
 
+def test_summary_that_inflates_to_3_gb_is_refused(tmp_path):
+    (path := tmp_path / "summary.json.gz").write_bytes(gzip.compress(bytes(10**7)) * 300)
+    with pytest.raises(InvalidInputError, match=f"more than the limit of {MAX_SUMMARY_SIZE_BYTES} bytes"):
+        read_summary(path)
+
+
+def test_negative_departed_weight_is_unbalanced():
+    def create_totals(weight_units):
+        return accounting.DiskTotals(
+            holdings=Amount(mass=np.zeros(1), weight_units=weight_units), staged={}, committed=set()
+        )
+
+    balance = accounting.Balance(
+        contributed=create_totals(2).holdings, live=create_totals(3), lost=create_totals(-1), ambiguous={}
+    )
+    (violation,) = accounting.reconcile_balance(balance, (0, 1)).list_violations()
+    assert "departed weight is negative" in violation
+
+
 def test_unwritable_history_path_is_invalid_input(history_path):
     with pytest.raises(InvalidInputError, match="cannot write the history"):
         history.HistoryWriter(history_path / "history.jsonl")
@@ -201,11 +221,11 @@ def test_clone_keeps_its_weight_only_in_place_of_a_lost_original(
         )
 
     book = accounting.ReceiptBook((0, 1))
-    book.add_join(history.Joined(peer=0, weight=1.0, model=np.ones(1)))
-    book.add_copy(history.DiskCopied(time_s=0, source_peer=0, disk=create_disk(1, 2**64)))
+    book.add_record(history.Joined(peer=0, weight=1.0, model=np.ones(1)))
+    book.add_record(history.DiskCopied(time_s=0, source_peer=0, disk=create_disk(1, 2**64)))
     disks = [create_disk(1, clone_units, rollback_count), create_disk(0, 2**64)]
     if is_original_lost:
-        book.add_lost_disk(disks.pop())
+        book.add_record(history.DiskLost(disk=disks.pop()))
     result = accounting.reconcile_balance(book.build_balance(disks), (0, 1))
     assert (result.list_violations() == []) == is_accepted
 
@@ -222,6 +242,6 @@ def test_incomplete_last_line_is_discarded_on_reopening(history_path, records, t
     path = tmp_path / "history.jsonl"
     path.write_bytes(history_path.read_bytes()[:-10])
     writer = history.HistoryWriter(path)
-    writer.append_record(records[-1])
+    writer.append_records(records[-1])
     writer.close()
     assert path.read_bytes() == history_path.read_bytes()

@@ -54,6 +54,11 @@ def test_bom_and_crlf_are_accepted(tmp_path):
         (HEADER + '[[faults]]\naction = "restart"\nat_s = 1\npeers = [1]', "state of peer 1 is 'running'"),
         (HEADER + '[[faults]]\naction = "restore"\nat_s = 1\npeers = [1]', "peer 1 has no backup"),
         (HEADER + '[[faults]]\naction = "kill"\ninterval_s = 1e-9', "limit of 200000 events"),
+        (HEADER + "[load]\ntracking = true\nupdate_period_s = 1", "either tracking or update_period_s"),
+        (HEADER + "[load]\ntracking = true\n[checks]\nsample_period_rounds = 2", "sample_period_rounds = 1"),
+        (HEADER + "[load]\nin_process = true", "in_process needs update_period_s"),
+        (HEADER + "[load]\nin_process = true\nupdate_period_s = 1\n[churn]\nfraction_per_hour = 1", "nor churn"),
+        (HEADER + '[[faults]]\naction = "leave"\nat_s = 1\nduring_transfer = true', "during_transfer applies to"),
         (HEADER + 'peers_per_process = 2\n[[faults]]\naction = "pause"\nat_s = 1', "needs peers_per_process = 1"),
     ],
 )

@@ -87,6 +87,17 @@ def test_broken_promise_gives_exit_code_1(tmp_path):
     assert [name for name, is_kept in verdict["promises_kept"].items() if not is_kept] == ["convergence"]
 
 
+def test_machine_that_starts_late_gets_a_warning(tmp_path):
+    path = tmp_path / "late.toml"
+    path.write_text(
+        "peer_count = 2\nduration_s = 5\n[swarm]\nround_period_s = 0.1\n[load]\nupdate_period_s = 1\n"
+        "[checks]\nconvergence_rounds = 2000"
+    )
+    verdict = read_result(start_command("run", path, "--start-time", time.time() - 10))
+    assert verdict["update_count"] == 0
+    assert verdict["warnings"][0].startswith("machine 0 was ready")
+
+
 def wait_for_receipts(process, history_path, count):
     while process.poll() is None:
         records = history.read_history(history_path) if history_path.exists() else ()

@@ -18,8 +18,9 @@ def test_values_depend_only_on_seed_and_peer(name, parameter_count):
     assert first.create_update(3).keys() == first.get_model(3).keys()
     assert np.array_equal(update, flatten_tensors(second.create_update(3)))
     assert first.get_weight(3) == second.get_weight(3) > 0
-    for different in (other.create_update(3), first.create_update(5), first.create_update(3, 1)):
+    for different in (other.create_update(3), first.create_update(3, 1)):
         assert not np.array_equal(update, flatten_tensors(different))
+    assert np.array_equal(update, flatten_tensors(first.create_update(5))) == (name == "equal-small")
 
 
 @pytest.mark.parametrize("peer_count", [10, 11])

@@ -2,7 +2,6 @@
 
 import dataclasses
 import functools
-import signal
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -11,6 +10,7 @@ import click
 
 from pushsum.cli.options import parse_assignments
 from pushsum.cli.output import format_fields, json_option, print_result
+from pushsum.cli.run import configure_runner_process
 from pushsum.testing.benchmark.config import LINKS, OPTIONAL_PHASES, BenchmarkConfig
 from pushsum.testing.benchmark.machine import describe_machine
 from pushsum.testing.benchmark.runner import run_benchmark, summarize_runs
@@ -43,22 +43,17 @@ def _add_config_option(flag: str, field_name: str, description: str, **options: 
 )
 @_add_config_option("--peers-per-process", "peers_per_process", "Peers in each process, for over 1,000 peers.")
 @_add_config_option("--warmup-rounds", "warmup_rounds", "Rounds between the last join and the first update.")
-@_add_config_option("--phase-rounds", "phase_rounds", "Rounds observed in the churn, throughput, load and idle phases.")
+@_add_config_option("--phase-rounds", "phase_rounds", "Rounds that a phase observes.")
 @_add_config_option("--max-rounds", "max_rounds", "Rounds after which a swarm that has not converged fails.")
 @_add_config_option(
     "--phase",
     "phases",
-    "A phase to run after convergence; repeatable.",
+    "A further phase, on a fresh swarm; repeatable.",
     multiple=True,
     type=click.Choice(OPTIONAL_PHASES),
 )
-@click.option(
-    "--set",
-    "settings",
-    multiple=True,
-    metavar="NAME=VALUE",
-    help="A swarm setting; repeatable.",
-)
+@_add_config_option("--convergence/--no-convergence", "has_convergence_phase", "Run the convergence phase.")
+@click.option("--set", "settings", multiple=True, metavar="NAME=VALUE", help="A swarm setting; repeatable.")
 @click.option("--repeats", default=1, type=click.IntRange(min=1), help="Number of runs, each on a fresh swarm.")
 @click.option(
     "--directory",
@@ -73,8 +68,7 @@ def command(repeats: int, directory: Path | None, settings: tuple[str, ...], **o
     The exit code is 1 if a check fails.
     """
     config = BenchmarkConfig(settings=parse_assignments(settings), **options)
-    # Unwinding deletes the data directories, which can take tens of gigabytes.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    configure_runner_process()
     results = [
         run_benchmark(
             dataclasses.replace(config, seed=config.seed + repeat_index),

@@ -9,6 +9,7 @@ import click
 from pushsum.cli.output import json_option, print_result
 from pushsum.testing.oracle.checker import check_summaries
 from pushsum.testing.oracle.summary import MachineSummary, read_summary
+from pushsum.testing.reports.timeline import Timeline
 
 
 def _check_report_path(_context: click.Context, _parameter: click.Parameter, path: Path | None) -> Path | None:
@@ -40,10 +41,14 @@ def report_verdict(summaries: Sequence[MachineSummary], report_path: Path | None
     """Print the verdict, write the report if asked to, and exit with code 1 if a promise was broken."""
     verdict, timeline = check_summaries(summaries)
     print_result(verdict)
-    if report_path:
+    save_report(report_path, f"pushsum run: {verdict.name}", dataclasses.asdict(verdict), timeline)
+    if not verdict.passed:
+        raise SystemExit(1)
+
+
+def save_report(path: Path | None, title: str, fields: dict[str, object], timeline: Timeline) -> None:
+    if path:
         # Importing matplotlib takes about a second.
         from pushsum.testing.reports.html import write_report
 
-        write_report(report_path, f"pushsum run: {verdict.name}", dataclasses.asdict(verdict), timeline)
-    if not verdict.passed:
-        raise SystemExit(1)
+        write_report(path, title, fields, timeline)

@@ -1,18 +1,18 @@
 """`pushsum demo`."""
 
 import dataclasses
-import logging
 import math
-import signal
 from pathlib import Path
 
 import click
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 
+from pushsum.cli.check import save_report
 from pushsum.cli.output import json_option, print_result
+from pushsum.cli.run import configure_runner_process
 from pushsum.errors import InvalidInputError
-from pushsum.testing.demo import ERROR_THRESHOLD, VOCABULARY_SIZE, Demo, DemoResult, Sample
+from pushsum.testing.demo import VOCABULARY_SIZE, DemoResult, Sample, run_demo
 from pushsum.training import corpus, next_word
 
 DEFAULT_PEER_COUNT = 12
@@ -58,20 +58,14 @@ def command(
         raise InvalidInputError(f"--report: the directory {report_path.parent} does not exist")
     console = Console(stderr=True, markup=False, highlight=False)
     dataset = _load_dataset(text_directory, peer_count, seed, console)
-    # The demo kills peers on purpose, so the trainers' warnings about them are expected.
-    logging.getLogger("pushsum.training").setLevel(logging.ERROR)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    configure_runner_process()
     with _ProgressDisplay(console, len(dataset.training_sets)) as display:
-        demo = Demo(dataset, rounds, seed, display.show_sample)
-        result = demo.run()
+        result, timeline = run_demo(dataset, rounds, seed, display.show_sample)
     print_result(result, _format_result(result))
     if report_path:
-        # Imported here because matplotlib takes a second to load.
-        from pushsum.testing.reports.html import write_report
-
-        write_report(report_path, "pushsum demo", dataclasses.asdict(result), demo.timeline)
+        save_report(report_path, "pushsum demo", dataclasses.asdict(result), timeline)
         console.print(f"Wrote {report_path}")
-    if not (result.is_converged and result.is_balanced):
+    if result.violations or not result.is_converged:
         raise SystemExit(1)
 
 
@@ -114,7 +108,7 @@ class _ProgressDisplay(Progress):
 
 
 def _format_result(result: DemoResult) -> str:
-    outcome = "converged in" if result.is_converged else f"NOT within {ERROR_THRESHOLD:.0e} after"
+    outcome = "converged in" if result.is_converged else "NOT converged after"
     return (
         f"{result.peer_count} peers saved {result.update_count} updates and survived {result.kill_count} kills "
         f"in {result.duration_s:.0f} s.\n"
@@ -125,4 +119,4 @@ def _format_result(result: DemoResult) -> str:
         f"Weight ledger   joined {result.joined_weight:.10g} = live {result.live_weight:.10g} "
         f"+ departed {result.departed_weight:.10g}, error {result.weight_error:g}"
         f"{'' if result.is_balanced else ' (MISMATCH)'}"
-    )
+    ) + "".join(f"\nViolation       {violation}" for violation in result.violations)

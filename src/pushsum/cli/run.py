@@ -14,7 +14,7 @@ import click
 from pushsum.cli.check import report_option, report_verdict
 from pushsum.cli.output import json_option, print_result
 from pushsum.errors import InvalidInputError
-from pushsum.testing.oracle.summary import summarize_history, write_summary
+from pushsum.testing.oracle.summary import write_summary
 from pushsum.testing.scenarios.definition import load_scenario
 from pushsum.testing.scenarios.runner import Machine, run_scenario
 from pushsum.testing.scenarios.schedule import assign_device_options, build_schedule
@@ -90,18 +90,22 @@ def command(
     machine = Machine(machine_index, machine_count, swarm_directory, host, base_port, seeds, start_time)
     logging.basicConfig(format="%(message)s")
     logging.getLogger("pushsum.testing.scenarios").setLevel(logging.INFO)
-    # The trainer warns about every injected kill.
-    logging.getLogger("pushsum.training").setLevel(logging.ERROR)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    # Every client is a thread, and each system call would wait out the default 5 ms behind a busy one.
-    sys.setswitchinterval(2e-4)
+    configure_runner_process()
     with contextlib.ExitStack() as stack:
         directory = output_directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="pushsum-run-")))
-        history_path, summary_path = directory / "history.jsonl", directory / "summary.json.gz"
-        run_scenario(scenario, data_directory or directory / "peers", history_path, machine, abandon=abandon)
-        summary = summarize_history(history_path)
-        write_summary(summary_path, summary)
+        summary = run_scenario(scenario, directory, machine, data_directory=data_directory, abandon=abandon)
+        write_summary(summary_path := directory / "summary.json.gz", summary)
     if machine_count == 1:
         report_verdict([summary], report_path)
     else:
-        print_result({"summary_path": summary_path, "peer_count": summary.running_peer_count})
+        print_result({"summary_path": summary_path, "peer_count": len(summary.running_peers)})
+
+
+def configure_runner_process() -> None:
+    """Set the process-wide state that every command which runs a scenario needs."""
+    # The trainer warns about every injected kill.
+    logging.getLogger("pushsum.training").setLevel(logging.ERROR)
+    # Unwinding deletes temporary data directories, which can take tens of gigabytes.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # Every client is a thread, and each system call would wait out the default 5 ms behind a busy one.
+    sys.setswitchinterval(2e-4)

@@ -130,6 +130,13 @@ class _SmallAverageWorkload(Workload):
         return np.float32(0.01) * super()._draw_model(rng)
 
 
+class _EqualSmallWorkload(Workload):
+    """Every peer saves the same update of 0.003 times the model, so errors of rounding to nearest do not cancel."""
+
+    def create_update(self, peer_index: int, update_index: int = 0) -> Tensors:
+        return {name: np.float32(0.003) * tensor for name, tensor in super().create_update(0, update_index).items()}
+
+
 _WORKLOADS: dict[str, type[Workload]] = {
     "reference": Workload,
     "zipf-sparse": _ZipfSparseWorkload,
@@ -137,8 +144,11 @@ _WORKLOADS: dict[str, type[Workload]] = {
     "mixed-scales": _MixedScalesWorkload,
     "wide-weights": _WideWeightsWorkload,
     "small-average": _SmallAverageWorkload,
+    "equal-small": _EqualSmallWorkload,
 }
 WORKLOAD_NAMES = tuple(_WORKLOADS)
+# Their updates are independent and normal.
+NORMAL_WORKLOAD_NAMES = ("reference", "mixed-scales", "wide-weights")
 
 
 def create_workload(name: str, peer_count: int, parameter_count: int, seed: int) -> Workload:

@@ -5,12 +5,14 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from pushsum.errors import InvalidInputError
-from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S, Shaping
+from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S
+from pushsum.testing.scenarios.definition import MAX_PEER_COUNT, PeerGroup
+from pushsum.testing.workloads import create_workload
 from pushsum.toml_files import parse_settings
 
 # The error that counts as converged.
 ERROR_THRESHOLD = 1e-3
-OPTIONAL_PHASES = ("throughput", "load", "faults", "idle")
+OPTIONAL_PHASES = ("tracking", "throughput", "load", "faults", "outage", "suspend", "idle")
 LINKS = ("phone", "unlimited")
 SLOWDOWN = 10.0
 # Churn rates refer to the phone's 10 s rounds, whatever the benchmark's period.
@@ -41,11 +43,14 @@ class BenchmarkConfig:
     phase_rounds: int = 20
     max_rounds: int = 300
     phases: tuple[str, ...] = ()
+    has_convergence_phase: bool = True
     # Fields of `SwarmSettings` other than `round_period_s`.
     settings: dict[str, Any] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         ranges = {
+            "peer_count": (1, MAX_PEER_COUNT),
+            "peers_per_process": (1, math.inf),
             "slow_fraction": (0, 1),
             "dial_only_fraction": (0, 1),
             "churn_per_hour": (0, ROUNDS_PER_HOUR),
@@ -60,20 +65,29 @@ class BenchmarkConfig:
             raise InvalidInputError(f"link must be one of {', '.join(LINKS)}, got {self.link!r}")
         if not set(self.phases) <= set(OPTIONAL_PHASES):
             raise InvalidInputError(f"phases must be among {', '.join(OPTIONAL_PHASES)}, got {self.phases!r}")
+        if not self.has_convergence_phase and (self.churn_per_hour or "faults" in self.phases or not self.phases):
+            raise InvalidInputError("--no-convergence needs a --phase, and excludes churn and the faults phase")
+        create_workload(self.workload, self.peer_count, self.parameter_count, self.seed)
         if "round_period_s" in self.settings:
             raise InvalidInputError("set round_period_s with --round-period, not with --set")
         parse_settings(self.settings | {"round_period_s": self.round_period_s}, "swarm settings")
-        if self.peer_count < 3 and (self.churn_per_hour or {"load", "faults"} & set(self.phases)):
-            raise InvalidInputError(f"churn, load and faults need at least 3 peers, got peer_count={self.peer_count}")
-        if self.peers_per_process > 1 and "faults" in self.phases:
-            raise InvalidInputError("the faults phase pauses peers, so peers_per_process must be 1")
+        if self.peer_count < 3 and (self.churn_per_hour or {"load", "faults", "outage", "suspend"} & set(self.phases)):
+            raise InvalidInputError(f"phases that stop peers need at least 3 peers, got peer_count={self.peer_count}")
+        if self.peers_per_process > 1 and {"faults", "outage"} & set(self.phases):
+            raise InvalidInputError("the faults and outage phases pause peers, so peers_per_process must be 1")
 
-    def create_shaping(self, *, is_slow: bool) -> Shaping:
-        """Return a peer's limits. A transfer and a round trip take the same part of a round as on a phone."""
-        slowdown = SLOWDOWN if is_slow else 1.0
-        if self.link == "unlimited":
-            return Shaping(slowdown)
+    def create_peer_groups(self) -> list[PeerGroup]:
+        """Return the devices. A transfer and a round trip take the same part of a round as on a phone."""
         time_scale = self.round_period_s / _PHONE_ROUND_PERIOD_S
-        bandwidth = _PHONE_BANDWIDTH_BITS_PER_S * self.parameter_count / _PHONE_PARAMETER_COUNT / time_scale
-        piece_duration_s = max(DEFAULT_PIECE_DURATION_S, _PIECE_DURATION_ROUNDS * self.round_period_s)
-        return Shaping(slowdown, bandwidth, _PHONE_ROUND_TRIP_S / 2 * time_scale, piece_duration_s)
+        size_scale = self.parameter_count / _PHONE_PARAMETER_COUNT
+        phone_link = PeerGroup(
+            bandwidth_bits_per_s=_PHONE_BANDWIDTH_BITS_PER_S * size_scale / time_scale,
+            delay_s=_PHONE_ROUND_TRIP_S / 2 * time_scale,
+            piece_duration_s=max(DEFAULT_PIECE_DURATION_S, _PIECE_DURATION_ROUNDS * self.round_period_s),
+        )
+        return [
+            phone_link if self.link == "phone" else PeerGroup(),
+            PeerGroup(fraction=self.slow_fraction, slowdown=SLOWDOWN),
+            # The first peer must listen.
+            PeerGroup(fraction=min(self.dial_only_fraction, 1 - 1 / self.peer_count), dial_only=True),
+        ]

@@ -1,11 +1,10 @@
-"""The machine that a run used: its description, its memory use and its limit on synced writes."""
+"""The machine that a run used: its description and its limit on synced writes."""
 
 import contextlib
 import os
 import platform
 import re
 import time
-from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
@@ -28,11 +27,6 @@ def describe_machine() -> dict[str, str | int]:
         "python": platform.python_version(),
         "numpy": np.__version__,
     }
-
-
-def measure_pss_bytes(pids: Iterable[int]) -> int:
-    """Return the processes' total proportional set size, which counts a shared page once."""
-    return sum(map_in_threads(lambda pid: psutil.Process(pid).memory_full_info().pss, set(pids)))
 
 
 def measure_sync_limit(directory: Path, append_size_bytes: int) -> float:

@@ -1,6 +1,6 @@
 """The checker's own bookkeeping: what receipts say exists, against what disks hold.
 
-It imports nothing from `pushsum.protocol`, so that a mistake in the peer's ledger cannot cancel itself here.
+It imports none of the peer's code, so that a mistake in the peer's ledger cannot cancel itself here.
 """
 
 import itertools
@@ -12,7 +12,8 @@ import numpy as np
 
 from pushsum.arrays import Bounds, Float64Array
 from pushsum.results import Receipt
-from pushsum.testing.oracle.history import Amount, Disk, DiskCopied, Joined, Model, UpdateSent
+from pushsum.testing.oracle import history
+from pushsum.testing.oracle.history import Amount, Disk, Model
 from pushsum.testing.oracle.projection import compute_norms
 
 UNITS_PER_WEIGHT = 2**64
@@ -75,6 +76,8 @@ class Reconciliation:
         if self.excess_weight_units:
             excess = self.excess_weight_units / UNITS_PER_WEIGHT
             violations.append(f"the disks' weight differs from the joined weight by {excess:+g}")
+        if self.departed.weight_units < 0:
+            violations.append(f"the departed weight is negative: {self.departed.weight_units / UNITS_PER_WEIGHT:g}")
         if not self.mass_drift <= MASS_TOLERANCE:
             violations.append(f"the disks' mass differs from the receipts by {self.mass_drift:.3g} of its magnitude")
         return violations
@@ -159,21 +162,32 @@ class ReceiptBook:
         self._bounds = bounds
         self._weights: dict[int, float] = {}
         # A client has at most one unacknowledged update per peer.
-        self._unacknowledged: dict[int, UpdateSent] = {}
+        self._unacknowledged: dict[int, history.UpdateSent] = {}
         self._last_receipts: dict[int, Receipt] = {}
         self._last_lost_disks: dict[int, Disk] = {}
         self._undetected_copies: list[_Copy] = []
         self._ambiguous: dict[str, Amount] = {}
 
-    def add_join(self, record: Joined) -> None:
-        self._weights[record.peer] = record.weight
-        units = round(Fraction(record.weight) * UNITS_PER_WEIGHT)
-        self.contributed += Amount(mass=record.weight * record.model, weight_units=units)
+    def add_record(self, record: history.Record) -> None:
+        match record:
+            case history.Joined():
+                self._weights[record.peer] = record.weight
+                units = round(Fraction(record.weight) * UNITS_PER_WEIGHT)
+                self.contributed += Amount(mass=record.weight * record.model, weight_units=units)
+            case history.UpdateSent():
+                self._unacknowledged[record.peer] = record
+            case history.UpdateAcknowledged():
+                self._add_receipt(record.peer, record.receipt)
+            case history.DiskLost():
+                self._add_lost_disk(record.disk)
+            case history.DiskCopied():
+                self._add_copy(record)
 
-    def add_update(self, record: UpdateSent) -> None:
-        self._unacknowledged[record.peer] = record
+    def compute_remainder(self) -> Amount:
+        """Return what the receipts leave for the live disks, ignoring shares in flight with a lost one."""
+        return self.contributed - self.lost.holdings
 
-    def add_receipt(self, peer: int, receipt: Receipt) -> None:
+    def _add_receipt(self, peer: int, receipt: Receipt) -> None:
         """Count the update of a first receipt. A repeated receipt must equal the first."""
         update, last = self._unacknowledged.get(peer), self._last_receipts.get(peer)
         if update is None or update.update_id != receipt.update_id:
@@ -189,7 +203,7 @@ class ReceiptBook:
                 f"peer {peer} saved {receipt.update_id!r} as update {receipt.update_index}, expected {expected_index}"
             )
 
-    def add_lost_disk(self, disk: Disk) -> None:
+    def _add_lost_disk(self, disk: Disk) -> None:
         self._check_disk(disk)
         self._unacknowledged.pop(disk.peer, None)
         self._last_receipts.pop(disk.peer, None)
@@ -200,7 +214,7 @@ class ReceiptBook:
                 copy.peers.remove(disk.peer)
                 copy.must_be_detected = False
 
-    def add_copy(self, record: DiskCopied) -> None:
+    def _add_copy(self, record: history.DiskCopied) -> None:
         self._weights[record.disk.peer] = self._weights[record.source_peer]
         if record.disk.last_receipt:
             self._last_receipts[record.disk.peer] = record.disk.last_receipt
@@ -233,7 +247,7 @@ class ReceiptBook:
         update, receipt = self._unacknowledged.get(disk.peer), disk.last_receipt
         # An update whose acknowledgement was cut off counts if the disk has it.
         if update and receipt and receipt.update_id == update.update_id:
-            self.add_receipt(disk.peer, receipt)
+            self._add_receipt(disk.peer, receipt)
         if receipt != (expected := self._last_receipts.get(disk.peer)):
             self.violations.append(
                 f"the last receipt on the disk of peer {disk.peer} is {receipt}, expected {expected}"

@@ -1,26 +1,30 @@
-"""Holds the summaries of all machines against the five promises."""
+"""Holds the summaries of all machines against the promises."""
 
 import functools
+import math
 import operator
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import get_args
+from typing import TypeVar, get_args
 
 import numpy as np
 
 from pushsum.arrays import Float64Array
 from pushsum.errors import InvalidInputError
 from pushsum.protocol.audit import compute_audit
-from pushsum.testing.oracle import accounting, limits
+from pushsum.testing.oracle import accounting, limits, tracking
 from pushsum.testing.oracle.accounting import UNITS_PER_WEIGHT, Reconciliation
-from pushsum.testing.oracle.ledger_reports import decode_report
+from pushsum.testing.oracle.disks import decode_report
 from pushsum.testing.oracle.projection import compute_norms
-from pushsum.testing.oracle.summary import MachineSummary, Promise
+from pushsum.testing.oracle.summary import MachineSummary, Promise, SampleSummary
 from pushsum.testing.reports.timeline import Timeline
+from pushsum.testing.scenarios.definition import Scenario
 
+T = TypeVar("T")
 MAX_LISTED_VIOLATION_COUNT = 50
+BYTE_COUNTERS = ("bytes_sent", "upload_bytes_sent", "gossip_bytes_sent", "publish_bytes_sent", "disk_bytes_written")
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,9 +51,13 @@ class Verdict:
     weight_error: float
     mass_drift: float
     promises_kept: dict[str, bool]
+    convergence: dict[str, float]
+    tracking: dict[str, float]
+    resources: dict[str, float]
     trends: dict[str, limits.Trend]
     violation_count: int
     violations: list[str]
+    warnings: list[str]
     counters: dict[str, int]
 
 
@@ -60,8 +68,8 @@ class _Point:
     time_s: float
     # For the whole model, then for each tensor.
     errors: Float64Array
-    peer_count: int
-    total_bytes_sent: int
+    counters: Counter[str]
+    bytes_sent_by_peer: Counter[int]
 
 
 def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timeline]:
@@ -74,11 +82,20 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timel
     target = accounting.compute_average(running.compute_total())
     points = _merge_samples(summaries, target)
     quiet_time_s = max(summary.quiet_time_s for summary in summaries)
-    converged = _find_convergence(points, quiet_time_s, scenario.checks.target_error)
+    running_peers = {peer for summary in summaries for peer in summary.running_peers}
+    until_converged = _truncate_at_convergence(points, running_peers, quiet_time_s, scenario.checks.target_error)
+    convergence = _compute_convergence_figures(until_converged, scenario, len(running_peers))
     round_period_s = scenario.settings.round_period_s
-    rounds = None if converged is None else round((converged.time_s - quiet_time_s) / round_period_s, 1)
+    rounds = round((until_converged[-1].time_s - quiet_time_s) / round_period_s, 1) if until_converged else None
+    counters = _sum_counters(summary.counters for summary in summaries)
 
-    violations: list[tuple[str, str]] = [violation for summary in summaries for violation in summary.violations]
+    promises = [name for name in get_args(Promise) if any(name not in each.unchecked_promises for each in summaries)]
+    if scenario.settings.mixing == "pairs" or not counters["rounds_completed"]:
+        # Only a swarm whose groups publish makes these two.
+        promises = [name for name in promises if name not in ("same_model", "current")]
+    violations: list[tuple[str, str]] = [
+        (name, text) for summary in summaries for name, text in summary.violations if name in promises
+    ]
     for text in [*result.list_violations(), *(_check_audit(summaries, result) if scenario.checks.audit else [])]:
         violations.append(("conservation", text))
     if rounds is None or rounds > scenario.checks.convergence_rounds:
@@ -89,20 +106,19 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timel
     trends = limits.compute_trends(maxima, scenario.duration_s)
     violations += [("limit", text) for text in limits.list_violations(trends, scenario.checks)]
 
-    peer_count = points[-1].peer_count
-    bytes_sent = [count for summary in summaries for count in summary.bytes_sent_by_peer]
+    bytes_sent = _sum_counters(point.bytes_sent_by_peer for point in points).values()
     median_bytes_sent = statistics.median(bytes_sent or [0])
     verdict = Verdict(
         name=scenario.name,
         passed=not violations,
-        peer_count=peer_count,
+        peer_count=len(running_peers),
         machine_count=len(summaries),
         parameter_count=scenario.load.parameter_count,
         round_period_s=round_period_s,
         round_count=round(points[-1].time_s / round_period_s),
         update_count=sum(summary.update_count for summary in summaries),
         rounds_to_converge=rounds,
-        bytes_per_peer_to_converge=converged.total_bytes_sent // max(peer_count, 1) if converged else None,
+        bytes_per_peer_to_converge=int(convergence["mean_bytes_sent"]) if convergence else None,
         busiest_over_median_bytes=max(bytes_sent) / median_bytes_sent if median_bytes_sent else None,
         error=float(points[-1].errors[0]),
         tensor_error=float(points[-1].errors[1:].max()),
@@ -114,13 +130,31 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timel
         departed_weight=result.departed.weight_units / UNITS_PER_WEIGHT,
         weight_error=abs(result.excess_weight_units) / UNITS_PER_WEIGHT,
         mass_drift=result.mass_drift,
-        promises_kept={name: all(name != broken for broken, _ in violations) for name in get_args(Promise)},
+        promises_kept={name: all(name != broken for broken, _ in violations) for name in promises},
+        convergence=convergence,
+        tracking=tracking.compute_figures([summary.tracked_rounds for summary in summaries]),
+        resources={
+            name: max((value for (_, other_name), value in maxima.items() if other_name == name), default=math.nan)
+            for name in ("peak_rss_bytes", "pss_bytes_per_peer", "descriptor_count", "disk_bytes")
+        },
         trends=trends,
         violation_count=len(violations),
         violations=[f"{promise}: {text}" for promise, text in violations[:MAX_LISTED_VIOLATION_COUNT]],
-        counters=dict(sorted(sum((Counter(summary.counters) for summary in summaries), Counter()).items())),
+        warnings=[
+            f"machine {summary.machine_index} {text}"
+            for summary in summaries
+            if (text := scenario.describe_late_start(summary.ready_time_s))
+        ],
+        counters=dict(sorted(counters.items())),
     )
     return verdict, _build_timeline(summaries, points, maxima, verdict)
+
+
+def _sum_counters(counters: Iterable[Mapping[T, int]]) -> Counter[T]:
+    total: Counter[T] = Counter()
+    for counter in counters:
+        total.update(counter)
+    return total
 
 
 def _check_completeness(summaries: Sequence[MachineSummary]) -> None:
@@ -150,7 +184,7 @@ def _check_audit(summaries: Sequence[MachineSummary], result: Reconciliation) ->
 
 
 def _bound_errors(summary: MachineSummary, distances: Float64Array, target: Float64Array) -> Float64Array:
-    offsets = compute_norms(summary.reference - target, summary.bounds) if summary.running_peer_count else 0.0
+    offsets = compute_norms(summary.reference - target, summary.bounds) if summary.running_peers else 0.0
     return accounting.divide_norms(distances + offsets, target, summary.bounds)
 
 
@@ -160,35 +194,62 @@ def _bound_final_errors(summaries: Sequence[MachineSummary], target: Float64Arra
 
 def _merge_samples(summaries: Sequence[MachineSummary], target: Float64Array) -> list[_Point]:
     """Return the samples in order. The last one is the final reading of every running peer."""
-    errors: dict[int, list[Float64Array]] = defaultdict(list)
-    peer_counts: Counter[int] = Counter()
-    bytes_sent: Counter[int] = Counter()
+    parts: dict[int, list[tuple[MachineSummary, SampleSummary]]] = defaultdict(list)
     for summary in summaries:
         for index, sample in summary.samples.items():
-            # A machine that ends with no running peer has no reference to measure from.
-            if summary.running_peer_count:
-                errors[index].append(_bound_errors(summary, sample.distances, target))
-            peer_counts[index] += sample.peer_count
-            bytes_sent[index] += sample.bytes_sent
-    points, total_bytes_sent = [], 0
-    for index in sorted(peer_counts):
-        total_bytes_sent += bytes_sent[index]
-        if errors[index]:
-            time_s = index * summaries[0].scenario.sample_period_s
-            points.append(_Point(time_s, np.max(errors[index], axis=0), peer_counts[index], total_bytes_sent))
+            parts[index].append((summary, sample))
+    points = []
+    for _, pairs in sorted(parts.items()):
+        # A machine that ends with no running peer has no reference to measure from.
+        errors = [
+            _bound_errors(summary, sample.distances, target) for summary, sample in pairs if summary.running_peers
+        ]
+        point = _Point(
+            max(sample.time_s for _, sample in pairs),
+            np.max([np.zeros(len(summaries[0].bounds)), *errors], axis=0),
+            _sum_counters(sample.counters for _, sample in pairs),
+            _sum_counters(sample.bytes_sent_by_peer for _, sample in pairs),
+        )
+        points.append(point)
     end_time_s = max(summary.end_time_s for summary in summaries)
-    peer_count = sum(summary.running_peer_count for summary in summaries)
-    return [*points, _Point(end_time_s, _bound_final_errors(summaries, target), peer_count, total_bytes_sent)]
+    final_peers = Counter({peer: 0 for summary in summaries for peer in summary.running_peers})
+    return [*points, _Point(end_time_s, _bound_final_errors(summaries, target), Counter(), final_peers)]
 
 
-def _find_convergence(points: Sequence[_Point], quiet_time_s: float, target_error: float) -> _Point | None:
-    """Return the first point from which every tensor of every sampled peer stays within `target_error`."""
-    converged = None
-    for point in reversed(points):
-        if point.time_s < quiet_time_s or not point.errors.max() <= target_error:
-            break
-        converged = point
-    return converged
+def _truncate_at_convergence(
+    points: list[_Point], peers: set[int], quiet_time_s: float, target_error: float
+) -> list[_Point]:
+    """Return the points until each of `peers` was read after the last error above `target_error`, or none."""
+    failures = (
+        i for i, point in enumerate(points) if point.time_s < quiet_time_s or not point.errors.max() <= target_error
+    )
+    for index in range(max(failures, default=-1) + 1, len(points)):
+        if not (peers := peers - points[index].bytes_sent_by_peer.keys()):
+            return points[: index + 1]
+    return []
+
+
+def _compute_convergence_figures(points: list[_Point], scenario: Scenario, peer_count: int) -> dict[str, float]:
+    """Return the costs from `load.start_s` to the last of `points`. Means are per peer."""
+    if not (points and peer_count):
+        return {}
+    start_s, round_period_s = scenario.load.start_s, scenario.settings.round_period_s
+    counters = _sum_counters(point.counters for point in points)
+    byte_counts = _sum_counters(point.bytes_sent_by_peer for point in points).values()
+    median_byte_count = statistics.median(byte_counts)
+    failure_times_s = [point.time_s for point in points if point.errors.max() > scenario.checks.target_error]
+    return {
+        "rounds": (points[-1].time_s - start_s) / round_period_s,
+        # The most by which `rounds` can overstate the time of convergence.
+        "detection_rounds": (points[-1].time_s - max([start_s, *failure_times_s])) / round_period_s,
+        **{f"mean_{name}": counters[name] / peer_count for name in BYTE_COUNTERS},
+        "bytes_per_parameter": counters["bytes_sent"] / peer_count / scenario.load.parameter_count,
+        "median_bytes_sent": median_byte_count,
+        "max_bytes_sent": max(byte_counts),
+        "busiest_over_median": max(byte_counts) / (median_byte_count or math.nan),
+        "cpu_s_per_peer": counters["cpu_ms"] / 1e3 / peer_count,
+        "busy_cores": counters["cpu_ms"] / 1e3 / (points[-1].time_s - start_s or math.nan),
+    }
 
 
 def _merge_measurements(summaries: Sequence[MachineSummary]) -> limits.Measurements:
@@ -204,14 +265,15 @@ def _merge_measurements(summaries: Sequence[MachineSummary]) -> limits.Measureme
 def _build_timeline(
     summaries: Sequence[MachineSummary], points: Sequence[_Point], maxima: limits.Measurements, verdict: Verdict
 ) -> Timeline:
-    timeline = Timeline()
+    timeline, total_bytes_sent = Timeline(), 0
     for point in points:
+        total_bytes_sent += point.counters["bytes_sent"]
         timeline.add_sample(
             point.time_s,
             error=point.errors[0],
             tensor_error=point.errors[1:].max(),
-            peer_count=point.peer_count,
-            bytes_sent=point.total_bytes_sent,
+            peer_count=len(point.bytes_sent_by_peer),
+            bytes_sent=total_bytes_sent,
         )
     for summary in summaries:
         timeline.events += summary.events

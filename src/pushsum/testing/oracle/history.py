@@ -59,6 +59,7 @@ class Disk(Model):
     committed: list[str]
     last_receipt: Receipt | None
     rollback_count: int
+    has_left: bool = False
     # Serialized input to the audit under test. The checker's own totals do not use it.
     ledger_report: bytes = b""
 
@@ -76,6 +77,8 @@ class ClockStarted(Model):
 
     kind: Literal["clock_started"] = "clock_started"
     unix_time: float
+    # When the machine's initial peers had joined.
+    ready_time_s: float
 
 
 class Joined(Model):
@@ -99,6 +102,7 @@ class UpdateAcknowledged(Model):
     time_s: float
     peer: int
     receipt: Receipt
+    latency_s: float = 0.0
 
 
 class StaleUpdateProbed(Model):
@@ -109,16 +113,18 @@ class StaleUpdateProbed(Model):
 
 class Sampled(Model):
     kind: Literal["sampled"] = "sampled"
-    # Samples are due at multiples of the sample period. This is the last multiple before the reply.
-    sample_index: int
+    time_s: float
     peer: int
     estimate: Vector
     is_current: bool
     rounds_since_mix: float
     # Whether another running peer was reachable.
     has_partner: bool
-    # Counter growth since the peer's previous sample.
+    # A lower bound on the time for which the injected faults have kept the peer from mixing.
+    isolated_s: float = 0.0
+    # Counter growth since the peer's previous sample, with its process's CPU time as `cpu_ms`.
     counters: dict[str, int]
+    latencies_s: dict[str, float]
 
 
 class Measured(Model):
@@ -138,6 +144,9 @@ class ActionPerformed(Model):
     # The resulting state of each peer that the action named.
     states: dict[int, PeerState]
     timed_out: bool = False
+    duration_s: float = 0.0
+    # What the peer sent during a suspend or a leave.
+    bytes_sent: int = 0
 
 
 class PeerFailed(Model):
@@ -210,12 +219,12 @@ class HistoryWriter:
         self._file.seek(0)
         self._file.truncate(sum(len(line) for line in self._file if line.endswith(b"\n")))
 
-    def append_record(self, record: Record) -> None:
-        line = record.model_dump_json().encode() + b"\n"
+    def append_records(self, *records: Record) -> None:
+        lines = [record.model_dump_json().encode() + b"\n" for record in records]
         with self._lock:
-            self._file.write(line)
+            self._file.write(b"".join(lines))
             self._file.flush()
-        if not isinstance(record, Sampled | Measured):
+        if not all(isinstance(record, Sampled | Measured) for record in records):
             os.fsync(self._file.fileno())
 
     def close(self) -> None:

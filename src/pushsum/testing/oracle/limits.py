@@ -1,6 +1,6 @@
 """Checks a run's resource use and held-out loss against the scenario's `max_values` and `max_growth`.
 
-The five promises say nothing about either: a peer that leaks memory, or whose training diverges, keeps them all.
+The promises say nothing about either: a peer that leaks memory, or whose training diverges, keeps them all.
 """
 
 import statistics

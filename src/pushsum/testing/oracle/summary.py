@@ -5,6 +5,7 @@ peers finally hold. The checker adds the distance from the reference to the targ
 On one machine the reference is the target, and they are exact.
 """
 
+import dataclasses
 import gzip
 import zlib
 from collections import Counter, defaultdict
@@ -16,20 +17,26 @@ import pydantic
 
 from pushsum.arrays import Bounds, Float64Array
 from pushsum.errors import InvalidInputError
-from pushsum.testing.oracle import accounting, history
+from pushsum.testing.oracle import accounting, history, magnification, tracking
 from pushsum.testing.oracle.accounting import Balance, DiskTotals
+from pushsum.testing.oracle.disks import decode_report, encode_report
 from pushsum.testing.oracle.history import Model, Vector, read_history
-from pushsum.testing.oracle.ledger_reports import remove_repeated_joins
 from pushsum.testing.scenarios.definition import Scenario, describe_validation_error
+from pushsum.testing.workloads import NORMAL_WORKLOAD_NAMES
 
-Promise = Literal["conservation", "saved", "convergence", "staleness", "progress"]
+Promise = Literal["conservation", "saved", "convergence", "staleness", "progress", "same_model", "current"]
+# After decompression. A peer adds about 10 kB.
+MAX_SUMMARY_SIZE_BYTES = 256 * 2**20
 
 
 class SampleSummary(Model):
     # The result of `compute_worst_distances` over the sampled peers.
     distances: Vector
-    peer_count: int = 0
-    bytes_sent: int = 0
+    # The time of the last reply.
+    time_s: float
+    # Counter growth since the previous sample: the sum, and `bytes_sent` for every sampled peer.
+    counters: Counter[str]
+    bytes_sent_by_peer: Counter[int]
 
 
 class MachineSummary(Model):
@@ -39,36 +46,51 @@ class MachineSummary(Model):
     bounds: Bounds
     balance: Balance
     running: DiskTotals
-    running_peer_count: int
+    running_peers: list[int]
     ledger_reports: list[bytes]
     reference: Vector
     final_distances: Vector
     samples: dict[int, SampleSummary]
+    tracked_rounds: list[tracking.TrackedRound]
+    ready_time_s: float
     # The time of the last update or action.
     quiet_time_s: float
     end_time_s: float
     update_count: int
     counters: dict[str, int]
-    bytes_sent_by_peer: list[int]
+    # The promises that the workload or the machine count gives no way to check.
+    unchecked_promises: list[Promise]
     violations: list[tuple[Promise, str]]
     events: list[tuple[float, str]]
     measurements: list[history.Measured]
 
 
 def summarize_history(path: Path) -> MachineSummary:
-    """Return the summary of a finished history. It reads the file twice, and keeps no estimate in memory."""
+    """Return the summary of a finished history. It reads the file repeatedly, and never holds it in memory."""
     started, final = None, None
+    joins: dict[int, history.Joined] = {}
+    first_updates: list[history.UpdateSent] = []
     for record in read_history(path):
-        if isinstance(record, history.RunStarted):
-            started = record
-        elif isinstance(record, history.Inspected) and record.purpose == "final":
-            final = record
+        match record:
+            case history.RunStarted():
+                started = record
+            case history.Joined():
+                joins.setdefault(record.peer, record)
+            case history.UpdateSent() if len(first_updates) < magnification.MAX_UPDATE_COUNT:
+                first_updates.append(record)
+            case history.Inspected(purpose="final"):
+                final = record
     if started is None or final is None:
         raise InvalidInputError(f"{path} is the history of an unfinished run; repeat `pushsum run` to resume it")
-    summarizer = _Summarizer(started, final)
+    check = None
+    is_normal = started.scenario.load.workload in NORMAL_WORKLOAD_NAMES
+    if is_normal and first_updates and started.bounds[-1] >= magnification.MIN_PROJECTION_LENGTH:
+        check = magnification.MagnificationCheck(joins, first_updates, started.bounds)
+    summarizer = _Summarizer(started, final, check)
     for record in read_history(path):
         summarizer.add_record(record)
-    return summarizer.build_summary()
+    is_tracking = started.scenario.load.tracking
+    return summarizer.build_summary(tracking.summarize_rounds(started, read_history(path)) if is_tracking else [])
 
 
 def write_summary(path: Path, summary: MachineSummary) -> None:
@@ -80,23 +102,42 @@ def write_summary(path: Path, summary: MachineSummary) -> None:
 
 def read_summary(path: Path) -> MachineSummary:
     try:
-        return MachineSummary.model_validate_json(gzip.decompress(path.read_bytes()))
+        with gzip.open(path) as file:
+            content = file.read(MAX_SUMMARY_SIZE_BYTES + 1)
+        if len(content) > MAX_SUMMARY_SIZE_BYTES:
+            raise InvalidInputError(f"{path} decompresses to more than the limit of {MAX_SUMMARY_SIZE_BYTES} bytes")
+        return MachineSummary.model_validate_json(content)
     except (OSError, EOFError, zlib.error) as error:
         raise InvalidInputError(f"cannot read {path} as a summary of `pushsum run`: {error}") from error
     except pydantic.ValidationError as error:
         raise InvalidInputError(f"{path} is not a valid summary: {describe_validation_error(error)}") from error
 
 
+def _remove_repeated_joins(disks: list[history.Disk]) -> list[bytes]:
+    """Keep each join record only in the first report that lists it, which halves a summary. The audit unites them."""
+    known_joins: dict[str, int] = {}
+    reports = []
+    for report in (decode_report(disk.ledger_report) for disk in disks):
+        joins = {peer_id: weight for peer_id, weight in report.joins.items() if known_joins.get(peer_id) != weight}
+        known_joins |= joins
+        reports.append(encode_report(dataclasses.replace(report, joins=joins)))
+    return reports
+
+
 class _Summarizer:
-    def __init__(self, started: history.RunStarted, final: history.Inspected) -> None:
-        self._started, self._final = started, final
+    def __init__(
+        self, started: history.RunStarted, final: history.Inspected, check: magnification.MagnificationCheck | None
+    ) -> None:
+        self._started, self._final, self._magnification_check = started, final, check
         self._scenario, self._bounds = started.scenario, started.bounds
         self._book = accounting.ReceiptBook(self._bounds)
         self._running = self._sum_group(final, final.running_peers)
         self._reference = accounting.compute_average(self._running.compute_total())
         self._samples: dict[int, SampleSummary] = {}
         self._counters: Counter[str] = Counter()
-        self._bytes_sent: Counter[int] = Counter()
+        # An update counts more in the target while less weight remains, and a joiner can adopt that target.
+        self._min_weight_units = self._running.compute_total().weight_units
+        self._ready_time_s = 0.0
         # Consecutive samples in which a peer had a partner but was not current.
         self._stalled_sample_counts: dict[int, int] = defaultdict(int)
         self._quiet_time_s = self._scenario.duration_s
@@ -106,18 +147,13 @@ class _Summarizer:
         self._measurements: list[history.Measured] = []
 
     def add_record(self, record: history.Record) -> None:
+        self._book.add_record(record)
         match record:
-            case history.Joined():
-                self._book.add_join(record)
-            case history.UpdateSent():
-                self._book.add_update(record)
+            case history.ClockStarted():
+                self._ready_time_s = record.ready_time_s
             case history.UpdateAcknowledged():
-                self._book.add_receipt(record.peer, record.receipt)
                 self._quiet_time_s = max(self._quiet_time_s, record.time_s)
-            case history.DiskLost():
-                self._book.add_lost_disk(record.disk)
             case history.DiskCopied():
-                self._book.add_copy(record)
                 self._has_copies = True
             case history.Sampled():
                 self._add_sample(record)
@@ -128,33 +164,36 @@ class _Summarizer:
             case history.Inspected() if record.purpose != "final":
                 self._check_inspection(record)
             case history.PeerFailed():
-                text = f"at {record.time_s:.1f} s, peer {record.peer} {record.description}"
-                self._violations.append(("progress", text))
+                self._add_violation("progress", record, record.description)
             case history.StaleUpdateProbed():
                 self._counters["stale_updates_refused"] += record.was_refused
                 if not record.was_refused:
                     self._violations.append(("staleness", f"peer {record.peer} saved an update with a stale base"))
 
-    def build_summary(self) -> MachineSummary:
+    def build_summary(self, tracked_rounds: list[tracking.TrackedRound]) -> MachineSummary:
         final = self._final
         balance = self._book.build_balance(final.disks)
         self._counters["rollbacks"] = sum(disk.rollback_count for disk in final.disks)
+        is_checked: dict[Promise, bool] = {
+            "same_model": self._magnification_check is not None,
+            "current": self._started.machine_count == 1,
+        }
         return MachineSummary(
             **{name: getattr(self._started, name) for name in ("scenario", "machine_index", "machine_count", "bounds")},
             balance=balance,
             running=self._running,
-            running_peer_count=len(final.running_peers),
-            ledger_reports=remove_repeated_joins(
-                disk.ledger_report for disk in final.disks if self._scenario.checks.audit
-            ),
+            running_peers=final.running_peers,
+            ledger_reports=_remove_repeated_joins(final.disks) if self._scenario.checks.audit else [],
             reference=self._reference,
             final_distances=accounting.compute_worst_distances(final.estimates.values(), self._reference, self._bounds),
             samples=self._samples,
+            tracked_rounds=tracked_rounds,
+            ready_time_s=self._ready_time_s,
             quiet_time_s=self._quiet_time_s,
             end_time_s=final.time_s,
             update_count=self._book.update_count,
             counters=self._counters,
-            bytes_sent_by_peer=list(self._bytes_sent.values()),
+            unchecked_promises=[name for name in is_checked if not is_checked[name]],
             violations=[*self._violations, *(("saved", text) for text in self._book.violations)],
             events=self._events,
             measurements=self._measurements,
@@ -165,40 +204,59 @@ class _Summarizer:
         return accounting.sum_disks([disk for disk in inspection.disks if disk.peer in members], self._bounds)
 
     def _add_sample(self, record: history.Sampled) -> None:
-        time_s = record.sample_index * self._scenario.sample_period_s
-        sample = self._samples.setdefault(record.sample_index, SampleSummary(distances=np.zeros(len(self._bounds))))
-        distances = accounting.compute_worst_distances([record.estimate], self._get_reference(time_s), self._bounds)
+        distances = accounting.compute_worst_distances(
+            [record.estimate], self._get_reference(record.time_s), self._bounds
+        )
+        sample = self._samples.setdefault(
+            int(record.time_s // self._scenario.sample_period_s),
+            SampleSummary(distances=distances, time_s=record.time_s, counters=Counter(), bytes_sent_by_peer=Counter()),
+        )
         sample.distances = np.maximum(sample.distances, distances)
-        sample.peer_count += 1
-        if time_s > self._scenario.load.start_s:
-            self._counters.update(record.counters)
-            self._bytes_sent[record.peer] += record.counters.get("bytes_sent", 0)
-            sample.bytes_sent += record.counters.get("bytes_sent", 0)
-        self._check_liveness(record, time_s)
+        sample.time_s = max(sample.time_s, record.time_s)
+        counters = record.counters if record.time_s >= self._scenario.load.start_s else {}
+        self._counters.update(counters)
+        sample.counters.update(counters)
+        sample.bytes_sent_by_peer[record.peer] += counters.get("bytes_sent", 0)
+        self._check_progress(record)
+        self._min_weight_units = min(self._min_weight_units, self._book.compute_remainder().weight_units)
+        if record.is_current:
+            self._check_current_estimate(record)
 
     def _get_reference(self, time_s: float) -> Float64Array:
         # While updates arrive, only a history with every receipt knows the target of the moment.
         if self._started.machine_count == 1 and time_s < self._scenario.duration_s:
-            return accounting.compute_average(self._book.contributed - self._book.lost.holdings)
+            return accounting.compute_average(self._book.compute_remainder())
         return self._reference
 
-    def _check_liveness(self, record: history.Sampled, time_s: float) -> None:
-        limit_rounds = self._scenario.settings.staleness_limit_rounds
-        prefix = f"at {time_s:.1f} s, peer {record.peer}"
-        if record.is_current and record.rounds_since_mix > limit_rounds + 1:
-            text = f"{prefix} reported a current estimate after {record.rounds_since_mix:.0f} rounds without mixing"
-            self._violations.append(("staleness", text))
+    def _add_violation(self, promise: Promise, record: history.Sampled | history.PeerFailed, text: str) -> None:
+        self._violations.append((promise, f"at {record.time_s:.1f} s, peer {record.peer} {text}"))
+
+    def _check_current_estimate(self, record: history.Sampled) -> None:
+        settings, prefix = self._scenario.settings, "reported a current estimate after"
+        if record.rounds_since_mix > settings.staleness_limit_rounds + 1:
+            self._add_violation("staleness", record, f"{prefix} {record.rounds_since_mix:.0f} rounds without mixing")
+        isolated_rounds = record.isolated_s / settings.round_period_s
+        # One more round, for the messages that were in flight when the isolation began.
+        if self._started.machine_count == 1 and isolated_rounds > settings.staleness_limit_rounds + 2:
+            self._add_violation("current", record, f"{prefix} {isolated_rounds:.0f} rounds with no reachable peer")
+        # The debt of an old copy is exempt from the promise.
+        if self._magnification_check and self._min_weight_units > 0 and not self._has_copies:
+            total_weight = self._min_weight_units / accounting.UNITS_PER_WEIGHT
+            if text := self._magnification_check.describe_violation(record.estimate, total_weight):
+                self._add_violation("same_model", record, text)
+
+    def _check_progress(self, record: history.Sampled) -> None:
         is_stalled = record.has_partner and not record.is_current
         count = self._stalled_sample_counts[record.peer] = (self._stalled_sample_counts[record.peer] + 1) * is_stalled
         checks = self._scenario.checks
         if count == int(checks.convergence_rounds / checks.sample_period_rounds) + 1:
-            text = f"{prefix} had been out of date for {checks.convergence_rounds} rounds with a partner in reach"
-            self._violations.append(("progress", text))
+            text = f"had been out of date for {checks.convergence_rounds} rounds with a partner in reach"
+            self._add_violation("progress", record, text)
 
     def _add_measurement(self, record: history.Measured) -> None:
         self._measurements.append(record)
         # An old copy unbalances the ledger until it is detected.
-        if record.series.get("audit_mismatch_count") and not self._has_copies:
+        if record.series.get("is_unbalanced") and not self._has_copies:
             self._violations.append(("conservation", f"at {record.time_s:.1f} s, the audit did not balance"))
 
     def _add_action(self, record: history.ActionPerformed) -> None:

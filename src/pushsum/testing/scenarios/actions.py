@@ -2,70 +2,83 @@
 
 import contextlib
 import shutil
+import time
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 from pushsum.arrays import Float64Array
-from pushsum.cluster import Cluster
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError, PushsumError
 from pushsum.testing.oracle import history
-from pushsum.testing.oracle.disks import has_left, read_disk
+from pushsum.testing.oracle.disks import read_disk
+from pushsum.testing.scenarios.context import RunContext
 from pushsum.testing.scenarios.schedule import Event, PeerState
-from pushsum.testing.scenarios.session import PeerSession, RunContext
-from pushsum.threads import map_in_threads
+from pushsum.testing.scenarios.session import PeerSession
+from pushsum.threads import count_usable_cores, map_in_threads
 
 T = TypeVar("T")
 # These pause peers or change the network, so no other action may run beside them.
 EXCLUSIVE_ACTIONS = frozenset({"inspect", "expect_convergence", "restore"})
 _HANDOVER_TIMEOUT_ROUNDS = 40
 # Each thread may hold a few copies of the model.
-THREAD_COUNT = 4
+THREAD_COUNT = max(4, count_usable_cores())
+_TRANSFER_TIMEOUT_ROUNDS = 2
+# Half of a phone link's round trip, so a poll sees every byte that the other end acknowledges.
+_POLL_PERIOD_ROUNDS = 1 / 400
+_MIN_POLL_PERIOD_S = 0.002
 
 
 class ActionPerformer:
     """Actions on different peers may run concurrently, except for `EXCLUSIVE_ACTIONS`."""
 
-    def __init__(
-        self, cluster: Cluster, context: RunContext, sessions: dict[int, PeerSession], options: list[dict[str, Any]]
-    ) -> None:
-        self._cluster = cluster
+    def __init__(self, context: RunContext, sessions: dict[int, PeerSession]) -> None:
+        self._cluster = context.cluster
+        self._connectivity = context.connectivity
         self._context = context
         self._sessions = sessions
-        self._options = options
-        self._isolated: frozenset[int] = frozenset()
+        self._round_period_s = context.scenario.settings.round_period_s
+        self._poll_period_s = max(_MIN_POLL_PERIOD_S, _POLL_PERIOD_ROUNDS * self._round_period_s)
 
     def perform_event(self, event_index: int | None, event: Event) -> None:
         sessions = [self._sessions[index] for index in event.peers]
-        timed_out = False
+        if event.during_transfer and sessions[0].state == "running":
+            self._wait_for_transfer(sessions[0])
+        timed_out, bytes_sent, start_s = False, 0, self._context.get_time_s()
         if event.action in ("partition", "heal"):
-            self._isolated = frozenset(event.peers)
-            self._cluster.partition(event.peers)
+            # Any two peers may be connected until all have applied the change.
+            self._connectivity.isolated_indexes = frozenset()
+            with self._connectivity.track_action(()):
+                self._cluster.partition(event.peers)
+            self._connectivity.isolated_indexes = frozenset(event.peers)
         elif event.action == "inspect" or event.action == "expect_convergence":
             self._inspect_disks(event.action)
         else:
             self.check_process(sessions[0])
-            try:
-                self._perform_peer_action(event, sessions[0])
-            except PeerTimeoutError:
-                timed_out = True
-            except PushsumError as error:
-                sessions[0].record_failure(f"failed to {event.action}: {type(error).__name__}: {error}")
+            with self._connectivity.track_action(event.peers):
+                try:
+                    bytes_sent = self._perform_peer_action(event, sessions[0])
+                except PeerTimeoutError:
+                    timed_out = True
+                except PushsumError as error:
+                    sessions[0].record_failure(f"failed to {event.action}: {type(error).__name__}: {error}")
         record = history.ActionPerformed(
             time_s=self._context.get_time_s(),
             event_index=event_index,
             action=event.action,
             states={session.index: session.state for session in sessions},
             timed_out=timed_out,
+            duration_s=self._context.get_time_s() - start_s,
+            bytes_sent=bytes_sent,
         )
-        self._context.writer.append_record(record)
+        self._context.append_records(record)
 
     def join_peer(self, session: PeerSession) -> None:
         context, index = self._context, session.index
         self._start_peer(index, adopt=context.scenario.adopt and context.get_time_s() > 0)
         model = self._cluster.get_client(index).get_join_receipt().adopted_tensors or context.workload.get_model(index)
         weight, projected = context.workload.get_weight(index), context.projection.project_tensors(model)
-        context.writer.append_record(history.Joined(peer=index, weight=weight, model=projected))
+        context.append_records(history.Joined(peer=index, weight=weight, model=projected))
         session.mark_started()
 
     def check_process(self, session: PeerSession) -> None:
@@ -74,16 +87,6 @@ class ActionPerformer:
             session.set_state("stopped")
             lines = self._cluster.get_log_path(session.index).read_text(errors="replace").splitlines()
             session.record_failure(f"had exited by itself; its log ends with {lines[-3:]}")
-
-    def has_partner(self, index: int) -> bool:
-        is_isolated = index in self._isolated
-        return any(
-            other.state == "running"
-            and other.index != index
-            and (other.index in self._isolated) == is_isolated
-            and not (self._options[index].get("dial_only") and self._options[other.index].get("dial_only"))
-            for other in self._sessions.values()
-        )
 
     def finish_run(self) -> None:
         """Read every estimate, kill every peer, and record the final inspection."""
@@ -98,17 +101,18 @@ class ActionPerformer:
     def abandon_run(self) -> None:
         """Record every disk as lost, for a machine that will not return."""
         for session in self._list_sessions("running", "paused", "stopped", "left"):
-            self._context.writer.append_record(history.DiskLost(disk=self._read_disk(session.index)))
+            self._context.append_records(history.DiskLost(disk=self._read_disk(session.index)))
             session.set_state("destroyed")
         time_s = min(self._context.get_time_s(), self._context.scenario.duration_s)
-        self._context.writer.append_record(
+        self._context.append_records(
             history.ActionPerformed(
                 time_s=time_s, event_index=None, action="destroy", states=dict.fromkeys(self._sessions, "destroyed")
             )
         )
         self._record_inspection("final", time_s, {})
 
-    def _perform_peer_action(self, event: Event, session: PeerSession) -> None:
+    def _perform_peer_action(self, event: Event, session: PeerSession) -> int:
+        """Return the bytes that a handover sent, or else 0."""
         index = session.index
         match event.action:
             case "join" if session.state == "absent":
@@ -124,9 +128,9 @@ class ActionPerformer:
                 self._cluster.resume_peer(index)
                 session.set_state("running")
             case "suspend" if session.state == "running":
-                self._hand_over(session, self._cluster.suspend_peer, "stopped")
+                return self._hand_over(session, self._cluster.suspend_peer, "stopped")
             case "leave" if session.state == "running":
-                self._hand_over(session, self._cluster.leave_peer, "left")
+                return self._hand_over(session, self._cluster.leave_peer, "left")
             case "destroy" if session.state not in ("absent", "destroyed"):
                 self._destroy_disk(session)
                 session.set_state("destroyed")
@@ -142,39 +146,53 @@ class ActionPerformer:
             case "clone":
                 self._copy_disk(session, self._cluster.get_data_directory(event.peers[1]))
                 self._start_copy(index, self._sessions[event.peers[1]], records_evidence=False)
+        return 0
 
     def _start_peer(self, index: int, *, adopt: bool = False) -> None:
         workload = self._context.workload
         model, weight = workload.get_model(index), workload.get_weight(index)
-        self._cluster.start_peer(index, model=model, weight=weight, adopt=adopt, **self._options[index])
+        self._cluster.start_peer(index, model=model, weight=weight, adopt=adopt, **self._sessions[index].options)
 
     def _restart_peer(self, session: PeerSession) -> None:
-        # The run may have been interrupted between a leave and its record.
-        if has_left(self._cluster.get_data_directory(session.index)):
-            session.set_state("left")
-        else:
+        try:
             self._start_peer(session.index)
             session.mark_started()
+        except PushsumError:
+            # The run may have been interrupted between a leave and its record.
+            if not self._read_disk(session.index).has_left:
+                raise
+            session.set_state("left")
+
+    def _wait_for_transfer(self, session: PeerSession) -> None:
+        deadline = time.monotonic() + _TRANSFER_TIMEOUT_ROUNDS * self._round_period_s
+        with contextlib.suppress(PeerUnavailableError):
+            initial_count = session.read_counter("payload_bytes_sent")
+            while session.read_counter("payload_bytes_sent") == initial_count and time.monotonic() < deadline:
+                time.sleep(self._poll_period_s)
 
     def _kill_peer(self, session: PeerSession) -> None:
         if session.state in ("running", "paused"):
             session.set_state("stopped")
             self._cluster.kill_peer(session.index)
 
-    def _hand_over(self, session: PeerSession, hand_over: Callable[[int, float], None], state: PeerState) -> None:
-        timeout_s = _HANDOVER_TIMEOUT_ROUNDS * self._context.scenario.settings.round_period_s
+    def _hand_over(self, session: PeerSession, hand_over: Callable[[int, float], None], state: PeerState) -> int:
+        """Return the bytes sent until the peer's last status reply, because its counters end with its process."""
+        timeout_s = _HANDOVER_TIMEOUT_ROUNDS * self._round_period_s * session.options.get("slowdown", 1.0)
+        initial_count = byte_count = session.read_counter("bytes_sent")
         session.set_state("stopped")
-        try:
-            hand_over(session.index, timeout_s * self._options[session.index].get("slowdown", 1.0))
-            session.set_state(state)
-        except PushsumError:
-            session.set_state("running")
-            raise
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(hand_over, session.index, timeout_s)
+            while wait([future], self._poll_period_s).not_done:
+                with contextlib.suppress(PushsumError):
+                    byte_count = session.read_counter("bytes_sent")
+        session.set_state("running" if future.exception() else state)
+        future.result()
+        return byte_count - initial_count
 
     def _destroy_disk(self, session: PeerSession) -> None:
         self._kill_peer(session)
         with session.update_lock:
-            self._context.writer.append_record(history.DiskLost(disk=self._read_disk(session.index)))
+            self._context.append_records(history.DiskLost(disk=self._read_disk(session.index)))
             session.mark_disk_lost()
             session.set_state("absent")
             self._cluster.destroy_peer(session.index)
@@ -187,7 +205,7 @@ class ActionPerformer:
     def _start_copy(self, source_index: int, session: PeerSession, *, records_evidence: bool) -> None:
         disk = self._read_disk(session.index)
         record = history.DiskCopied(time_s=self._context.get_time_s(), source_peer=source_index, disk=disk)
-        self._context.writer.append_record(record)
+        self._context.append_records(record)
         session.set_state("stopped")
         if records_evidence:
             # The shares that the overwritten disk committed are now only on their receivers' disks.
@@ -200,14 +218,14 @@ class ActionPerformer:
             self._record_inspection(purpose, self._context.get_time_s(), estimates)
 
     def _record_inspection(self, purpose: Any, time_s: float, estimates: dict[int, Float64Array]) -> None:
-        indexes = [session.index for session in self._list_sessions("running", "paused", "stopped", "left")]
+        indexes = self._connectivity.list_indexes("running", "paused", "stopped", "left")
         disks = [self._read_disk(index) for index in indexes]
         if purpose != "final":
             disks = [disk.model_copy(update={"ledger_report": b""}) for disk in disks]
-        running = {session.index for session in self._list_sessions("running")}
-        groups = [sorted(side) for side in (running - self._isolated, running & self._isolated) if side]
+        running, isolated = set(self._connectivity.list_indexes("running")), self._connectivity.isolated_indexes
+        groups = [sorted(side) for side in (running - isolated, running & isolated) if side]
         record = history.Inspected(time_s=time_s, purpose=purpose, disks=disks, groups=groups, estimates=estimates)
-        self._context.writer.append_record(record)
+        self._context.append_records(record)
 
     @contextlib.contextmanager
     def _pause_peers(self, sessions: Iterable[PeerSession]) -> Iterator[None]:
@@ -232,7 +250,7 @@ class ActionPerformer:
         return results
 
     def _list_sessions(self, *states: PeerState) -> list[PeerSession]:
-        return [session for session in self._sessions.values() if session.state in states]
+        return [self._sessions[index] for index in self._connectivity.list_indexes(*states)]
 
     def _read_disk(self, index: int) -> history.Disk:
         with self._context.disk_lock:

@@ -1,6 +1,7 @@
 """The scenario file format. Unknown keys and values of the wrong type are errors."""
 
 import dataclasses
+import functools
 from pathlib import Path
 from typing import Annotated, Any, Literal, Self
 
@@ -64,6 +65,7 @@ class PeerGroup(_Table):
     slowdown: Annotated[float, Field(ge=1)] | None = None
     bandwidth_bits_per_s: PositiveFloat | None = None
     delay_s: NonNegativeFloat | None = None
+    piece_duration_s: PositiveFloat | None = None
     dial_only: bool | None = None
 
     @model_validator(mode="after")
@@ -84,6 +86,8 @@ class Fault(_Table):
     count: Annotated[int, Field(gt=0, le=MAX_PEER_COUNT)] | None = None
     # The delay until the action in `UNDO_ACTIONS`.
     duration_s: PositiveFloat | None = None
+    # Whether the action waits, for a limited time, until its peer sends a payload.
+    during_transfer: bool = False
 
     @model_validator(mode="after")
     def _check_combination(self) -> Self:
@@ -97,6 +101,8 @@ class Fault(_Table):
             raise ValueError("action 'join' takes count, not peers: new peers get the next free indexes")
         if self.peers and len(set(self.peers)) < len(self.peers):
             raise ValueError(f"peers lists an index twice: {self.peers}")
+        if self.during_transfer and self.action not in ("kill", "pause", "destroy"):
+            raise ValueError(f"during_transfer applies to kill, pause and destroy, got action {self.action!r}")
         if self.duration_s is not None and self.action not in UNDO_ACTIONS:
             raise ValueError(f"action {self.action!r} cannot be undone, so it takes no duration_s")
         return self
@@ -112,11 +118,20 @@ class Load(_Table):
     start_s: NonNegativeFloat = 0.0
     # None is the scenario's `duration_s`.
     end_s: NonNegativeFloat | None = None
+    # Whether each peer saves an update in each of its rounds, and is read just after it; see `oracle.tracking`.
+    tracking: bool = False
+    # See `in_process_load`. It is off because a fault would lose receipts; turn it on above about 500 updates a
+    # second (journal/one-runner.md).
+    in_process: bool = False
 
     @model_validator(mode="after")
     def _check_workload(self) -> Self:
         if self.workload not in (names := (*WORKLOAD_NAMES, TRAINING_WORKLOAD_NAME)):
             raise ValueError(f"workload must be one of {', '.join(names)}, got {self.workload!r}")
+        if self.tracking and self.update_period_s:
+            raise ValueError("set either tracking or update_period_s, not both")
+        if self.in_process and (not self.update_period_s or self.workload == TRAINING_WORKLOAD_NAME):
+            raise ValueError("in_process needs update_period_s and a synthetic workload")
         return self
 
 
@@ -133,10 +148,15 @@ class Checks(_Table):
     # How long the error must stay within `target_error` before the run ends.
     stable_rounds: PositiveInt = 5
     sample_period_rounds: PositiveFloat = 1.0
+    # Samples only one peer while it is above `target_error`, which keeps reads out of the peers' CPU time. It is off
+    # because the other checks then see few samples; turn it on to measure costs (journal/one-runner.md).
+    lazy_sampling: bool = False
     # Larger tensors are recorded as this many random signed sums; see `projection`.
     projection_size: PositiveInt = 256
     # Whether to check the audit too. Its input adds up to about 7 kB per peer to a summary.
     audit: bool = True
+    # Whether to audit a small swarm during the run too, at a cost in its CPU time.
+    running_audit: bool = True
     # Limits by series name; see `limits`.
     max_values: dict[Series, NonNegativeFloat] = {}
     max_growth: dict[Series, NonNegativeFloat] = {}
@@ -158,7 +178,7 @@ class Scenario(_Table):
     peer_groups: list[PeerGroup] = []
     faults: list[Fault] = []
 
-    @property
+    @functools.cached_property
     def settings(self) -> SwarmSettings:
         return SwarmSettings(**self.swarm)
 
@@ -169,6 +189,14 @@ class Scenario(_Table):
     @property
     def load_end_s(self) -> float:
         return self.duration_s if self.load.end_s is None else self.load.end_s
+
+    def describe_late_start(self, ready_time_s: float) -> str:
+        """Return a warning if a machine whose peers had joined at `ready_time_s` missed some of the load."""
+        if (delay_s := ready_time_s - self.load.start_s) <= 0:
+            return ""
+        return (
+            f"was ready {delay_s:.1f} s after load.start_s, so its updates are late or fewer; use a later --start-time"
+        )
 
     @pydantic.field_validator("swarm")
     @classmethod
@@ -184,6 +212,10 @@ class Scenario(_Table):
                 f"expected load.start_s <= load.end_s <= duration_s, "
                 f"got {self.load.start_s:g}, {self.load_end_s:g} and {self.duration_s:g}"
             )
+        if self.load.tracking and (self.checks.sample_period_rounds != 1 or self.checks.lazy_sampling):
+            raise ValueError("load.tracking needs checks.sample_period_rounds = 1 and no lazy_sampling")
+        if self.load.in_process and (self.faults or self.churn.fraction_per_hour):
+            raise ValueError("load.in_process allows neither faults nor churn")
         for index, fault in enumerate(self.faults):
             if (end_s := (fault.at_s or 0.0) + (fault.duration_s or 0.0)) > self.duration_s:
                 raise ValueError(f"faults[{index}] ends at {end_s:g} s, after duration_s = {self.duration_s:g}")

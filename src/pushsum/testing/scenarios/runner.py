@@ -6,27 +6,28 @@ follows the schedule by the wall clock. A run that was interrupted resumes from 
 
 import contextlib
 import dataclasses
-import functools
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
-
 from pushsum.cluster import Cluster
 from pushsum.errors import InvalidInputError
-from pushsum.testing.oracle import accounting, history
+from pushsum.testing.oracle import history
 from pushsum.testing.oracle.projection import Projection
+from pushsum.testing.oracle.summary import MachineSummary, summarize_history
+from pushsum.testing.scenarios import in_process_load
 from pushsum.testing.scenarios.actions import EXCLUSIVE_ACTIONS, THREAD_COUNT, ActionPerformer
+from pushsum.testing.scenarios.connectivity import Connectivity
+from pushsum.testing.scenarios.context import RunContext
 from pushsum.testing.scenarios.definition import TRAINING_WORKLOAD_NAME, Scenario
-from pushsum.testing.scenarios.monitor import monitor_cluster
+from pushsum.testing.scenarios.monitor import ProgressCallback, monitor_cluster
 from pushsum.testing.scenarios.schedule import Event, assign_device_options, build_schedule
-from pushsum.testing.scenarios.session import PeerSession, RunContext
+from pushsum.testing.scenarios.session import InProcessSession, PeerSession
 from pushsum.testing.scenarios.training_load import TrainingSession, TrainingWorkload
-from pushsum.testing.workloads import create_workload
+from pushsum.testing.workloads import Workload, create_workload
 from pushsum.threads import map_in_threads
 
 _logger = logging.getLogger(__name__)
@@ -49,18 +50,33 @@ class Machine:
     start_unix_time: float | None = None
 
 
+ONE_MACHINE = Machine()
+HISTORY_FILE_NAME = "history.jsonl"
+
+
 def run_scenario(
-    scenario: Scenario, data_directory: Path, history_path: Path, machine: Machine, *, abandon: bool = False
-) -> None:
-    """Start or resume the run, and return once its history is complete. `abandon` gives up its disks instead."""
+    scenario: Scenario,
+    output_directory: Path,
+    machine: Machine = ONE_MACHINE,
+    *,
+    data_directory: Path | None = None,
+    workload: Workload | None = None,
+    on_progress: ProgressCallback | None = None,
+    abandon: bool = False,
+) -> MachineSummary:
+    """Start or resume the run, and return the summary of its history. `abandon` gives up its disks instead.
+
+    `workload` replaces the one that the scenario names, for data that a seed cannot generate.
+    """
+    history_path, data_directory = output_directory / HISTORY_FILE_NAME, data_directory or output_directory / "peers"
     events = build_schedule(scenario, machine.count)
     total_peer_count = max([scenario.peer_count, *(index + 1 for event in events for index in event.peers)])
     options = assign_device_options(scenario, total_peer_count)
     load = scenario.load
     sizes = scenario.peer_count, load.parameter_count, scenario.seed
     is_training = load.workload == TRAINING_WORKLOAD_NAME
-    workload = TrainingWorkload(*sizes) if is_training else create_workload(load.workload, *sizes)
-    session_class = TrainingSession if is_training else PeerSession
+    workload = workload or (TrainingWorkload(*sizes) if is_training else create_workload(load.workload, *sizes))
+    session_class = TrainingSession if is_training else InProcessSession if load.in_process else PeerSession
     projection = Projection(workload.get_model(0), scenario.checks.projection_size)
     started = history.RunStarted(
         scenario=scenario, machine_index=machine.index, machine_count=machine.count, bounds=projection.bounds
@@ -73,28 +89,17 @@ def run_scenario(
         contextlib.closing(history.HistoryWriter(history_path)) as writer,
     ):
         if not is_resumed:
-            writer.append_record(started)
-        context = RunContext(scenario, workload, projection, writer, lambda index: performer.has_partner(index))
+            writer.append_records(started)
         indexes = range(machine.index, total_peer_count, machine.count)
-        sessions = {index: session_class(index, context, cluster.get_client) for index in indexes}
-        performer: ActionPerformer = ActionPerformer(cluster, context, sessions, options)
-        run = _Run(cluster, context, sessions, performer, machine)
-        if run.replay_history(history_path):
-            return
-        if abandon:
-            performer.abandon_run()
-            return
-        try:
-            run.start_peers()
-            run.perform_events(events)
-            run.wait_for_convergence()
-            run.stop_clients()
-            performer.finish_run()
-        finally:
-            # Killing the peers first unblocks any thread that waits for one.
-            context.stop_event.set()
-            cluster.close()
-            run.join_clients()
+        connectivity = Connectivity(indexes, {index for index in indexes if options[index].get("dial_only")})
+        context = RunContext(scenario, workload, projection, cluster, writer, connectivity)
+        run = _Run(context, {index: session_class(index, context, options[index]) for index in indexes}, machine)
+        if not run.replay_history(history_path):
+            if abandon:
+                run.performer.abandon_run()
+            else:
+                run.run_to_completion(events, on_progress)
+    return summarize_history(history_path)
 
 
 def _check_previous_run(started: history.RunStarted, history_path: Path, data_directory: Path) -> bool:
@@ -102,7 +107,7 @@ def _check_previous_run(started: history.RunStarted, history_path: Path, data_di
     previous = next(history.read_history(history_path), None) if history_path.exists() else None
     if previous is None and any((data_directory / "data").glob("*")):
         raise InvalidInputError(f"{data_directory} holds peers that {history_path} has no record of")
-    if previous is not None and previous != started:
+    if previous is not None and previous.model_dump() != started.model_dump():
         raise InvalidInputError(f"{history_path} belongs to another scenario or machine; use an empty directory")
     return previous is not None
 
@@ -118,32 +123,44 @@ def _create_cluster(scenario: Scenario, data_directory: Path, machine: Machine) 
         base_port=machine.base_port,
         port_stride=machine.count,
         seeds=machine.seeds,
+        preload_modules=[in_process_load.__name__, "numpy.random"] if scenario.load.in_process else [],
         **dataclasses.asdict(scenario.settings),
     )
 
 
 class _Run:
-    def __init__(
-        self,
-        cluster: Cluster,
-        context: RunContext,
-        sessions: dict[int, PeerSession],
-        performer: ActionPerformer,
-        machine: Machine,
-    ) -> None:
-        self._cluster = cluster
+    def __init__(self, context: RunContext, sessions: dict[int, PeerSession], machine: Machine) -> None:
+        self.performer = ActionPerformer(context, sessions)
         self._context = context
         self._sessions = sessions
-        self._performer = performer
         self._machine = machine
         self._performed_indexes: set[int | None] = set()
-        self._client_executor = ThreadPoolExecutor(len(sessions) + 1)
-        self._client_futures: list[Future[None]] = []
+
+    def run_to_completion(self, events: Sequence[Event], on_progress: ProgressCallback | None) -> None:
+        context, sessions = self._context, self._sessions.values()
+        with ThreadPoolExecutor(len(sessions) + 1) as executor:
+            try:
+                self._start_peers()
+                futures = [executor.submit(session.run_client) for session in sessions]
+                futures.append(
+                    executor.submit(monitor_cluster, context, sessions, self._machine.count == 1, on_progress)
+                )
+                self._perform_events(events)
+                self._wait_for_convergence()
+                context.stop_event.set()
+                for future in futures:
+                    future.result()
+                self.performer.finish_run()
+            finally:
+                # Killing the peers first unblocks any thread that waits for one.
+                context.stop_event.set()
+                context.cluster.close()
 
     def replay_history(self, path: Path) -> bool:
         """Restore the state of an interrupted run, and return whether it had finished."""
         copied_indexes: set[int] = set()
         for record in history.read_history(path):
+            self._context.book.add_record(record)
             match record:
                 case history.DiskCopied():
                     copied_indexes.add(record.disk.peer)
@@ -171,36 +188,37 @@ class _Run:
             )
         return False
 
-    def start_peers(self) -> None:
-        """Join the initial peers, or restart those that an interruption killed, and start the clients."""
+    def _start_peers(self) -> None:
+        """Join the initial peers, or restart those that an interruption killed, and wait for second 0."""
         context, sessions = self._context, list(self._sessions.values())
         is_clock_running = context.get_time_s() > -float("inf")
         interrupted = [session for session in sessions if session.state in ("running", "paused")]
         for session in interrupted:
             session.set_state("stopped")
         restarts = [Event(0.0, "restart", (session.index,)) for session in interrupted]
-        map_in_threads(lambda event: self._performer.perform_event(None, event), restarts, THREAD_COUNT)
+        map_in_threads(lambda event: self.performer.perform_event(None, event), restarts, THREAD_COUNT)
         if not is_clock_running:
             joining = [s for s in sessions if s.state == "absent" and s.index < context.scenario.peer_count]
             _logger.info("starting %d peers", len(joining))
             for batch in (joining[:1], joining[1:]):
-                map_in_threads(self._performer.join_peer, batch, THREAD_COUNT)
-            context.start_unix_time = self._machine.start_unix_time or time.time()
-            context.writer.append_record(history.ClockStarted(unix_time=context.start_unix_time))
+                map_in_threads(self.performer.join_peer, batch, THREAD_COUNT)
+            now = time.time()
+            context.start_unix_time = self._machine.start_unix_time or now
+            ready_time_s = now - context.start_unix_time
+            context.append_records(history.ClockStarted(unix_time=context.start_unix_time, ready_time_s=ready_time_s))
+            if warning := context.scenario.describe_late_start(ready_time_s):
+                _logger.warning("warning: this machine %s", warning)
         _logger.info("peers are running at %.1f s", context.get_time_s())
         self._sleep_until(0.0)
-        monitor = functools.partial(monitor_cluster, self._cluster, context, has_all_peers=self._machine.count == 1)
-        tasks: list[Callable[[], None]] = [monitor, *(session.run_client for session in sessions)]
-        self._client_futures = [self._client_executor.submit(task) for task in tasks]
 
-    def perform_events(self, events: Sequence[Event]) -> None:
+    def _perform_events(self, events: Sequence[Event]) -> None:
         """Start each local event at its time, or once the previous event on its peers has ended."""
         last_futures: dict[int, Future[None]] = {}
 
         def perform_after(predecessors: list[Future[None]], event_index: int) -> None:
             for predecessor in predecessors:
                 predecessor.result()
-            self._performer.perform_event(event_index, events[event_index])
+            self.performer.perform_event(event_index, events[event_index])
 
         executor = ThreadPoolExecutor(_ACTION_THREAD_COUNT)
         try:
@@ -221,8 +239,8 @@ class _Run:
         finally:
             executor.shutdown(wait=False, cancel_futures=True)
 
-    def wait_for_convergence(self) -> None:
-        """Wait for the allowed rounds. A machine that has every peer stops early once they keep agreeing."""
+    def _wait_for_convergence(self) -> None:
+        """Wait for the allowed rounds. A machine that has every peer stops early once they stay at the target."""
         context, scenario = self._context, self._context.scenario
         checks, round_period_s = scenario.checks, scenario.settings.round_period_s
         _logger.info("faults have ended at %.1f s; waiting for convergence", context.get_time_s())
@@ -230,35 +248,22 @@ class _Run:
         # Several machines must stop together, so their deadline does not depend on local delays.
         deadline_s = context.get_time_s() if has_all_peers else scenario.duration_s
         deadline_s += (checks.convergence_rounds + checks.stable_rounds + 0.5) * round_period_s
-        disagreed_at_s = context.get_time_s()
+        failure_time_s = context.get_time_s()
         while (time_s := context.get_time_s()) < deadline_s:
-            if not (has_all_peers and self._peers_agree()):
-                disagreed_at_s = time_s
-            elif time_s - disagreed_at_s > checks.stable_rounds * round_period_s + scenario.sample_period_s:
+            if not (has_all_peers and self._is_at_target()):
+                failure_time_s = time_s
+            elif time_s - failure_time_s > checks.stable_rounds * round_period_s + scenario.sample_period_s:
                 return
             self._sleep_until(min(time_s + round_period_s, deadline_s))
 
-    def stop_clients(self) -> None:
-        """Wait for the clients and the monitor to end, and raise what any of them raised."""
-        self._context.stop_event.set()
-        for future in self._client_futures:
-            future.result()
-
-    def join_clients(self) -> None:
-        self._client_executor.shutdown()
-
-    def _peers_agree(self) -> bool:
-        """Decide only when to stop. Whether the peers agree on the right value is for the checker to say."""
+    def _is_at_target(self) -> bool:
+        """Decide only when to stop. Agreement would not do: peers also agree while an update is still pending."""
         running = [session for session in self._sessions.values() if session.state == "running"]
         samples = [session.last_sample for session in running if session.is_quiet() and session.last_sample]
         if len(samples) < len(running) or not all(sample.is_current for sample in samples):
             return False
-        if not samples:
-            return True
-        estimates, bounds = [sample.estimate for sample in samples], self._context.projection.bounds
-        mean = np.mean(estimates, axis=0)
-        spread = accounting.divide_norms(accounting.compute_worst_distances(estimates, mean, bounds), mean, bounds)
-        return bool(spread.max() <= self._context.scenario.checks.target_error / 2)
+        error = self._context.compute_error(sample.estimate for sample in samples)
+        return error <= self._context.scenario.checks.target_error
 
     def _sleep_until(self, time_s: float) -> None:
         time.sleep(max(0.0, time_s - self._context.get_time_s()))

@@ -17,7 +17,7 @@ from pushsum.testing.scenarios.definition import ACTIONS_WITHOUT_PEERS, UNDO_ACT
 MAX_EVENT_COUNT = 200_000
 
 PeerState = Literal["absent", "running", "paused", "stopped", "left", "destroyed"]
-_HAS_DISK: tuple[PeerState, ...] = ("running", "paused", "stopped")
+STATES_WITH_DISK: tuple[PeerState, ...] = ("running", "paused", "stopped")
 # The states that an action applies to, and the state that it leaves (None: unchanged).
 _TRANSITIONS: dict[Action, tuple[tuple[PeerState, ...], PeerState | None]] = {
     "kill": (("running", "paused"), "stopped"),
@@ -26,12 +26,12 @@ _TRANSITIONS: dict[Action, tuple[tuple[PeerState, ...], PeerState | None]] = {
     "resume": (("paused",), "running"),
     "suspend": (("running",), "stopped"),
     "leave": (("running",), "left"),
-    "destroy": (_HAS_DISK, "destroyed"),
-    "backup": (_HAS_DISK, None),
-    "restore": (_HAS_DISK, "running"),
-    "clone": (_HAS_DISK, None),
-    "empty_disk": (_HAS_DISK, "running"),
-    "partition": (_HAS_DISK, None),
+    "destroy": (STATES_WITH_DISK, "destroyed"),
+    "backup": (STATES_WITH_DISK, None),
+    "restore": (STATES_WITH_DISK, "running"),
+    "clone": (STATES_WITH_DISK, None),
+    "empty_disk": (STATES_WITH_DISK, "running"),
+    "partition": (STATES_WITH_DISK, None),
 }
 _ONE_MACHINE_ACTIONS = frozenset({"partition", "heal", "inspect", "expect_convergence", "clone", "backup", "restore"})
 _PAUSING_ACTIONS = frozenset({"pause", "backup", "restore", "clone", "inspect", "expect_convergence"})
@@ -46,10 +46,13 @@ class Event:
     time_s: float
     action: Action
     peers: tuple[int, ...]
+    during_transfer: bool = False
 
 
 def build_schedule(scenario: Scenario, machine_count: int = 1) -> list[Event]:
     """Return the scenario's events in order. Nothing is paused or partitioned after the last one."""
+    if machine_count > 1 and scenario.checks.lazy_sampling:
+        raise InvalidInputError(f"checks.lazy_sampling needs every peer on one machine, got {machine_count} machines")
     events = _Planner(scenario).plan_events()
     for action in sorted({event.action for event in events}):
         if machine_count > 1 and action in _ONE_MACHINE_ACTIONS:
@@ -155,19 +158,21 @@ class _Planner:
             self._events.append(Event(time_s, action, tuple(peers)))
         else:
             for index in peers:
-                self._plan_peer_action(time_s, name, action, index, is_reserved=fault.duration_s is not None)
+                self._plan_peer_action(time_s, name, fault, index)
         if fault.duration_s is not None:
             undo = Fault(action=UNDO_ACTIONS[action], at_s=0.0, peers=None if action == "partition" else peers)
             self._enqueue_fault(time_s + fault.duration_s, f"the end of {name}", undo)
 
-    def _plan_peer_action(self, time_s: float, name: str, action: Action, index: int, *, is_reserved: bool) -> None:
+    def _plan_peer_action(self, time_s: float, name: str, fault: Fault, index: int) -> None:
+        action = fault.action
         self._states[index] = _TRANSITIONS[action][1] or self._states[index]
-        (self._reserved.add if is_reserved else self._reserved.discard)(index)
+        (self._reserved.add if fault.duration_s else self._reserved.discard)(index)
         if action == "backup":
             self._backed_up.add(index)
         elif action in ("restore", "empty_disk"):
             self._backed_up.discard(index)
-        self._events.append(Event(time_s, action, (index, self._add_peer(name)) if action == "clone" else (index,)))
+        peers = (index, self._add_peer(name)) if action == "clone" else (index,)
+        self._events.append(Event(time_s, action, peers, fault.during_transfer))
 
     def _add_peer(self, name: str) -> int:
         if len(self._states) >= self._scenario.peer_count + MAX_EVENT_COUNT:

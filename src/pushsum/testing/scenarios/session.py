@@ -2,72 +2,56 @@
 
 import math
 import threading
-import time
 from collections import Counter
-from collections.abc import Callable
-from dataclasses import dataclass, field
+from typing import Any
 
 from pushsum.arrays import Float64Array, Tensors
 from pushsum.errors import PeerUnavailableError, PushsumError, StaleUpdateError
-from pushsum.peer.interface import PeerInterface
-from pushsum.results import Estimate, Receipt
+from pushsum.peer.client import Client
+from pushsum.results import Estimate, Receipt, Status
 from pushsum.testing.oracle import history
-from pushsum.testing.oracle.projection import Projection
-from pushsum.testing.scenarios.definition import Scenario
+from pushsum.testing.scenarios.context import RunContext
+from pushsum.testing.scenarios.in_process_load import submit_updates
 from pushsum.testing.scenarios.schedule import PeerState
-from pushsum.testing.workloads import Workload
 
 _RETRY_PERIOD_S = 0.05
-
-
-@dataclass(slots=True)
-class RunContext:
-    """What the threads of one run share."""
-
-    scenario: Scenario
-    workload: Workload
-    projection: Projection
-    writer: history.HistoryWriter
-    has_partner: Callable[[int], bool]
-    # Wall-clock time, because machines share it and it survives a reboot. Infinite until the run starts.
-    start_unix_time: float = math.inf
-    # The latest held-out loss by peer index, if the clients train.
-    losses: dict[int, float] = field(default_factory=dict)
-    # Held while replaying disks. A replay makes thousands of small reads, and each would wait for the GIL behind a
-    # concurrent one, which made inspections a hundred times slower.
-    disk_lock: threading.RLock = field(default_factory=threading.RLock)
-    stop_event: threading.Event = field(default_factory=threading.Event)
-
-    def get_time_s(self) -> float:
-        return time.time() - self.start_unix_time
 
 
 class PeerSession:
     """The runner sets the state before it injects a fault, so an error in an unchanged state is the peer's."""
 
-    def __init__(self, index: int, context: RunContext, get_client: Callable[[int], PeerInterface]) -> None:
+    def __init__(self, index: int, context: RunContext, options: dict[str, Any]) -> None:
         self.index = index
-        self.state: PeerState = "absent"
+        # Arguments of `Cluster.start_peer`.
+        self.options = options
         self.last_sample: history.Sampled | None = None
+        # The held-out loss of the last estimate, if the client trains.
+        self.loss: float | None = None
         # Held from sending an update to recording its receipt. The runner holds it to replace the disk.
         self.update_lock = threading.Lock()
         self._context = context
-        self._get_client = get_client
+        self._scenario = scenario = context.scenario
         self._state_version = 0
         self._counters: Counter[str] = Counter()
         self._sent_count = 0
         # The last update that went to the current disk, and whether it must be sent again.
         self._last_update_id: str | None = None
         self._must_retry = False
-        self._next_sample_s = 0.0
-        self._next_update_s = context.scenario.load.start_s
+        self._next_update_s = scenario.load.start_s
+        # Costs count from the last sample before the load, so even lazy sampling takes that one.
+        baseline_s = scenario.load.start_s - scenario.settings.round_period_s / 2
+        self._next_sample_s = baseline_s if scenario.checks.lazy_sampling else 0.0
 
     @property
-    def client(self) -> PeerInterface:
-        return self._get_client(self.index)
+    def client(self) -> Client:
+        return self._context.cluster.get_client(self.index)
+
+    @property
+    def state(self) -> PeerState:
+        return self._context.connectivity.states[self.index]
 
     def set_state(self, state: PeerState) -> None:
-        self.state = state
+        self._context.connectivity.states[self.index] = state
         self._state_version += 1
 
     def mark_started(self) -> None:
@@ -88,35 +72,39 @@ class PeerSession:
         return self.state != "running" or not (self._must_retry or self._has_updates_left())
 
     def fetch_estimate(self) -> Float64Array:
-        return self._context.projection.project_tensors(self.client.get_estimate().tensors)
+        return self._project_estimate(self.client.get_estimate())
+
+    def read_counter(self, name: str) -> int:
+        return self.client.get_status().counters.get(name, 0)
 
     def probe_staleness(self) -> None:
         """Submit an update whose base is just over the staleness limit, if the peer has run for that long."""
-        client, context = self.client, self._context
-        round_index = client.get_status().round_index - context.scenario.settings.staleness_limit_rounds - 1
+        round_index = self.client.get_status().round_index - self._scenario.settings.staleness_limit_rounds - 1
         if round_index < 0:
             return
         try:
             base = Estimate({}, round_index, is_current=True)
-            client.submit_update(context.workload.get_model(self.index), update_id="stale-probe", base=base)
+            self.client.submit_update(self._context.workload.get_model(self.index), update_id="stale-probe", base=base)
             was_refused = False
         except StaleUpdateError:
             was_refused = True
-        context.writer.append_record(history.StaleUpdateProbed(peer=self.index, was_refused=was_refused))
+        self._context.append_records(history.StaleUpdateProbed(peer=self.index, was_refused=was_refused))
 
     def record_failure(self, description: str) -> None:
         record = history.PeerFailed(time_s=self._context.get_time_s(), peer=self.index, description=description)
-        self._context.writer.append_record(record)
+        self._context.append_records(record)
 
     def run_client(self) -> None:
-        """Sample and submit until the run stops or the peer is gone for good."""
-        context, timeout_s = self._context, 0.0
+        """Submit and sample until the run stops or the peer is gone for good."""
+        context, timeout_s, period_s = self._context, 0.0, self._scenario.sample_period_s
         while not context.stop_event.wait(timeout_s) and self.state not in ("left", "destroyed"):
-            version = self._state_version
+            version, time_s = self._state_version, context.get_time_s()
             try:
                 if self.state == "running":
-                    self._take_sample(version)
                     self._send_update(version)
+                if self.state == "running" and time_s >= self._next_sample_s:
+                    self._next_sample_s = (context.get_time_s() // period_s + 1) * period_s
+                    self._take_sample(version)
             except PeerUnavailableError:
                 # A fault from outside may cause this. The runner notices a process that has exited.
                 pass
@@ -129,60 +117,105 @@ class PeerSession:
             if self.state != "running" or self._must_retry:
                 timeout_s = _RETRY_PERIOD_S
 
+    def _project_estimate(self, estimate: Estimate) -> Float64Array:
+        return self._context.projection.project_tensors(estimate.tensors)
+
     def _take_sample(self, version: int) -> None:
         context = self._context
-        if context.get_time_s() < self._next_sample_s:
+        is_lazy = self._scenario.checks.lazy_sampling and self.last_sample is not None
+        if is_lazy and (context.has_other_sentinel(self.index) or not self.is_quiet()):
             return
-        period_s = context.scenario.sample_period_s
-        self._next_sample_s = (context.get_time_s() // period_s + 1) * period_s
-        previous_counters = self._counters
-        estimate = self.fetch_estimate()
+        isolated_s, start_s = context.connectivity.measure_isolation_s(self.index), context.get_time_s()
+        estimate = self.client.get_estimate()
+        latency_s = context.get_time_s() - start_s
         status = self.client.get_status()
         if version != self._state_version:
             return
-        # The latency percentiles are not totals.
-        self._counters = Counter({name: count for name, count in status.counters.items() if not name.endswith("_us")})
+        sample = self._create_sample(context.get_time_s(), estimate, status)
+        sample.isolated_s = min(isolated_s, context.connectivity.measure_isolation_s(self.index))
+        sample.latencies_s["get_estimate"] = latency_s
+        context.append_records(sample)
+        if is_lazy:
+            context.update_sentinel(sample)
+
+    def _create_sample(self, time_s: float, estimate: Estimate, status: Status) -> history.Sampled:
+        # The counters in microseconds are latency percentiles, not totals.
+        totals = Counter({name: count for name, count in status.counters.items() if not name.endswith("_us")})
+        increases, self._counters = totals - self._counters, totals
         self.last_sample = history.Sampled(
-            sample_index=int(context.get_time_s() // period_s),
+            time_s=time_s,
             peer=self.index,
-            estimate=estimate,
-            is_current=status.is_current,
+            counters={**increases, "cpu_ms": self._context.read_cpu_increase_ms(self.index)},
+            estimate=self._project_estimate(estimate),
+            is_current=estimate.is_current and status.is_current,
             rounds_since_mix=status.rounds_since_mix,
-            has_partner=context.has_partner(self.index),
-            counters=self._counters - previous_counters,
+            has_partner=self._context.connectivity.has_partner(self.index),
+            latencies_s={name[:-3]: count / 1e6 for name, count in status.counters.items() if name not in totals},
         )
-        context.writer.append_record(self.last_sample)
+        return self.last_sample
 
     def _has_updates_left(self) -> bool:
-        scenario = self._context.scenario
-        if scenario.load.update_period_s is None:
+        if self._scenario.load.update_period_s is None and not self._scenario.load.tracking:
             return self._sent_count == 0
-        return max(self._next_update_s, self._context.get_time_s()) <= scenario.load_end_s
+        return max(self._next_update_s, self._context.get_time_s()) <= self._scenario.load_end_s
 
     def _is_update_due(self) -> bool:
         return self._has_updates_left() and self._context.get_time_s() >= self._next_update_s
 
     def _schedule_update(self) -> None:
-        self._next_update_s = self._context.get_time_s() + (self._context.scenario.load.update_period_s or 0.0)
+        time_s = self._context.get_time_s()
+        self._next_update_s = time_s + (self._scenario.load.update_period_s or 0.0)
+        if self._scenario.load.tracking:
+            period_s, stride = self._scenario.sample_period_s, round(self.options.get("slowdown", 1))
+            # The index spreads the slow peers' updates over the rounds.
+            self._next_update_s = (((time_s // period_s + self.index) // stride + 1) * stride - self.index) * period_s
 
     def _send_update(self, version: int) -> None:
         with self.update_lock:
             is_retry = self._must_retry
             if version != self._state_version or not (is_retry or self._is_update_due()):
                 return
-            number = self._sent_count - is_retry
-            update_id, delta = f"{self.index}-{number}", self._context.workload.create_update(self.index, number)
             if not is_retry:
                 self._schedule_update()
-                self._record_update(update_id, delta)
-            self._record_receipt(self.client.submit_update(delta, update_id=update_id))
+            number = self._sent_count - is_retry
+            self._submit_update(self._context.workload.create_update(self.index, number), f"{self.index}-{number}")
 
-    def _record_update(self, update_id: str, delta: Tensors) -> None:
-        projected = self._context.projection.project_tensors(delta)
-        self._context.writer.append_record(history.UpdateSent(peer=self.index, update_id=update_id, delta=projected))
+    def _submit_update(self, delta: Tensors, update_id: str, **options: Any) -> Receipt:
+        if update_id != self._last_update_id:
+            self._context.append_records(self._create_update_record(update_id, delta))
+        start_s = self._context.get_time_s()
+        receipt = self.client.submit_update(delta, update_id=update_id, **options)
+        self._record_receipt(receipt, self._context.get_time_s() - start_s)
+        return receipt
+
+    def _create_update_record(self, update_id: str, delta: Tensors) -> history.UpdateSent:
         self.mark_update_sent(update_id)
+        projected = self._context.projection.project_tensors(delta)
+        return history.UpdateSent(peer=self.index, update_id=update_id, delta=projected)
 
-    def _record_receipt(self, receipt: Receipt) -> None:
+    def _record_receipt(self, receipt: Receipt, latency_s: float = 0.0) -> None:
         time_s = self._context.get_time_s()
-        self._context.writer.append_record(history.UpdateAcknowledged(time_s=time_s, peer=self.index, receipt=receipt))
+        record = history.UpdateAcknowledged(time_s=time_s, peer=self.index, receipt=receipt, latency_s=latency_s)
+        self._context.append_records(record)
+        self._must_retry = False
+
+
+class InProcessSession(PeerSession):
+    """Records the updates after the peer's process has saved them all, which is safe only without faults."""
+
+    def _send_update(self, version: int) -> None:
+        if not self._is_update_due():
+            return
+        context, scenario, index = self._context, self._scenario, self.index
+        self._next_update_s, self._must_retry = math.inf, True
+        arguments = context.workload, context.start_unix_time, scenario.load_end_s, scenario.load.update_period_s
+        acknowledgements, readings = context.cluster.run_probe(submit_updates, [index], *arguments)[index]
+        records: list[history.Record] = []
+        for number, (time_s, receipt) in enumerate(acknowledgements):
+            records.append(self._create_update_record(receipt.update_id, context.workload.create_update(index, number)))
+            records.append(history.UpdateAcknowledged(time_s=time_s, peer=index, receipt=receipt))
+        first, last = (self._create_sample(*reading[:3]) for reading in readings)
+        last.counters["cpu_ms"] = round(1e3 * (readings[1][3] - readings[0][3]) / scenario.peers_per_process)
+        first.counters["cpu_ms"] -= last.counters["cpu_ms"]
+        context.append_records(*records, first, last)
         self._must_retry = False

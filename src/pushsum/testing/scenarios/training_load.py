@@ -5,10 +5,10 @@ from typing import Any, cast
 
 import numpy as np
 
-from pushsum.arrays import Array, Tensors
+from pushsum.arrays import Array, Float64Array, Tensors
 from pushsum.errors import PeerUnavailableError
 from pushsum.peer.interface import PeerInterface
-from pushsum.results import Receipt
+from pushsum.results import Estimate, Receipt
 from pushsum.testing.scenarios.session import PeerSession
 from pushsum.testing.workloads import Workload
 from pushsum.training import corpus, next_word
@@ -19,12 +19,13 @@ _EMBEDDING_SIZE = 16
 _MIN_VOCABULARY_SIZE = 32
 _HELD_OUT_COUNT = 500
 _BATCH_SIZE = 32
-_BATCHES_PER_UPDATE = 10
-_LEARNING_RATE = 0.3
+PARAMETERS_PER_WORD = (next_word.CONTEXT_LENGTH + 1) * _EMBEDDING_SIZE + 1
 
 
 class TrainingWorkload(Workload):
     """A model of about `parameter_count` parameters. Peers that join later reuse the texts of the initial ones."""
+
+    batches_per_update = 10
 
     @cached_property
     def dataset(self) -> corpus.Dataset:
@@ -40,10 +41,13 @@ class TrainingWorkload(Workload):
     def get_examples(self, peer_index: int) -> Array:
         return self.dataset.training_sets[peer_index % self.peer_count]
 
+    def compute_learning_rate(self, progress: float) -> float:
+        """Return the rate once the fraction `progress` of the load has passed."""
+        return 0.3
+
     @property
     def _vocabulary_size(self) -> int:
-        parameters_per_word = (next_word.CONTEXT_LENGTH + 1) * _EMBEDDING_SIZE + 1
-        return max(_MIN_VOCABULARY_SIZE, self.parameter_count // parameters_per_word)
+        return max(_MIN_VOCABULARY_SIZE, self.parameter_count // PARAMETERS_PER_WORD)
 
 
 class TrainingSession(PeerSession):
@@ -56,12 +60,20 @@ class TrainingSession(PeerSession):
         self._trainer = None
         super().mark_started()
 
+    @property
+    def _workload(self) -> TrainingWorkload:
+        return cast(TrainingWorkload, self._context.workload)
+
+    def _project_estimate(self, estimate: Estimate) -> Float64Array:
+        self.loss = next_word.compute_loss(estimate.tensors, self._workload.dataset.held_out)
+        return super()._project_estimate(estimate)
+
     def _send_update(self, version: int) -> None:
         if self._must_retry:
             self._recover_receipt(version)
         if not self._is_update_due():
             return
-        workload = cast(TrainingWorkload, self._context.workload)
+        workload = self._workload
         if (trainer := self._trainer) is None:
             self._model = workload.get_model(self.index)
             peer = cast(PeerInterface, _RecordedPeer(self))
@@ -69,10 +81,10 @@ class TrainingSession(PeerSession):
         self._schedule_update()
         examples = workload.get_examples(self.index)
         rng = np.random.default_rng([workload.seed, self.index, trainer.step_count])
-        for batch in examples[rng.integers(len(examples), size=(_BATCHES_PER_UPDATE, _BATCH_SIZE))]:
-            next_word.train_batch(self._model, batch, _LEARNING_RATE)
+        learning_rate = workload.compute_learning_rate(self._context.get_time_s() / (self._scenario.load_end_s or 1.0))
+        for batch in examples[rng.integers(len(examples), size=(workload.batches_per_update, _BATCH_SIZE))]:
+            next_word.train_batch(self._model, batch, learning_rate)
         trainer.step()
-        self._context.losses[self.index] = next_word.compute_loss(self._model, workload.dataset.held_out)
 
     def _recover_receipt(self, version: int) -> None:
         """Ask for the last update's receipt. Its data ended with the trainer, so it cannot be sent again."""
@@ -86,11 +98,7 @@ class TrainingSession(PeerSession):
         with self.update_lock:
             if self.state != "running" or self._trainer is None:
                 raise PeerUnavailableError(f"peer {self.index} has stopped since its trainer started")
-            if update_id != self._last_update_id:
-                self._record_update(update_id, delta)
-            receipt = self.client.submit_update(delta, update_id=update_id, **options)
-            self._record_receipt(receipt)
-            return receipt
+            return self._submit_update(delta, update_id, **options)
 
 
 class _RecordedPeer:

@@ -1,0 +1,83 @@
+"""What the threads of one run share: its clock, its history, and the target that the receipts so far define."""
+
+import contextlib
+import math
+import threading
+import time
+from collections.abc import Iterable
+
+import psutil
+
+from pushsum.arrays import Float64Array
+from pushsum.cluster import Cluster
+from pushsum.testing.oracle import accounting, history
+from pushsum.testing.oracle.projection import Projection
+from pushsum.testing.scenarios.connectivity import Connectivity
+from pushsum.testing.scenarios.definition import Scenario
+from pushsum.testing.workloads import Workload
+
+
+class RunContext:
+    def __init__(
+        self,
+        scenario: Scenario,
+        workload: Workload,
+        projection: Projection,
+        cluster: Cluster,
+        writer: history.HistoryWriter,
+        connectivity: Connectivity,
+    ) -> None:
+        self.scenario = scenario
+        self.workload = workload
+        self.projection = projection
+        self.cluster = cluster
+        self.connectivity = connectivity
+        self.book = accounting.ReceiptBook(projection.bounds)
+        # Wall-clock time, because machines share it and it survives a reboot. Infinite until the run starts.
+        self.start_unix_time = math.inf
+        # With lazy sampling, the only peer to sample, and its last error. None samples every peer.
+        self._sentinel: tuple[float, int] | None = (math.inf, 0)
+        # Held while replaying disks. A replay makes thousands of small reads, and each would wait for the GIL behind a
+        # concurrent one, which made inspections a hundred times slower.
+        self.disk_lock = threading.RLock()
+        self.stop_event = threading.Event()
+        self._writer = writer
+        self._lock = threading.Lock()
+        self._cpu_ms_by_pid: dict[int, int] = {}
+
+    def get_time_s(self) -> float:
+        return time.time() - self.start_unix_time
+
+    def append_records(self, *records: history.Record) -> None:
+        with self._lock:
+            for record in records:
+                self.book.add_record(record)
+        self._writer.append_records(*records)
+
+    def compute_error(self, estimates: Iterable[Float64Array]) -> float:
+        """Return the worst tensor's error against the receipts so far. It steers the run, and is no verdict."""
+        target, bounds = accounting.compute_average(self.book.compute_remainder()), self.projection.bounds
+        distances = accounting.compute_worst_distances(estimates, target, bounds)
+        return float(accounting.divide_norms(distances, target, bounds).max())
+
+    def has_other_sentinel(self, index: int) -> bool:
+        sentinel = self._sentinel
+        return sentinel is not None and sentinel[1] != index and self.connectivity.states[sentinel[1]] == "running"
+
+    def update_sentinel(self, sample: history.Sampled) -> None:
+        """Keep the worst peer above `target_error` as the sentinel: it proves that the swarm has not converged."""
+        error = self.compute_error([sample.estimate])
+        with self._lock:
+            if self._sentinel is None or self._sentinel[1] == sample.peer or error > self._sentinel[0]:
+                self._sentinel = None if error <= self.scenario.checks.target_error else (error, sample.peer)
+
+    def read_cpu_increase_ms(self, index: int) -> int:
+        """Return the CPU time of the peer's process since the last call for any peer of that process."""
+        pid = self.cluster.get_pid(index)
+        with contextlib.suppress(psutil.Error):
+            total_ms = round(1e3 * sum(psutil.Process(pid).cpu_times()[:2]))
+            with self._lock:
+                previous_ms = self._cpu_ms_by_pid.get(pid, 0)
+                self._cpu_ms_by_pid[pid] = max(previous_ms, total_ms)
+            return max(0, total_ms - previous_ms)
+        return 0
