@@ -6,6 +6,7 @@ from pushsum.errors import InvalidInputError, ProtocolError
 from pushsum.network.addresses import format_address, parse_address
 from pushsum.network.framing import FRAME_HEADER, PREAMBLE, FrameReader, FrameWriter
 from pushsum.network.shaping import Shaping, create_rate_limiter
+from tests.fuzzing import fuzz_parser
 
 MAX_FRAME_SIZE_BYTES = 200
 
@@ -81,3 +82,12 @@ def test_slowdown_divides_bandwidth_and_idle_time_is_not_banked():
     assert limiter.reserve_bytes(1000, now=100) == pytest.approx(101, abs=0.02)
     assert limiter.reserve_bytes(2000, now=100) == pytest.approx(103, abs=0.02)
     assert limiter.reserve_bytes(1000, now=200) == pytest.approx(201, abs=0.02)
+
+
+def test_fuzzed_streams_are_parsed_or_refused():
+    stream = PREAMBLE + b"".join(FRAME_HEADER.pack(size) + bytes(size) for size in (1, 16, MAX_FRAME_SIZE_BYTES))
+    fuzz_parser(lambda data: parse_pieces([data]), [stream], ProtocolError)
+
+
+def test_fuzzed_addresses_are_parsed_or_refused():
+    fuzz_parser(lambda data: parse_address(data.decode("latin-1")), [b"a.example:80", b"[::1]:7400"], InvalidInputError)

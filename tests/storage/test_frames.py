@@ -10,6 +10,7 @@ from pushsum.errors import CorruptDataError, StorageError
 from pushsum.simulation.disk import SECTOR_SIZE, SimulatedDisk
 from pushsum.storage import frames as frames_module
 from pushsum.storage.frames import FrameFile
+from tests.fuzzing import fuzz_parser
 
 # The last payload has whole sectors of zeros and a sector with one set bit, which resemble a torn write.
 PAYLOADS = [b"snapshot", b"", bytes(range(256)), bytes(1100) + b"\x01" + bytes(600)]
@@ -112,3 +113,10 @@ def test_fuzzed_file_is_refused_or_yields_the_synced_payloads(edits):
     except CorruptDataError:
         return
     assert payloads == PAYLOADS
+
+
+def test_fuzzed_file_yields_every_synced_payload_or_is_refused():
+    def parse(content):
+        assert read_payloads(content) == PAYLOADS
+
+    fuzz_parser(parse, [build_content()], StorageError)
