@@ -133,9 +133,7 @@ def test_corrupt_file_is_refused_and_left_unchanged(tmp_path):
 
 
 def test_short_writes_are_completed(tmp_path, monkeypatch):
-    monkeypatch.setattr(
-        os, "pwritev", lambda descriptor, parts, offset: os.pwrite(descriptor, b"".join(parts)[:97], offset)
-    )
+    monkeypatch.setattr(os, "writev", lambda descriptor, parts: os.write(descriptor, b"".join(parts)[:97]))
     state = populate_directory(LocalDirectory(tmp_path))
     assert serialize_state(read_state(LocalDirectory(tmp_path))) == serialize_state(state)
 

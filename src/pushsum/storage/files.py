@@ -3,16 +3,17 @@
 Every operation reports failure as `OSError`. The simulator supplies another implementation.
 """
 
+import contextlib
 import fcntl
 import os
-import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Literal, Protocol
 
 from pushsum.arrays import Buffer
+from pushsum.descriptors import SpareDescriptors
 from pushsum.errors import DirectoryInUseError
-from pushsum.private_files import sync_path
+from pushsum.private_files import create_private_directory, sync_descriptor, sync_path
 
 # "create" makes an empty file, replacing any file of that name.
 OpenMode = Literal["read", "write", "create"]
@@ -63,10 +64,11 @@ class FileSystem(Protocol):
 
 
 class LocalFile:
-    """A `File` on a file descriptor."""
+    """A `File` on a file descriptor. It seeks, because Android before API 24 has no preadv or pwritev."""
 
-    def __init__(self, descriptor: int) -> None:
+    def __init__(self, descriptor: int, close_descriptor: Callable[[int], None]) -> None:
         self._descriptor = descriptor
+        self._close_descriptor = close_descriptor
 
     def get_size(self) -> int:
         return os.fstat(self._descriptor).st_size
@@ -74,16 +76,17 @@ class LocalFile:
     def read(self, offset: int, size: int) -> bytearray:
         data = bytearray(size)
         filled = 0
-        while filled < size and (count := os.preadv(self._descriptor, [memoryview(data)[filled:]], offset + filled)):
+        os.lseek(self._descriptor, offset, os.SEEK_SET)
+        while filled < size and (count := os.readv(self._descriptor, [memoryview(data)[filled:]])):
             filled += count
         del data[filled:]
         return data
 
     def write(self, offset: int, parts: Sequence[Buffer]) -> None:
         remaining = list(parts)
+        os.lseek(self._descriptor, offset, os.SEEK_SET)
         while remaining:
-            count = os.pwritev(self._descriptor, remaining[:_MAX_WRITE_PART_COUNT], offset)
-            offset += count
+            count = os.writev(self._descriptor, remaining[:_MAX_WRITE_PART_COUNT])
             while remaining and count >= len(remaining[0]):
                 count -= len(remaining.pop(0))
             if count:
@@ -93,14 +96,10 @@ class LocalFile:
         os.ftruncate(self._descriptor, size)
 
     def sync(self) -> None:
-        if sys.platform == "darwin" or sys.platform == "ios":
-            # On Apple systems fsync does not flush the drive's write cache.
-            fcntl.fcntl(self._descriptor, fcntl.F_FULLFSYNC)
-        else:
-            os.fdatasync(self._descriptor)
+        sync_descriptor(self._descriptor, is_data_only=True)
 
     def close(self) -> None:
-        os.close(self._descriptor)
+        self._close_descriptor(self._descriptor)
 
 
 class LocalDirectory:
@@ -109,30 +108,33 @@ class LocalDirectory:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self._path = Path(path).absolute()
         self._lock_descriptor: int | None = None
+        self._spares = SpareDescriptors()
 
     @property
     def location(self) -> str:
         return str(self._path)
 
     def lock(self) -> None:
-        missing_paths = [path for path in (self._path, *self._path.parents) if not path.exists()]
-        self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for path in missing_paths:
-            sync_path(path.parent)
+        create_private_directory(self._path)
         # The lock is on the directory itself, so there is no lock file to delete or to restore from a backup.
         descriptor = os.open(self._path, os.O_RDONLY | os.O_DIRECTORY)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            os.fchmod(descriptor, 0o700)
+            self._spares.reserve(descriptor)
         except OSError as error:
+            self._spares.release()
             os.close(descriptor)
             if isinstance(error, BlockingIOError):
                 raise DirectoryInUseError(f"data directory {self._path} is in use by another peer") from None
             raise
         self._lock_descriptor = descriptor
+        # For a directory that the application created. Some file systems refuse; each file is owner-only regardless.
+        with contextlib.suppress(OSError):
+            os.fchmod(descriptor, 0o700)
 
     def unlock(self) -> None:
         if self._lock_descriptor is not None:
+            self._spares.release()
             # Closing alone would keep the lock while a forked child holds a copy of the descriptor.
             fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)
             os.close(self._lock_descriptor)
@@ -142,7 +144,7 @@ class LocalDirectory:
         return os.listdir(self._path)
 
     def open_file(self, name: str, mode: OpenMode) -> File:
-        return LocalFile(os.open(self._path / name, _OPEN_FLAGS[mode], 0o600))
+        return LocalFile(self._spares.open_file(self._path / name, _OPEN_FLAGS[mode], 0o600), self._spares.close_file)
 
     def rename_file(self, source_name: str, destination_name: str) -> None:
         os.replace(self._path / source_name, self._path / destination_name)
@@ -151,4 +153,7 @@ class LocalDirectory:
         os.unlink(self._path / name)
 
     def sync_directory(self) -> None:
-        sync_path(self._path)
+        if self._lock_descriptor is None:
+            sync_path(self._path)
+        else:
+            sync_descriptor(self._lock_descriptor)
