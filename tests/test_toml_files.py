@@ -4,7 +4,8 @@ import pytest
 
 from pushsum.errors import InvalidInputError
 from pushsum.settings import SwarmSettings
-from pushsum.toml_files import MAX_FILE_SIZE_BYTES, format_settings, parse_settings, read_toml
+from pushsum.toml_files import MAX_FILE_SIZE_BYTES, format_settings, parse_settings, parse_toml, read_toml
+from tests.fuzzing import fuzz_parser, limit_memory
 
 
 @pytest.mark.parametrize("settings", [SwarmSettings(), SwarmSettings(round_period_s=1e-05, max_update_norm=1e22)])
@@ -41,3 +42,27 @@ def test_errors_name_the_file_and_the_cause(tmp_path, content, message):
     path.write_bytes(content)
     with pytest.raises(InvalidInputError, match=rf"swarm\.toml.*{message}"):
         parse_settings(read_toml(path), path)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "a." * 50_000 + "a = 1",
+        "a." * 20_000 + "a = 1",
+        "[" + '\'a\' . "\\""\t.' * 10_000 + "a]",
+        "x = {" + "a." * 20_000 + "a = 1}",
+        "".join(f"k{index}{'.a' * 20} = 1\n" for index in range(50_000)),
+        "a = " + "[" * 40_000,
+    ],
+    ids=["100 kB key", "40 kB key", "quoted header", "inline table", "many keys", "nested arrays"],
+)
+def test_expensive_structure_is_refused_in_little_memory(text):
+    with limit_memory(), pytest.raises(InvalidInputError, match=r"^source"):
+        parse_toml(text.encode(), "source")
+
+
+def test_fuzzed_settings_are_parsed_or_refused():
+    samples = [format_settings(SwarmSettings()).encode(), b'round_period_s = 1\nmixing = "pairs"']
+    fuzz_parser(
+        lambda data: parse_settings(parse_toml(data, "source"), "source"), samples, InvalidInputError, case_count=500
+    )

@@ -11,34 +11,46 @@ from dataclasses import fields
 from typing import Any
 
 from pushsum.errors import InvalidInputError
+from pushsum.private_files import read_small_file
 from pushsum.settings import SwarmSettings
 
 MAX_FILE_SIZE_BYTES = 4 * 2**20
+# tomllib takes about 1 kB for each table, and memory that is quadratic in the number of parts of a dotted key.
+_MAX_DELIMITER_COUNT = 50_000
+_MAX_KEY_PART_COUNT = 32
+_KEY_PART = r"""(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
+_LONG_KEY_PATTERN = re.compile(rf"(?:\.[ \t]*+{_KEY_PART}[ \t]*+){{{_MAX_KEY_PART_COUNT}}}")
 
 
 def read_toml(path: str | os.PathLike[str]) -> dict[str, Any]:
-    """Return the content of a UTF-8 TOML file, with or without a BOM and with any line endings."""
+    """Return the content of a TOML file; see `parse_toml`."""
+    return parse_toml(read_small_file(path, MAX_FILE_SIZE_BYTES), path)
+
+
+def parse_toml(data: bytes, source: object) -> dict[str, Any]:
+    """Parse UTF-8 TOML, with or without a BOM and with any line endings. Errors start with `source`."""
     try:
-        with open(path, encoding="utf-8-sig") as file:
-            text = file.read(MAX_FILE_SIZE_BYTES + 1)
-    except OSError as error:
-        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
+        text = data.decode("utf-8-sig").replace("\r\n", "\n").replace("\r", "\n")
     except UnicodeDecodeError as error:
-        raise InvalidInputError(f"{path} is not UTF-8 text; save it with the UTF-8 encoding ({error})") from error
-    if len(text) > MAX_FILE_SIZE_BYTES:
-        raise InvalidInputError(f"{path} exceeds the limit of {MAX_FILE_SIZE_BYTES} bytes")
+        raise InvalidInputError(f"{source} is not UTF-8 text; save it with the UTF-8 encoding ({error})") from error
     # A failed save or copy leaves an empty file, which would silently select every default.
     if not text.strip():
-        raise InvalidInputError(f"{path} is empty")
+        raise InvalidInputError(f"{source} is empty")
+    if sum(map(text.count, ".[{=")) > _MAX_DELIMITER_COUNT:
+        raise InvalidInputError(f"{source} exceeds the limit of {_MAX_DELIMITER_COUNT} keys, dots, tables and arrays")
+    if _LONG_KEY_PATTERN.search(text):
+        raise InvalidInputError(f"{source} has a dotted key of more than {_MAX_KEY_PART_COUNT} parts")
     try:
         return tomllib.loads(text)
     except (ValueError, RecursionError) as error:
-        raise InvalidInputError(f"{path} is not valid TOML: {error}{_describe_character(text, error)}") from error
+        raise InvalidInputError(
+            f"{source} is not valid TOML: {error!s:.300}{_describe_character(text, error)}"
+        ) from error
 
 
 def _describe_character(text: str, error: Exception) -> str:
     """Name the character at the error's position, which may be invisible. Its whole line might be part of a key."""
-    if match := re.search(r"at line (\d+), column (\d+)", str(error)):
+    if match := re.search(r"at line (\d+), column (\d+)\)$", str(error)):
         line = text.split("\n")[int(match[1]) - 1] + "\n"
         character = line[int(match[2]) - 1]
         return f", found {character!r} ({unicodedata.name(character, 'control character').lower()})"

@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 from pushsum.errors import InvalidInputError
 from pushsum.tensors.safetensors_io import decode_safetensors, encode_safetensors, read_safetensors, write_safetensors
 from pushsum.tensors.schema import DTYPE_CODES, resolve_dtype
+from tests.fuzzing import fuzz_parser, limit_memory
 
 TENSORS = {name: np.arange(3).astype(resolve_dtype(name)) for name in DTYPE_CODES} | {
     "scalar": np.array(1.5),
@@ -98,3 +99,35 @@ def test_corrupted_data_is_refused_or_keeps_its_size(offset, patch):
 def test_missing_file_is_named(tmp_path):
     with pytest.raises(InvalidInputError, match=r"absent\.safetensors"):
         read_safetensors(tmp_path / "absent.safetensors")
+
+
+def add_header_length(header):
+    return len(header).to_bytes(8, "little") + header
+
+
+@pytest.mark.parametrize("start", [b"PK\3\4 a zip file", b"", add_header_length(b"{}")])
+def test_large_file_in_another_format_is_refused_without_being_read(tmp_path, start):
+    with open(tmp_path / "model", "wb") as file:
+        file.write(start)
+        file.truncate(3 * 10**9)
+    with limit_memory(), pytest.raises(InvalidInputError, match="invalid safetensors data"):
+        read_safetensors(tmp_path / "model")
+
+
+def test_header_with_millions_of_values_is_refused_before_it_is_parsed():
+    data = add_header_length(b'{"a\\\\":[' + b"[]," * 2_000_000 + b'""]}')
+    with limit_memory(), pytest.raises(InvalidInputError, match="JSON values"):
+        decode_safetensors(data)
+
+
+def test_metadata_may_hold_a_large_json_document():
+    metadata = {"vocabulary": '["a",' * 500_000}
+    assert decode_safetensors(b"".join(encode_safetensors({}, metadata)))[1] == metadata
+
+
+def test_fuzzed_data_is_decoded_or_refused():
+    tensors = {"a": np.ones((2, 3), np.float32), "b": np.ones((0, 2), np.int64), "c": np.ones((), bool)}
+    head, *buffers = encode_safetensors(tensors, {"key": "value"})
+    body = b"".join(buffers)
+    fuzz_parser(decode_safetensors, [head + body], InvalidInputError)
+    fuzz_parser(lambda header: decode_safetensors(add_header_length(header) + body), [head[8:]], InvalidInputError)

@@ -4,11 +4,13 @@ Layout: a little-endian u64 header length, a JSON header, then the tensors' byte
 contiguous arrays and decoding aliases the input, so neither copies a model.
 """
 
+import contextlib
 import json
 import math
 import os
+import re
 import struct
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +22,7 @@ from pushsum.private_files import write_private_file
 from pushsum.tensors.schema import (
     DTYPE_CODES,
     MAX_PARAMETER_COUNT,
+    MAX_TENSOR_COUNT,
     METADATA_KEY,
     convert_to_arrays,
     get_dtype_name,
@@ -27,8 +30,12 @@ from pushsum.tensors.schema import (
 )
 
 MAX_HEADER_SIZE_BYTES = 8 * 2**20
+# Each JSON value costs up to about 200 bytes once parsed, although it may take only 3 in the header.
+_MAX_HEADER_VALUE_COUNT = 40 * MAX_TENSOR_COUNT
 _HEADER_LENGTH = struct.Struct("<Q")
 _DTYPE_NAMES = {code: name for name, code in DTYPE_CODES.items()}
+# One tensor's data offsets, name, dtype name and shape.
+_Entry = tuple[list[int], str, str, list[int]]
 
 
 def get_max_encoded_size(parameter_count: int) -> int:
@@ -56,28 +63,24 @@ def encode_safetensors(tensors: Mapping[str, Array], metadata: Mapping[str, str]
 def decode_safetensors(data: Buffer) -> tuple[Tensors, dict[str, str]]:
     """Return the tensors, which alias `data`, and the metadata."""
     view = memoryview(data)
-    try:
-        header_end = _find_header_end(view)
-        header = json.loads(str(view[_HEADER_LENGTH.size : header_end], "utf-8"), object_pairs_hook=_build_object)
-        if not isinstance(header, dict):
-            raise ValueError("the header is not a JSON object")
-        metadata = header.pop(METADATA_KEY, None) or {}
-        if not isinstance(metadata, dict) or not all(isinstance(value, str) for value in metadata.values()):
-            raise ValueError(f"{METADATA_KEY} must map strings to strings")
-        return _decode_tensors(header, view[header_end:]), metadata
-    except (ValueError, OverflowError, RecursionError) as error:
-        raise InvalidInputError(f"invalid safetensors data: {error!s:.300}") from error
+    with _translate_errors():
+        header_end = _find_header_end(view, len(view))
+        entries, metadata = _parse_header(view[_HEADER_LENGTH.size : header_end], len(view) - header_end)
+        return _decode_tensors(entries, view[header_end:]), metadata
 
 
 def read_safetensors(path: str | os.PathLike[str]) -> Tensors:
-    """Return the tensors in the file at `path`, as writable arrays."""
+    """Return the tensors in the file at `path`, as writable arrays. Only a valid header causes the rest to be read."""
     try:
         with open(path, "rb") as file:
             size = os.fstat(file.fileno()).st_size
             if size > get_max_encoded_size(MAX_PARAMETER_COUNT):
                 raise ValueError(f"{size} bytes is too large for a model of {MAX_PARAMETER_COUNT} parameters")
-            return decode_safetensors(np.fromfile(file, np.uint8).data)[0]
-    except (OSError, ValueError) as error:
+            with _translate_errors():
+                header_end = _find_header_end(memoryview(file.read(_HEADER_LENGTH.size)), size)
+                entries, _ = _parse_header(file.read(header_end - _HEADER_LENGTH.size), size - header_end)
+                return _decode_tensors(entries, np.fromfile(file, np.uint8).data)
+    except (OSError, ValueError, MemoryError) as error:
         raise InvalidInputError(f"cannot read {path}: {error}") from error
 
 
@@ -88,14 +91,22 @@ def write_safetensors(
     write_private_file(Path(path), encode_safetensors(tensors, metadata), overwrite=True)
 
 
-def _find_header_end(view: memoryview) -> int:
+@contextlib.contextmanager
+def _translate_errors() -> Iterator[None]:
+    try:
+        yield
+    except (ValueError, OverflowError, RecursionError) as error:
+        raise InvalidInputError(f"invalid safetensors data: {error!s:.300}") from error
+
+
+def _find_header_end(view: memoryview, total_size: int) -> int:
     if len(view) < _HEADER_LENGTH.size:
         raise ValueError(f"expected at least {_HEADER_LENGTH.size} bytes, got {len(view)}")
     header_size: int = _HEADER_LENGTH.unpack_from(view)[0]
-    if header_size > min(MAX_HEADER_SIZE_BYTES, len(view) - _HEADER_LENGTH.size):
+    if header_size > min(MAX_HEADER_SIZE_BYTES, total_size - _HEADER_LENGTH.size):
         raise ValueError(
             f"the first bytes {bytes(view[: _HEADER_LENGTH.size])!r} declare a header of {header_size} bytes, "
-            f"but there are {len(view)} in all and the limit is {MAX_HEADER_SIZE_BYTES}; "
+            f"but there are {total_size} in all and the limit is {MAX_HEADER_SIZE_BYTES}; "
             "the data is truncated or in another format, such as .pt or .npz"
         )
     return _HEADER_LENGTH.size + header_size
@@ -108,25 +119,52 @@ def _build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
     return result
 
 
-def _decode_tensors(header: dict[str, Any], body: memoryview) -> Tensors:
+def _parse_header(data: Buffer, body_size: int) -> tuple[list[_Entry], dict[str, str]]:
+    """Return the entries, which cover exactly `body_size` bytes, and the metadata."""
+    text = str(data, "utf-8")
+    if _count_values(text) > _MAX_HEADER_VALUE_COUNT:
+        raise ValueError(f"the header has more than {_MAX_HEADER_VALUE_COUNT} JSON values")
+    header = json.loads(text, object_pairs_hook=_build_object)
+    if not isinstance(header, dict):
+        raise ValueError("the header is not a JSON object")
+    metadata = header.pop(METADATA_KEY, None) or {}
+    if not isinstance(metadata, dict) or not all(isinstance(value, str) for value in metadata.values()):
+        raise ValueError(f"{METADATA_KEY} must map strings to strings")
     entries = sorted(_parse_entry(name, entry) for name, entry in header.items())
-    tensors = {}
+    _check_offsets(entries, body_size)
+    return entries, metadata
+
+
+def _count_values(text: str) -> int:
+    """Count the JSON delimiters outside strings. A metadata string may itself hold JSON, such as a vocabulary."""
+    unescaped_text = text.replace("\\\\", "").replace('\\"', "")
+    # A string beyond this limit follows enough delimiters to exceed it, or else a syntax error.
+    structure = re.sub('"[^"]*"', "", unescaped_text, count=2 * _MAX_HEADER_VALUE_COUNT + 2)
+    return sum(map(structure.count, ",[{"))
+
+
+def _check_offsets(entries: list[_Entry], body_size: int) -> None:
     offset = 0
     for (start, end), name, dtype_name, shape in entries:
         dtype = resolve_dtype(dtype_name)
-        if start != offset or end - start != math.prod(shape) * dtype.itemsize or end > len(body):
+        if start != offset or end - start != math.prod(shape) * dtype.itemsize or end > body_size:
             raise ValueError(
                 f"tensor {name!r} with shape {shape} and dtype {dtype_name} has data_offsets [{start}, {end}], "
-                f"but the previous tensor ends at {offset} and the data at {len(body)}"
+                f"but the previous tensor ends at {offset} and the data at {body_size}"
             )
-        tensors[name] = np.frombuffer(body[start:end], dtype).reshape(shape)
         offset = end
-    if offset != len(body):
-        raise ValueError(f"{len(body) - offset} bytes follow the last tensor")
-    return tensors
+    if offset != body_size:
+        raise ValueError(f"{body_size - offset} bytes follow the last tensor")
 
 
-def _parse_entry(name: str, entry: Any) -> tuple[list[int], str, str, list[int]]:
+def _decode_tensors(entries: list[_Entry], body: memoryview) -> Tensors:
+    return {
+        name: np.frombuffer(body[start:end], resolve_dtype(dtype_name)).reshape(shape)
+        for (start, end), name, dtype_name, shape in entries
+    }
+
+
+def _parse_entry(name: str, entry: Any) -> _Entry:
     match entry:
         case {"dtype": str(code), "shape": list(shape), "data_offsets": [_, _] as offsets} if (
             all(type(number) is int and 0 <= number < 2**63 for number in (*shape, *offsets)) and len(shape) <= 32
