@@ -2,10 +2,12 @@ import contextlib
 import dataclasses
 import ssl
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
 import pytest
+import tomli_w
 from cryptography import x509
 
 from pushsum.errors import CredentialsError, InvalidInputError
@@ -14,13 +16,14 @@ from pushsum.identity.authority import create_swarm, enroll_device, open_authori
 from pushsum.identity.credentials import get_remote_identity, load_credentials, read_credentials
 from pushsum.identity.revocations import MAX_REVOCATION_LIST_SIZE_BYTES, parse_revocation_list
 from pushsum.settings import SwarmSettings
+from tests.fuzzing import fuzz_parser
 
 
 def run_handshake(client_path, server_path):
     """Return the names that the client and the server see."""
     to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
-    client = read_credentials(client_path).create_client_context().wrap_bio(to_client, to_server)
-    server = read_credentials(server_path).create_server_context().wrap_bio(to_server, to_client, server_side=True)
+    client = read_credentials(client_path).client_context.wrap_bio(to_client, to_server)
+    server = read_credentials(server_path).server_context.wrap_bio(to_server, to_client, server_side=True)
     for endpoint in (client, server) * 2:
         with contextlib.suppress(ssl.SSLWantReadError):
             endpoint.do_handshake()
@@ -48,7 +51,7 @@ def test_devices_of_one_swarm_authenticate_each_other(swarm):
     assert run_handshake(phone_path, laptop_path) == ("laptop", "phone")
     credentials = load_credentials(phone_path)
     assert (credentials.swarm_id, credentials.name, credentials.settings) == (swarm.swarm_id, "phone", swarm.settings)
-    assert credentials.create_client_context().verify_flags & ssl.VERIFY_X509_STRICT
+    assert credentials.client_context.verify_flags & ssl.VERIFY_X509_STRICT
 
 
 def test_device_of_another_swarm_is_refused(swarm_factory):
@@ -165,10 +168,41 @@ def test_only_the_authority_can_sign_a_revocation_list(swarm, swarm_factory):
             credentials.verify_revocation_list(invalid_data)
 
 
-def test_bom_and_crlf_are_accepted(credentials_path):
+@pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize(
+    "rewrite",
+    [
+        str,
+        lambda text: tomli_w.dumps(tomllib.loads(text)),
+        lambda text: tomli_w.dumps(dict(reversed(tomllib.loads(text).items())), multiline_strings=True),
+        lambda text: text.replace('= """\n', '= """'),
+        lambda text: text.replace('\n"""', '"""'),
+    ],
+    ids=["unchanged", "escaped line feeds", "reordered", "no leading line feed", "no trailing line feed"],
+)
+def test_any_equivalent_toml_is_accepted(swarm, credentials_path, rewrite, newline):
     expected = load_credentials(credentials_path)
-    credentials_path.write_text(credentials_path.read_text(), encoding="utf-8-sig", newline="\r\n")
+    credentials_path.write_text(rewrite(credentials_path.read_text()), encoding="utf-8-sig", newline=newline)
+    files = read_files(swarm.directory)
     assert load_credentials(credentials_path) == expected
+    assert run_handshake(credentials_path, credentials_path) == (expected.name, expected.name)
+    assert read_files(swarm.directory) == files
+
+
+def test_unchanged_credentials_need_no_writable_directory(credentials_path, monkeypatch):
+    monkeypatch.delattr("pushsum.identity.credentials.create_temporary_copy")
+    load_credentials(credentials_path)
+
+
+def test_fuzzed_credentials_keep_their_identity_or_are_refused(credentials_path):
+    expected = read_credentials(credentials_path).identity
+
+    def parse(data):
+        credentials_path.write_bytes(data)
+        assert read_credentials(credentials_path).identity == expected
+
+    text = credentials_path.read_text()
+    fuzz_parser(parse, [text.encode(), tomli_w.dumps(tomllib.loads(text)).encode()], CredentialsError, case_count=300)
 
 
 @pytest.mark.parametrize(

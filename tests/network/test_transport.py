@@ -3,12 +3,15 @@ import contextlib
 import functools
 import random
 import socket
+import time
 
 import pytest
 
+from pushsum.identity.authority import open_authority
 from pushsum.identity.credentials import load_credentials
 from pushsum.network import framing, transport
-from pushsum.network.addresses import connect_socket, format_address, open_listener, parse_address
+from pushsum.network.addresses import format_address, open_listener, parse_address
+from pushsum.network.dialing import connect_socket
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
 from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
 from pushsum.network.shaping import Shaping
@@ -27,6 +30,7 @@ class Endpoint:
         self.events = []
         self.event_count = 0
         self._has_events = asyncio.Event()
+        options.setdefault("max_first_frame_size_bytes", MAX_FRAME_SIZE_BYTES)
         self.transport = Transport(
             credentials, max_frame_size_bytes=MAX_FRAME_SIZE_BYTES, on_event=self._handle_event, **options
         )
@@ -88,7 +92,7 @@ def run_async(test):
 @contextlib.asynccontextmanager
 async def connect_stream(endpoint, *, use_tls=True):
     """Connect with asyncio's own streams, to send what the transport never would."""
-    context = endpoint.credentials.create_client_context() if use_tls else None
+    context = endpoint.credentials.client_context if use_tls else None
     reader, writer = await asyncio.open_connection(*parse_address(endpoint.address), ssl=context)
     try:
         yield reader, writer
@@ -168,9 +172,12 @@ async def test_failed_dials_are_reported_without_a_refusal(open_endpoint):
     client = await open_endpoint()
     with socket.socket() as unlistening_socket:
         unlistening_socket.bind(("127.0.0.1", 0))
-        for connection_id, address in enumerate([format_address(*unlistening_socket.getsockname()), "no port"], 1):
+        failures = {format_address(*unlistening_socket.getsockname()): "connection refused", "no port": "host:port"}
+        for connection_id, (address, expected_failure) in enumerate(failures.items(), 1):
             client.send_to(address, b"lost", connection_id=connection_id)
-            assert await client.take_event(Disconnected) == Disconnected(connection_id, None)
+            event = await client.take_event(Disconnected)
+            assert event == Disconnected(connection_id, None, failure=event.failure)
+            assert expected_failure in event.failure
 
 
 @run_async
@@ -247,7 +254,9 @@ async def test_silent_handshakes_time_out_at_both_ends(open_endpoint):
     assert await endpoint.take_event(Disconnected) == Disconnected(-1, None)
     with socket.create_server(("127.0.0.1", 0)) as silent_listener:
         endpoint.send_to(format_address(*silent_listener.getsockname()))
-        assert await endpoint.take_event(Disconnected) == Disconnected(1, None)
+        event = await endpoint.take_event(Disconnected)
+        assert event == Disconnected(1, None, failure=event.failure)
+        assert event.failure.startswith("timeout")
 
 
 @run_async
@@ -325,3 +334,35 @@ async def test_blocked_peers_are_cut_and_refused_in_both_directions(open_endpoin
     await assert_delivers(other, server)
     server.transport.set_blocked_peers(set())
     await assert_delivers(client, server)
+
+
+@run_async
+async def test_only_the_first_frame_must_be_small(open_endpoint):
+    client, server = await open_endpoint(), await open_endpoint(max_first_frame_size_bytes=100)
+    for data in (FRAME_HEADER.pack(101) + bytes(101), FRAME_HEADER.pack(MAX_FRAME_SIZE_BYTES)):
+        async with connect_stream(server) as (_, writer):
+            writer.write(PREAMBLE + data)
+            assert "frame length" in (await server.take_event(Disconnected)).refusal
+    client.send_to(server.address, bytes(100), bytes(MAX_FRAME_SIZE_BYTES))
+    assert [len((await server.take_event(FrameReceived)).frame) for _ in range(2)] == [100, MAX_FRAME_SIZE_BYTES]
+
+
+@pytest.mark.parametrize("is_idle", [True, False])
+@run_async
+async def test_open_connection_is_cut_when_a_certificate_expires(open_endpoint, swarm, tmp_path, monkeypatch, is_idle):
+    with open_authority(swarm.directory) as authority:
+        (enrollment,) = authority.enroll_devices({"expiring": tmp_path / "credentials"}, validity_days=1)
+    expiring, other = await open_endpoint(enrollment.path), await open_endpoint()
+    expiry_time = enrollment.expires_at.timestamp()
+    for server, client, owner in ((expiring, other, "this peer's"), (other, expiring, "the remote peer's")):
+        # A busy connection must not wait for its timer, which is late after the device has slept.
+        monkeypatch.setattr(time, "time", lambda: expiry_time - (0.01 if is_idle else 3600))
+        _, writer = await asyncio.open_connection(*parse_address(server.address), ssl=client.credentials.client_context)
+        writer.write(PREAMBLE + FRAME_HEADER.pack(5) + b"valid")
+        assert (await server.take_event(FrameReceived)).frame == b"valid"
+        monkeypatch.setattr(time, "time", lambda: expiry_time + 1)
+        if not is_idle:
+            writer.write(FRAME_HEADER.pack(4) + b"late")
+        assert f"{owner} certificate (expiring) expired" in (await server.take_event(Disconnected)).refusal
+        assert not any(isinstance(event, FrameReceived) for event in server.events)
+        writer.transport.abort()

@@ -41,7 +41,7 @@ def read_files(directory):
 
 def send_stream(address, credentials_path, data):
     """Send `data` inside TLS, and return once the peer has closed the connection."""
-    context = load_credentials(credentials_path).create_client_context()
+    context = load_credentials(credentials_path).client_context
     with context.wrap_socket(socket.create_connection(parse_address(address), TIMEOUT_S)) as stream:
         stream.sendall(data)
         while stream.recv(65536):

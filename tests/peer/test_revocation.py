@@ -60,12 +60,19 @@ def test_new_credentials_carry_the_list_and_a_restart_keeps_it(swarm, open_peer,
     assert "(stolen) is revoked" in first.get_status().last_refusal
 
 
-def test_list_of_another_swarm_is_refused_and_a_damaged_file_is_ignored(swarm_factory, open_peer, tmp_path, caplog):
+def test_list_of_another_swarm_is_refused(swarm_factory, open_peer, tmp_path):
     other_swarm = swarm_factory()
     other_swarm.enroll_device("first")
     with open_peer("first") as peer, pytest.raises(CredentialsError, match="not signed by the authority"):
         peer.install_revocation_list(revoke_device(other_swarm, "first"))
     assert not (tmp_path / "first" / "revocations.crl").exists()
-    (tmp_path / "first" / "revocations.crl").write_bytes(b"damaged")
+
+
+def test_damaged_saved_list_stops_the_start_until_it_is_replaced(swarm, open_peer, tmp_path):
+    open_peer("first").close()
+    path = tmp_path / "first" / "revocations.crl"
+    path.write_bytes(b"damaged")
+    with pytest.raises(CredentialsError, match=r"revocations\.crl is damaged.*replace"):
+        open_peer("first")
+    path.write_bytes((swarm.directory / "revocations.crl").read_bytes())
     open_peer("first")
-    assert "ignoring" in caplog.text

@@ -21,10 +21,15 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from pushsum.errors import CredentialsError, InvalidInputError
 from pushsum.identity.credentials import AUTHORITY_FILE_NAME, compute_swarm_id, format_credentials, read_credentials
-from pushsum.identity.revocations import REVOCATION_FILE_NAME, RevocationList, parse_revocation_list
-from pushsum.private_files import write_private_file
+from pushsum.identity.revocations import (
+    MAX_REVOCATION_LIST_SIZE_BYTES,
+    REVOCATION_FILE_NAME,
+    RevocationList,
+    parse_revocation_list,
+)
+from pushsum.private_files import create_private_directory, read_small_file, write_private_file
 from pushsum.settings import SwarmSettings
-from pushsum.toml_files import format_settings, parse_settings, read_toml
+from pushsum.toml_files import MAX_FILE_SIZE_BYTES, format_settings, parse_settings, read_toml
 
 SETTINGS_FILE_NAME = "swarm.toml"
 DEFAULT_VALIDITY_DAYS = 365
@@ -98,7 +103,7 @@ def open_authority(swarm_directory: StrPath) -> Iterator["Authority"]:
     try:
         with open(directory / AUTHORITY_FILE_NAME, "rb") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
-            yield Authority(directory, file.read())
+            yield Authority(directory, file.read(MAX_FILE_SIZE_BYTES))
     except OSError as error:
         raise InvalidInputError(
             f"cannot use {directory} as a swarm directory (`pushsum init` creates one): {error}"
@@ -118,7 +123,9 @@ class Authority:
         except (TypeError, ValueError) as error:
             raise CredentialsError(f"{directory / AUTHORITY_FILE_NAME} is damaged: {error}") from error
         self._key = key
-        self.revocation_list = parse_revocation_list((directory / REVOCATION_FILE_NAME).read_bytes())
+        self.revocation_list = parse_revocation_list(
+            read_small_file(directory / REVOCATION_FILE_NAME, MAX_REVOCATION_LIST_SIZE_BYTES)
+        )
 
     def enroll_devices(self, paths: dict[str, Path], validity_days: int = DEFAULT_VALIDITY_DAYS) -> list[Enrollment]:
         """Write credentials for each new name in `paths`."""
@@ -165,7 +172,7 @@ class Authority:
         if not path.exists():
             raise InvalidInputError(f"device {name!r} is not enrolled in {self._directory}")
         try:
-            return {int(line, 16) for line in path.read_bytes().split()}
+            return {int(line, 16) for line in read_small_file(path, MAX_FILE_SIZE_BYTES).split()}
         except ValueError as error:
             raise CredentialsError(f"{path} is damaged: {error}") from error
 
@@ -211,7 +218,7 @@ class Authority:
 
 def _create_directory(directory: Path) -> None:
     try:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_private_directory(directory)
     except OSError as error:
         raise InvalidInputError(f"cannot create directory {directory}: {error.strerror}") from error
 

@@ -1,8 +1,8 @@
 """One device's credentials: its key and certificate, the swarm's authority, revocation list and settings.
 
-The file is TOML whose key and certificate are PEM strings, so OpenSSL reads those directly from it. The authority and
-the revocation list are plain base64, or OpenSSL would take them for part of the certificate chain. This module uses
-only the standard library: every signature is checked by OpenSSL, in a TLS handshake of the device with itself.
+The file is TOML whose key and certificate are multi-line PEM strings, so OpenSSL reads those directly from it. The
+authority and the revocation list are plain base64, or OpenSSL would take them for part of the certificate chain. This
+module uses only the standard library: OpenSSL checks every signature, in a TLS handshake of the device with itself.
 """
 
 import base64
@@ -12,15 +12,16 @@ import logging
 import os
 import ssl
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 from pushsum.errors import CredentialsError, InvalidInputError
 from pushsum.identity.revocations import RevocationList, parse_revocation_list
+from pushsum.private_files import create_temporary_copy, read_small_file
 from pushsum.settings import SwarmSettings
-from pushsum.toml_files import check_keys, format_settings, parse_settings, read_toml
+from pushsum.toml_files import MAX_FILE_SIZE_BYTES, check_keys, format_settings, parse_settings, parse_toml
 
 FORMAT_VERSION = 1
 AUTHORITY_FILE_NAME = "authority.pem"
@@ -39,21 +40,13 @@ class Identity:
 
     name: str
     serial_number: int
-    # notBefore and notAfter as the ssl module formats them. They are parsed on demand, not on every handshake.
-    validity_period: tuple[str, str]
-
-    @property
-    def valid_from(self) -> datetime:
-        return datetime.fromtimestamp(ssl.cert_time_to_seconds(self.validity_period[0]), UTC)
-
-    @property
-    def expires_at(self) -> datetime:
-        return datetime.fromtimestamp(ssl.cert_time_to_seconds(self.validity_period[1]), UTC)
+    valid_from: datetime
+    expires_at: datetime
 
 
 @dataclass(frozen=True, slots=True)
 class Credentials:
-    """A verified credentials file. The private key stays in the file, which must exist while contexts are created."""
+    """A verified credentials file. The file is not read again, and only OpenSSL holds the private key."""
 
     path: Path
     identity: Identity
@@ -62,6 +55,9 @@ class Credentials:
     authority_certificate: bytes
     # The list at the time of issue. A running peer may have learned a newer one.
     revocation_list: RevocationList
+    # Mutual TLS 1.3 contexts for dialing and for accepting. Any enrolled device may answer at any address.
+    client_context: ssl.SSLContext = field(compare=False)
+    server_context: ssl.SSLContext = field(compare=False)
 
     @property
     def name(self) -> str:
@@ -71,29 +67,19 @@ class Credentials:
     def swarm_id(self) -> str:
         return compute_swarm_id(self.authority_certificate)
 
-    def create_client_context(self) -> ssl.SSLContext:
-        """Return a mutual TLS 1.3 context for dialing. Any enrolled device may answer at any address."""
-        return _create_context(ssl.PROTOCOL_TLS_CLIENT, self.path, self.authority_certificate)
+    def verify_revocation_list(self, data: bytes, scratch_directory: Path | None = None) -> RevocationList:
+        """Return the DER list in `data`, or raise `CredentialsError` unless this swarm's authority signed it.
 
-    def create_server_context(self) -> ssl.SSLContext:
-        """Return a mutual TLS 1.3 context for accepting."""
-        return _create_context(ssl.PROTOCOL_TLS_SERVER, self.path, self.authority_certificate)
-
-    def verify_revocation_list(self, data: bytes) -> RevocationList:
-        """Return the DER list in `data`, or raise `CredentialsError` unless this swarm's authority signed it."""
-        # Imported on demand: it costs memory in every peer, and most never receive a list.
-        import tempfile
-
+        OpenSSL accepts a list only as a PEM file. `OSError` means that none could be written in `scratch_directory`.
+        """
         revocation_list = parse_revocation_list(data)
-        client_context = self.create_client_context()
-        client_context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+        verifier = _create_context(ssl.PROTOCOL_TLS_CLIENT, self.authority_certificate)
+        verifier.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+        pem_data = format_pem("X509 CRL", data).encode()
         try:
-            # OpenSSL accepts a revocation list only as a PEM file.
-            with tempfile.NamedTemporaryFile() as file:
-                file.write(b"-----BEGIN X509 CRL-----\n%b-----END X509 CRL-----\n" % base64.encodebytes(data))
-                file.flush()
-                client_context.load_verify_locations(file.name)
-            _run_handshake(client_context, self.create_server_context())
+            with create_temporary_copy(pem_data, scratch_directory or _find_scratch_directory(self.path)) as pem_path:
+                verifier.load_verify_locations(pem_path)
+            _run_handshake(verifier, self.server_context)
         except ssl.SSLError as error:
             # OpenSSL looks the certificate up only after it has accepted the list's signature.
             if getattr(error, "verify_code", None) != _X509_V_ERR_CERT_REVOKED:
@@ -106,40 +92,61 @@ class Credentials:
 def load_credentials(path: str | os.PathLike[str]) -> Credentials:
     """Return the credentials at `path`, or raise `CredentialsError` if they cannot be used now."""
     credentials = read_credentials(path)
-    identity, now = credentials.identity, datetime.fromtimestamp(time.time(), UTC)
-    if not identity.valid_from <= now <= identity.expires_at:
-        remedy = f"check the clock, or run `pushsum renew {identity.name}` where the swarm's authority is"
-        problem = "expired" if now > identity.expires_at else "is not valid yet"
-        raise CredentialsError(
-            f"the certificate in {path} {problem}: it is valid from {identity.valid_from} to {identity.expires_at}, "
-            f"and the time is {now:%F %T%z}; {remedy}"
-        )
-    if identity.expires_at - now < EXPIRY_WARNING_PERIOD:
-        logger.warning("the certificate in %s expires at %s; run `pushsum renew`", path, identity.expires_at)
+    check_validity_period(credentials.identity, path)
+    if (
+        expires_at := credentials.identity.expires_at
+    ).timestamp() - time.time() < EXPIRY_WARNING_PERIOD.total_seconds():
+        logger.warning("the certificate in %s expires at %s; run `pushsum renew`", path, expires_at)
     if credentials.path.stat().st_mode & 0o077:
         logger.warning("%s holds a private key but other users can access it; run `chmod 600` on it", path)
     return credentials
 
 
+def check_validity_period(identity: Identity, source: object) -> None:
+    """Raise `CredentialsError` unless the certificate, which came from `source`, is valid now."""
+    now = datetime.fromtimestamp(time.time(), UTC)
+    if not identity.valid_from <= now <= identity.expires_at:
+        remedy = f"check the clock, or run `pushsum renew {identity.name}` where the swarm's authority is"
+        problem = "expired" if now > identity.expires_at else "is not valid yet"
+        raise CredentialsError(
+            f"the certificate in {source} {problem}: it is valid from {identity.valid_from} to {identity.expires_at}, "
+            f"and the time is {now:%F %T%z}; {remedy}"
+        )
+
+
 def read_credentials(path: str | os.PathLike[str]) -> Credentials:
     """Return the credentials at `path` after checking the key and the signature, but not the validity period."""
     try:
-        content = read_toml(path)
+        data = read_small_file(path, MAX_FILE_SIZE_BYTES)
+        content = parse_toml(data, path)
         if (version := content.get("format_version")) != FORMAT_VERSION:
-            raise InvalidInputError(f"{path} has format_version {version!r}, expected {FORMAT_VERSION}")
+            raise InvalidInputError(f"{path} has format_version {version!r:.100}, expected {FORMAT_VERSION}")
         check_keys(content, _KEYS)
         settings = parse_settings(content["settings"], path)
         authority_certificate = base64.b64decode(content["authority"], validate=True)
         revocation_list = parse_revocation_list(base64.b64decode(content["revocation_list"], validate=True))
-        identity = _run_handshake(
-            _create_context(ssl.PROTOCOL_TLS_CLIENT, path, authority_certificate),
-            _create_context(ssl.PROTOCOL_TLS_SERVER, path, authority_certificate),
-        )
+        client_context = _create_context(ssl.PROTOCOL_TLS_CLIENT, authority_certificate)
+        server_context = _create_context(ssl.PROTOCOL_TLS_SERVER, authority_certificate)
+        with _open_pem_file(Path(path), data, [content["certificate"], content["private_key"]]) as pem_path:
+            for context in (client_context, server_context):
+                # The empty password keeps OpenSSL from prompting on the terminal for an encrypted key.
+                context.load_cert_chain(pem_path, password="")
+        identity = _run_handshake(_create_context(ssl.PROTOCOL_TLS_CLIENT, authority_certificate), server_context)
     except InvalidInputError as error:
         raise CredentialsError(f"invalid credentials (`pushsum enroll` writes them): {error}") from error
-    except (KeyError, TypeError, ValueError, OSError) as error:
+    except (KeyError, TypeError, ValueError, ssl.SSLError) as error:
         raise CredentialsError(f"the credentials in {path} are damaged: {error!r}") from error
-    return Credentials(Path(path).absolute(), identity, settings, authority_certificate, revocation_list)
+    except OSError as error:
+        raise CredentialsError(f"cannot pass the key in {path} to OpenSSL: {error}") from error
+    return Credentials(
+        Path(path).absolute(),
+        identity,
+        settings,
+        authority_certificate,
+        revocation_list,
+        client_context,
+        server_context,
+    )
 
 
 def format_credentials(
@@ -163,6 +170,10 @@ def format_credentials(
     )
 
 
+def format_pem(label: str, der_data: bytes) -> str:
+    return f"-----BEGIN {label}-----\n{base64.encodebytes(der_data).decode()}-----END {label}-----\n"
+
+
 def compute_swarm_id(authority_certificate: bytes) -> str:
     return hashlib.sha256(authority_certificate).hexdigest()[:16]
 
@@ -170,11 +181,33 @@ def compute_swarm_id(authority_certificate: bytes) -> str:
 def get_remote_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> Identity:
     """Return the identity at the other end of a finished handshake."""
     certificate: Any = ssl_object.getpeercert()
-    validity_period = certificate["notBefore"], certificate["notAfter"]
-    return Identity(certificate["subject"][0][0][1], int(certificate["serialNumber"], 16), validity_period)
+    valid_from, expires_at = (
+        datetime.fromtimestamp(ssl.cert_time_to_seconds(certificate[key]), UTC) for key in ("notBefore", "notAfter")
+    )
+    return Identity(certificate["subject"][0][0][1], int(certificate["serialNumber"], 16), valid_from, expires_at)
 
 
-def _create_context(protocol: ssl._SSLMethod, path: str | os.PathLike[str], authority: bytes) -> ssl.SSLContext:
+def _open_pem_file(path: Path, data: bytes, pem_blocks: list[str]) -> contextlib.AbstractContextManager[Path]:
+    """Return a file from which OpenSSL can read `pem_blocks`: `path`, whose content is `data`, or else a copy.
+
+    The key is copied only if an editor or a TOML library has replaced the line feeds in those strings.
+    """
+    encoded_blocks = [("\n" + block).encode() for block in pem_blocks]
+    if all(block.endswith(b"\n") and block in data.replace(b"\r\n", b"\n") for block in encoded_blocks):
+        return contextlib.nullcontext(path)
+    return create_temporary_copy(b"".join(encoded_blocks), _find_scratch_directory(path))
+
+
+def _find_scratch_directory(credentials_path: Path) -> Path:
+    if os.access(credentials_path.parent, os.W_OK):
+        return credentials_path.parent
+    # Imported on demand: it costs memory in every peer.
+    import tempfile
+
+    return Path(tempfile.gettempdir())
+
+
+def _create_context(protocol: ssl._SSLMethod, authority: bytes) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     if ssl.OPENSSL_VERSION_INFO < (3, 5):
@@ -185,8 +218,6 @@ def _create_context(protocol: ssl._SSLMethod, path: str | os.PathLike[str], auth
     context.verify_mode = ssl.CERT_REQUIRED
     context.verify_flags |= ssl.VERIFY_X509_STRICT
     context.load_verify_locations(cadata=authority)
-    # The empty password keeps OpenSSL from prompting on the terminal for an encrypted key.
-    context.load_cert_chain(path, password="")
     if protocol == ssl.PROTOCOL_TLS_SERVER:
         # Peers never resume sessions, so tickets would only cost bytes and CPU.
         context.num_tickets = 0

@@ -5,20 +5,24 @@ The other end requests the list if the number is higher than its own, and instal
 A swarm that has revoked nothing sends nothing.
 """
 
+import contextlib
 import logging
+import os
 import struct
 from collections.abc import Callable
 from pathlib import Path
 
 from pushsum.arrays import Buffer
-from pushsum.errors import CredentialsError, InvalidInputError, ProtocolError
+from pushsum.errors import CredentialsError, InvalidInputError, ProtocolError, StorageError
 from pushsum.identity.credentials import Credentials, Identity
-from pushsum.private_files import write_private_file
+from pushsum.identity.revocations import MAX_REVOCATION_LIST_SIZE_BYTES, REVOCATION_FILE_NAME
+from pushsum.private_files import read_small_file, write_private_file
 
 # No protocol message starts with these bytes: they would declare a header of 4 GiB.
 _PREFIX = b"\xff\xff\xff\xffCRL"
 _ANNOUNCEMENT, _REQUEST, _LIST = (_PREFIX + kind for kind in (b"A", b"R", b"L"))
 _NUMBER = struct.Struct("<Q")
+MAX_REVOCATION_FRAME_SIZE_BYTES = len(_LIST) + MAX_REVOCATION_LIST_SIZE_BYTES
 
 logger = logging.getLogger(__name__)
 
@@ -28,19 +32,19 @@ def is_revocation_frame(frame: memoryview) -> bool:
 
 
 class RevocationGossip:
-    """The newest list that one peer knows. It is saved at `path`, if there is one."""
+    """The newest list that one peer knows. It is saved at `path`, if there is one.
+
+    A saved list that cannot be verified is an error, since ignoring it would admit the devices that it revokes.
+    """
 
     def __init__(self, credentials: Credentials, path: Path | None = None) -> None:
         self.revocation_list = credentials.revocation_list
         self.on_change: Callable[[], None] = lambda: None
         self._credentials = credentials
-        self._path = path
-        try:
-            if path and path.exists():
-                saved_list = credentials.verify_revocation_list(path.read_bytes())
-                self.revocation_list = max(self.revocation_list, saved_list, key=lambda candidate: candidate.number)
-        except (OSError, CredentialsError) as error:
-            logger.warning("ignoring %s; other peers will send the list again: %s", path, error)
+        self._path = path and path.absolute()
+        self._needs_save = False
+        if path and os.path.lexists(path):
+            self._load_list(path)
         if reason := self.describe_revocation(credentials.identity):
             raise CredentialsError(reason)
 
@@ -54,15 +58,18 @@ class RevocationGossip:
 
     def install_list(self, data: bytes) -> None:
         """Use the signed list in `data` if it is newer, and save it. It applies even if the save fails."""
-        candidate = self._credentials.verify_revocation_list(data)
+        try:
+            candidate = self._credentials.verify_revocation_list(data, self._path and self._path.parent)
+        except OSError as error:
+            raise StorageError(f"cannot verify the revocation list: {error}") from error
+        self._needs_save = True
         if candidate.number > self.revocation_list.number:
             self.revocation_list = candidate
             logger.info(
                 "installed revocation list %d", candidate.number, extra={"revocation_list_number": candidate.number}
             )
             self.on_change()
-        if self._path:
-            write_private_file(self._path, [self.revocation_list.data], overwrite=True)
+        self._save_list()
 
     def create_announcement(self) -> list[Buffer] | None:
         return [_ANNOUNCEMENT, _NUMBER.pack(self.revocation_list.number)] if self.revocation_list.number else None
@@ -71,9 +78,14 @@ class RevocationGossip:
         return [_LIST, self.revocation_list.data]
 
     def handle_frame(self, frame: memoryview) -> list[Buffer] | None:
-        """Return the reply to a frame for which `is_revocation_frame` holds, if it needs one."""
+        """Return the reply to a frame for which `is_revocation_frame` holds, if it needs one.
+
+        A storage failure closes the connection, so that the announcement on the next one causes another attempt.
+        """
         kind, content = frame[: len(_LIST)], frame[len(_LIST) :]
         if kind == _ANNOUNCEMENT and len(content) == _NUMBER.size:
+            with contextlib.suppress(StorageError):
+                self._save_list()
             return [_REQUEST] if _NUMBER.unpack(content)[0] > self.revocation_list.number else None
         if kind == _REQUEST:
             return self.create_list_frame()
@@ -82,8 +94,27 @@ class RevocationGossip:
         try:
             if content != self.revocation_list.data:
                 self.install_list(bytes(content))
-        except CredentialsError as error:
+        except (CredentialsError, StorageError) as error:
             raise ProtocolError(str(error)) from error
-        except (InvalidInputError, OSError) as error:
-            logger.warning("cannot save the revocation list; other peers will send it again: %s", error)
         return None
+
+    def _load_list(self, path: Path) -> None:
+        try:
+            data = read_small_file(path, MAX_REVOCATION_LIST_SIZE_BYTES)
+            saved_list = self._credentials.verify_revocation_list(data, path.parent)
+        except OSError as error:
+            raise StorageError(f"cannot verify {path}: {error}") from error
+        except InvalidInputError as error:
+            raise CredentialsError(
+                f"{path} is damaged, or its directory belongs to another swarm; "
+                f"replace a damaged file with the authority's {REVOCATION_FILE_NAME}: {error}"
+            ) from error
+        self.revocation_list = max(self.revocation_list, saved_list, key=lambda candidate: candidate.number)
+
+    def _save_list(self) -> None:
+        if self._path and self._needs_save:
+            try:
+                write_private_file(self._path, [self.revocation_list.data], overwrite=True)
+            except InvalidInputError as error:
+                raise StorageError(f"the revocation list is enforced but not yet saved: {error}") from error
+            self._needs_save = False

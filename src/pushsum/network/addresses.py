@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from collections.abc import Iterable
 from typing import Any
 
 from pushsum.errors import InvalidInputError
@@ -11,6 +12,9 @@ _MAX_HOST_LENGTH = 253
 _HOST_PUNCTUATION = str.maketrans("", "", ".-_:%")
 # Dials wait in the kernel's backlog while the listener is at its handshake limit.
 _LISTEN_BACKLOG = 1024
+
+# An address family, and a socket address of that family.
+Candidate = tuple[socket.AddressFamily, Any]
 
 
 def parse_address(address: str, *, allow_any_port: bool = False) -> tuple[str, int]:
@@ -43,7 +47,7 @@ def format_address(host: str, port: int) -> str:
 
 async def open_listener(host: str, port: int) -> socket.socket:
     """Return a non-blocking listening socket. The host "::" accepts IPv4 too."""
-    family, socket_address = (await _resolve_address(host, port))[0]
+    family, socket_address = (await resolve_address(host, port))[0]
     listener = socket.create_server(socket_address, family=family, backlog=_LISTEN_BACKLOG, dualstack_ipv6=host == "::")
     listener.setblocking(False)
     return listener
@@ -55,36 +59,21 @@ def configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
 
-async def connect_socket(address: str) -> tuple[socket.socket, str]:
-    """Return a non-blocking socket connected to the first reachable IP address of `address`, and that IP address."""
-    *others, last = await _resolve_address(*parse_address(address))
-    for candidate in others:
-        try:
-            return await _connect_candidate(*candidate)
-        except OSError:
-            continue
-    return await _connect_candidate(*last)
-
-
-async def _connect_candidate(family: int, socket_address: Any) -> tuple[socket.socket, str]:
-    tcp_socket = socket.socket(family, socket.SOCK_STREAM)
-    try:
-        configure_socket(tcp_socket)
-        # Without this, the source port of a dial could keep a restarted peer on this machine from listening on it.
-        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        await asyncio.get_running_loop().sock_connect(tcp_socket, socket_address)
-    except BaseException:
-        tcp_socket.close()
-        raise
-    return tcp_socket, socket_address[0]
-
-
-async def _resolve_address(host: str, port: int) -> list[tuple[socket.AddressFamily, Any]]:
+async def resolve_address(host: str, port: int) -> list[Candidate]:
     """Return the candidates, IPv4 first. Only a host name needs the resolver thread."""
-    # A str host would load the IDNA codec and its Unicode tables.
-    encoded_host = host.encode("ascii")
     try:
-        results = socket.getaddrinfo(encoded_host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+        # A str host would load the IDNA codec and its Unicode tables.
+        results = socket.getaddrinfo(host.encode("ascii"), port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
     except socket.gaierror:
-        results = await asyncio.get_running_loop().getaddrinfo(encoded_host, port, type=socket.SOCK_STREAM)
-    return sorted(((result[0], result[4]) for result in results), key=lambda candidate: candidate[0])
+        return await query_resolver(host, port)
+    return _list_candidates(results)
+
+
+async def query_resolver(host: str, port: int) -> list[Candidate]:
+    """Return the candidates that the system's resolver gives, IPv4 first."""
+    loop = asyncio.get_running_loop()
+    return _list_candidates(await loop.getaddrinfo(host.encode("ascii"), port, type=socket.SOCK_STREAM))
+
+
+def _list_candidates(results: Iterable[tuple[Any, ...]]) -> list[Candidate]:
+    return sorted(dict.fromkeys((result[0], result[4]) for result in results), key=lambda candidate: candidate[0])

@@ -89,6 +89,7 @@ class _ReportReader:
         self._transport = Transport(
             credentials,
             max_frame_size_bytes=MAX_SCALAR_MESSAGE_SIZE_BYTES,
+            max_first_frame_size_bytes=MAX_SCALAR_MESSAGE_SIZE_BYTES,
             on_event=self._dispatch_events,
             progress_period_s=math.inf,
         )
@@ -140,7 +141,7 @@ class _ReportReader:
         finally:
             del self._replies[connection_id]
             self._transport.close_connection(connection_id)
-        raise PeerUnavailableError(event.refusal or "the connection failed")
+        raise PeerUnavailableError(event.refusal or event.failure or "the connection failed")
 
     def _dispatch_events(self) -> None:
         for event in self._transport.take_events():

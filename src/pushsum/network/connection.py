@@ -6,15 +6,17 @@ Plaintext is decrypted straight into the frame's buffer, and encrypted straight 
 
 import asyncio
 import logging
+import math
 import socket
 import ssl
+import time
 from collections.abc import Callable
 
 from pushsum.arrays import Buffer
 from pushsum.errors import ProtocolError
 from pushsum.identity.credentials import Identity, get_remote_identity
-from pushsum.identity.revocation_gossip import is_revocation_frame
-from pushsum.network.addresses import connect_socket
+from pushsum.identity.revocation_gossip import MAX_REVOCATION_FRAME_SIZE_BYTES, is_revocation_frame
+from pushsum.network.dialing import DialError, connect_socket
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
 from pushsum.network.framing import PREAMBLE, FrameReader, FrameWriter
 from pushsum.network.link import Link
@@ -23,6 +25,8 @@ from pushsum.network.pipe import Pipe
 _RECORD_SIZE_BYTES = 16 * 1024
 # How long a closed connection may keep sending what was queued, and then wait for the remote end to close.
 _LINGER_TIMEOUT_S = 2.0
+# The loop's clock stops while a device sleeps, so an idle connection reads the wall clock at least this often.
+_EXPIRY_CHECK_PERIOD_S = 600.0
 # TLS alerts with which the remote end refuses this end's certificate, by a part of OpenSSL's name for them.
 _CERTIFICATE_ALERTS = {
     "ALERT_UNKNOWN_CA": "it was issued by another swarm",
@@ -59,11 +63,15 @@ class Connection:
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=connection_id < 0)
-        self._reader = FrameReader(link.max_frame_size_bytes)
+        # A revocation list may precede the first message.
+        self._reader = FrameReader(max(link.max_first_frame_size_bytes, MAX_REVOCATION_FRAME_SIZE_BYTES))
+        self._has_first_message = False
+        # The Unix time at which the first of the two certificates expires.
+        self._expiry_time = math.inf
         self._writer = FrameWriter()
         self._pipe: Pipe | None = None
         self._dial_task: asyncio.Task[None] | None = None
-        self._timer = link.loop.call_later(handshake_timeout_s, self.abort)
+        self._timer = link.loop.call_later(handshake_timeout_s, self._handle_handshake_timeout)
         self._remote_host = ""
         self._reserved_size_bytes = 0
         self._next_progress_time = 0.0
@@ -79,6 +87,7 @@ class Connection:
 
     def send_frame(self, parts: list[Buffer]) -> None:
         """Queue a frame. `flush` starts sending it."""
+        self._check_expiry()
         if self._is_closing:
             return
         if self._writer.queued_bytes > self._link.buffer_limit_bytes:
@@ -109,12 +118,13 @@ class Connection:
             self._pipe.set_paused(False)
             self._pipe.flush()
 
-    def abort(self, refusal: str | None = None) -> None:
+    def abort(self, refusal: str | None = None, *, failure: str | None = None) -> None:
         """Release the socket now, and report `Disconnected` unless the connection was already closing."""
         if self._is_finished:
             return
         if not self._is_closing:
-            self._link.emit_event(Disconnected(self.connection_id, refusal))
+            is_dialing = self.connection_id > 0 and self.remote_name is None
+            self._link.emit_event(Disconnected(self.connection_id, refusal, failure=failure if is_dialing else None))
         self._is_closing = self._is_finished = self.is_drained = True
         self._timer.cancel()
         if self._dial_task:
@@ -148,6 +158,7 @@ class Connection:
         return b"".join(records)
 
     def handle_input(self, data: Buffer) -> None:
+        self._check_expiry()
         view = memoryview(data)
         for offset in range(0, len(view), _RECORD_SIZE_BYTES):
             if self._has_failed or self._is_finished or (self._is_closing and self.remote_name is not None):
@@ -169,7 +180,23 @@ class Connection:
             self._pipe.shut_down_output()
 
     def handle_end(self) -> None:
-        self.abort()
+        self.abort(failure="connection closed during the TLS handshake")
+
+    def _handle_handshake_timeout(self) -> None:
+        self.abort(failure="timeout during the TLS handshake" if self._pipe else "timeout while connecting")
+
+    def _check_expiry(self) -> None:
+        """Cut the connection if either certificate has expired. TLS checks that only in the handshake."""
+        if time.time() > self._expiry_time and self._remote_identity:
+            expired = min(self._link.identity, self._remote_identity, key=lambda identity: identity.expires_at)
+            owner = "this peer's" if expired is self._link.identity else "the remote peer's"
+            self.abort(f"{owner} certificate ({expired.name}) expired at {expired.expires_at}")
+
+    def _watch_expiry(self) -> None:
+        self._timer.cancel()
+        delay_s = min(self._expiry_time - time.time(), _EXPIRY_CHECK_PERIOD_S)
+        self._timer = self._link.loop.call_later(delay_s, self._watch_expiry)
+        self._check_expiry()
 
     async def _connect(self, address: str) -> None:
         if self._link.delay_s:
@@ -177,10 +204,10 @@ class Connection:
             await asyncio.sleep(2 * self._link.delay_s)
         try:
             tcp_socket, remote_host = await connect_socket(address)
-        except (OSError, ValueError) as error:
+        except DialError as error:
             _logger.debug("cannot connect to %s: %s", address, error)
             self._dial_task = None
-            self.abort()
+            self.abort(failure=str(error))
             return
         self._dial_task = None
         self.attach_socket(tcp_socket, remote_host)
@@ -217,10 +244,11 @@ class Connection:
             self._writer.add_frame(revocations.create_list_frame())
             self._refuse(reason)
         elif not self._is_closing:
-            self._timer.cancel()
             self._send_revocation_frame(revocations.create_announcement())
             self._is_reported = True
             self._link.emit_event(Connected(self.connection_id, self._remote_host))
+            self._expiry_time = min(self._link.identity.expires_at, self._remote_identity.expires_at).timestamp()
+            self._watch_expiry()
 
     def _read_frames(self) -> None:
         reader = self._reader
@@ -232,14 +260,25 @@ class Connection:
             if not byte_count:
                 self.abort()
             elif (frame := reader.advance(byte_count)) is not None:
-                self._reserved_size_bytes = 0
-                if is_revocation_frame(frame):
-                    self._link.release_frame(len(frame))
-                    self._send_revocation_frame(self._link.revocations.handle_frame(frame))
-                else:
-                    self._link.emit_event(FrameReceived(self.connection_id, frame))
+                self._handle_frame(frame)
             elif reader.pending_size_bytes:
                 self._reserve_frame()
+
+    def _handle_frame(self, frame: memoryview) -> None:
+        link = self._link
+        self._reserved_size_bytes = 0
+        if is_revocation_frame(frame):
+            link.release_frame(len(frame))
+            self._send_revocation_frame(link.revocations.handle_frame(frame))
+        elif self._has_first_message or len(frame) <= link.max_first_frame_size_bytes:
+            self._has_first_message = True
+            self._reader.max_frame_size_bytes = link.max_frame_size_bytes
+            link.emit_event(FrameReceived(self.connection_id, frame))
+        else:
+            link.release_frame(len(frame))
+            raise ProtocolError(
+                f"the first frame length must be at most {link.max_first_frame_size_bytes} bytes, got {len(frame)}"
+            )
 
     def _send_revocation_frame(self, parts: list[Buffer] | None) -> None:
         if parts:

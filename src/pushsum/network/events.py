@@ -33,6 +33,9 @@ class Disconnected:
     refusal: str | None
     # Set only if an inbound connection was refused in its handshake, and so was never reported as connected.
     refused_host: str | None = None
+    # Why a dial ended before its handshake without a refusal, such as "connection refused", "no such host" or
+    # "timeout while connecting". None for every other connection.
+    failure: str | None = None
 
 
 NetworkEvent = Connected | FrameReceived | FrameProgressed | Disconnected

@@ -23,10 +23,10 @@ class FrameReader:
     After a frame header, `pending_size_bytes` is set and reading continues only once `allocate_frame` is called.
     """
 
-    __slots__ = ("_buffer", "_filled_bytes", "_header", "_max_frame_size_bytes", "has_preamble", "pending_size_bytes")
+    __slots__ = ("_buffer", "_filled_bytes", "_header", "has_preamble", "max_frame_size_bytes", "pending_size_bytes")
 
     def __init__(self, max_frame_size_bytes: int) -> None:
-        self._max_frame_size_bytes = max_frame_size_bytes
+        self.max_frame_size_bytes = max_frame_size_bytes
         # The preamble has the size of a frame header.
         self._header = self._buffer = memoryview(bytearray(FRAME_HEADER.size))
         self._filled_bytes = 0
@@ -71,8 +71,8 @@ class FrameReader:
 
     def _parse_header(self) -> None:
         (size_bytes,) = FRAME_HEADER.unpack(self._header)
-        if not 0 < size_bytes <= self._max_frame_size_bytes:
-            raise ProtocolError(f"frame length must be from 1 to {self._max_frame_size_bytes} bytes, got {size_bytes}")
+        if not 0 < size_bytes <= self.max_frame_size_bytes:
+            raise ProtocolError(f"frame length must be from 1 to {self.max_frame_size_bytes} bytes, got {size_bytes}")
         self.pending_size_bytes = size_bytes
 
 

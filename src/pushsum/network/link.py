@@ -5,6 +5,7 @@ from collections.abc import Callable, Container
 
 import numpy as np
 
+from pushsum.identity.credentials import Identity
 from pushsum.identity.revocation_gossip import RevocationGossip
 from pushsum.network.events import FrameReceived, NetworkEvent
 from pushsum.network.shaping import Shaping, create_rate_limiter
@@ -26,6 +27,8 @@ class Link:
 
     def __init__(
         self,
+        identity: Identity,
+        max_first_frame_size_bytes: int,
         max_frame_size_bytes: int,
         progress_period_s: float,
         shaping: Shaping,
@@ -33,6 +36,8 @@ class Link:
         on_event: Callable[[], None],
     ) -> None:
         self.loop = asyncio.get_running_loop()
+        self.identity = identity
+        self.max_first_frame_size_bytes = min(max_first_frame_size_bytes, max_frame_size_bytes)
         self.max_frame_size_bytes = max_frame_size_bytes
         self.buffer_limit_bytes = max(_MAX_BUFFERED_FRAME_COUNT * max_frame_size_bytes, _MIN_BUFFER_LIMIT_BYTES)
         self.progress_period_s = progress_period_s

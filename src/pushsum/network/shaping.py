@@ -1,7 +1,8 @@
 """Emulation of a slow device or link, for benchmarks and fault tests."""
 
 import math
-from dataclasses import dataclass
+import numbers
+from dataclasses import dataclass, fields
 
 from pushsum.errors import InvalidInputError
 
@@ -23,6 +24,10 @@ class Shaping:
     piece_duration_s: float = DEFAULT_PIECE_DURATION_S
 
     def __post_init__(self) -> None:
+        for field in fields(self):
+            value = getattr(self, field.name)
+            if value is not field.default and not isinstance(value, numbers.Real):
+                raise InvalidInputError(f"{field.name} must be a number, got {value!r:.100}")
         if not 1 <= self.slowdown < math.inf:
             raise InvalidInputError(f"slowdown must be a finite number of at least 1, got {self.slowdown!r}")
         if self.bandwidth_bits_per_s is not None and not 0 < self.bandwidth_bits_per_s < math.inf:

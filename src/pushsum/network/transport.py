@@ -8,6 +8,7 @@ import socket
 from collections.abc import Callable, Container, Iterable
 
 from pushsum.arrays import Buffer
+from pushsum.descriptors import Headroom, can_accept_connection
 from pushsum.identity.credentials import Credentials
 from pushsum.identity.revocation_gossip import RevocationGossip
 from pushsum.network.addresses import configure_socket
@@ -16,9 +17,11 @@ from pushsum.network.events import NetworkEvent
 from pushsum.network.link import Link
 from pushsum.network.shaping import Shaping
 
-# Above either limit, new inbound connections wait in the kernel's backlog.
-MAX_CONNECTION_COUNT = 256
+# Above either limit, or near the process's descriptor limit, new inbound connections wait in the kernel's backlog.
+MAX_CONNECTION_COUNT = 768
 MAX_INBOUND_HANDSHAKE_COUNT = 32
+# The first message only identifies its sender, who may turn out to have another model or protocol.
+MAX_FIRST_FRAME_SIZE_BYTES = 64 * 1024
 # Long enough for a slow phone. The protocol gives up on a dial sooner, by its own measurements.
 HANDSHAKE_TIMEOUT_S = 30.0
 # At the handshake limit, a handshake older than this makes room, so that silent sockets cannot lock peers out.
@@ -43,6 +46,7 @@ class Transport:
         *,
         max_frame_size_bytes: int,
         on_event: Callable[[], None],
+        max_first_frame_size_bytes: int = MAX_FIRST_FRAME_SIZE_BYTES,
         progress_period_s: float = 1.0,
         shaping: Shaping | None = None,
         revocations: RevocationGossip | None = None,
@@ -50,9 +54,17 @@ class Transport:
     ) -> None:
         revocations = revocations or RevocationGossip(credentials)
         revocations.on_change = self._apply_revocation_list
-        self._link = Link(max_frame_size_bytes, progress_period_s, shaping or Shaping(), revocations, on_event)
-        self._client_context = credentials.create_client_context()
-        self._server_context = credentials.create_server_context()
+        self._link = Link(
+            credentials.identity,
+            max_first_frame_size_bytes,
+            max_frame_size_bytes,
+            progress_period_s,
+            shaping or Shaping(),
+            revocations,
+            on_event,
+        )
+        self._client_context = credentials.client_context
+        self._server_context = credentials.server_context
         self._handshake_timeout_s = handshake_timeout_s
         # In order of creation.
         self._connections: dict[int, Connection] = {}
@@ -120,8 +132,9 @@ class Transport:
         finally:
             for connection in connections:
                 connection.abort()
-        # Cancelled dials close their sockets in the next iteration of the loop.
-        await asyncio.sleep(0)
+        # A cancelled dial cancels its attempts in the next iteration of the loop, and they close in the one after.
+        for _ in range(2):
+            await asyncio.sleep(0)
 
     def _apply_revocation_list(self) -> None:
         for connection in list(self._connections.values()):
@@ -137,7 +150,7 @@ class Transport:
         del self._connections[connection.connection_id]
 
     def _accept_connection(self, listener: socket.socket) -> None:
-        if not self._make_room():
+        if not self._make_room(listener):
             self._pause_accepting(listener)
             return
         try:
@@ -145,7 +158,7 @@ class Transport:
         except (BlockingIOError, ConnectionAbortedError):
             return
         except OSError as error:
-            # Usually out of descriptors. The listener stays readable, so retrying at once would spin.
+            # The listener stays readable, so retrying at once would spin.
             _logger.debug("cannot accept a connection: %s", error)
             self._pause_accepting(listener)
             return
@@ -156,14 +169,18 @@ class Transport:
             return
         self._add_connection(next(self._inbound_ids)).attach_socket(tcp_socket, socket_address[0])
 
-    def _make_room(self) -> bool:
+    def _make_room(self, listener: socket.socket) -> bool:
         """Return whether one more inbound connection is within the limits, evicting a stalled handshake if needed."""
         handshakes = [
             connection
             for connection in self._connections.values()
             if connection.connection_id < 0 and connection.remote_name is None
         ]
-        if len(handshakes) < MAX_INBOUND_HANDSHAKE_COUNT and len(self._connections) < MAX_CONNECTION_COUNT:
+        if (
+            len(handshakes) < MAX_INBOUND_HANDSHAKE_COUNT
+            and len(self._connections) < MAX_CONNECTION_COUNT
+            and can_accept_connection(listener, Headroom.INBOUND)
+        ):
             return True
         if handshakes and self._link.loop.time() - handshakes[0].start_time > _HANDSHAKE_EVICTION_AGE_S:
             handshakes[0].abort()

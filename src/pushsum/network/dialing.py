@@ -1,0 +1,112 @@
+"""Opens a TCP connection to an address: over all IP addresses of a host name at once, and through NAT64."""
+
+import asyncio
+import contextlib
+import errno
+import os
+import socket
+from collections.abc import Iterable
+
+from pushsum.descriptors import Headroom, is_within_limit
+from pushsum.network.addresses import Candidate, configure_socket, parse_address, query_resolver, resolve_address
+
+# How connecting to an IPv4 address fails on an IPv6-only network.
+_NO_ROUTE_ERRNOS = (errno.ENETUNREACH, errno.EHOSTUNREACH, errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
+# RFC 7050: this name has only IPv4 addresses, so its IPv6 addresses reveal the network's NAT64 prefix.
+_NAT64_DISCOVERY_HOST = "ipv4only.arpa"
+_NAT64_DISCOVERY_ADDRESS = socket.inet_aton("192.0.0.170")
+
+
+class DialError(Exception):
+    """No connection was opened. The message lists each distinct cause."""
+
+    def __init__(self, errors: Iterable[Exception]) -> None:
+        self.errors = list(errors)
+        super().__init__(", ".join(sorted(set(map(_describe_error, self.errors)))))
+
+
+async def connect_socket(address: str) -> tuple[socket.socket, str]:
+    """Return a non-blocking socket connected to the IP address of `address` that answers first, and that IP address."""
+    try:
+        host, port = parse_address(address)
+        candidates = await resolve_address(host, port)
+    except (OSError, ValueError) as error:
+        raise DialError([error]) from error
+    try:
+        return await _connect_first(candidates)
+    except DialError as failure:
+        is_ipv4_only = all(family == socket.AF_INET for family, _ in candidates)
+        has_no_route = all(getattr(error, "errno", None) in _NO_ROUTE_ERRNOS for error in failure.errors)
+        ipv4_host = candidates[0][1][0]
+        if not (is_ipv4_only and has_no_route and (translated := await _find_nat64_candidates(ipv4_host, port))):
+            raise
+    # The translated address is valid only on this network, so other peers must not be told about it.
+    return (await _connect_first(translated))[0], ipv4_host
+
+
+async def _connect_first(candidates: list[Candidate]) -> tuple[socket.socket, str]:
+    tasks = [asyncio.create_task(_connect_candidate(candidate)) for candidate in candidates]
+    pending = set(tasks)
+    errors = []
+    try:
+        while pending:
+            finished, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            for task in sorted(finished, key=tasks.index):
+                tasks.remove(task)
+                try:
+                    return task.result()
+                except OSError as error:
+                    errors.append(error)
+        raise DialError(errors)
+    finally:
+        for task in tasks:
+            # A task that is still running closes its own socket when it is cancelled.
+            if not task.cancel() and not task.cancelled() and not task.exception():
+                task.result()[0].close()
+
+
+async def _connect_candidate(candidate: Candidate) -> tuple[socket.socket, str]:
+    family, socket_address = candidate
+    tcp_socket = socket.socket(family, socket.SOCK_STREAM)
+    try:
+        if not is_within_limit(tcp_socket.fileno(), Headroom.DIAL):
+            raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+        configure_socket(tcp_socket)
+        # Without this, the source port of a dial could keep a restarted peer on this machine from listening on it.
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        await asyncio.get_running_loop().sock_connect(tcp_socket, socket_address)
+    except BaseException:
+        tcp_socket.close()
+        raise
+    return tcp_socket, socket_address[0]
+
+
+async def _find_nat64_candidates(ipv4_host: str, port: int) -> list[Candidate]:
+    """Return the IPv6 addresses that this network translates to `ipv4_host`, if any."""
+    # Apple's resolver translates an IPv4 literal itself.
+    hosts = await _query_ipv6_hosts(ipv4_host, port)
+    if not hosts:
+        for discovered_host in await _query_ipv6_hosts(_NAT64_DISCOVERY_HOST, port):
+            packed = socket.inet_pton(socket.AF_INET6, discovered_host)
+            # RFC 6052: the IPv4 address follows the prefix, whatever its length, and skips byte 8.
+            prefix, match, suffix = (packed[:8] + packed[9:]).rpartition(_NAT64_DISCOVERY_ADDRESS)
+            if match:
+                embedded = prefix + socket.inet_aton(ipv4_host) + suffix
+                hosts.append(socket.inet_ntop(socket.AF_INET6, embedded[:8] + packed[8:9] + embedded[8:]))
+    return [(socket.AF_INET6, (host, port)) for host in hosts]
+
+
+async def _query_ipv6_hosts(host: str, port: int) -> list[str]:
+    with contextlib.suppress(OSError):
+        return [address[0] for family, address in await query_resolver(host, port) if family == socket.AF_INET6]
+    return []
+
+
+def _describe_error(error: Exception) -> str:
+    if isinstance(error, socket.gaierror):
+        is_unknown = error.errno in (socket.EAI_NONAME, socket.EAI_NODATA)
+        return "no such host" if is_unknown else f"cannot resolve the host name: {error.strerror}"
+    if isinstance(error, TimeoutError):
+        return "timeout while connecting"
+    # asyncio replaces the text of the error with "Connect call failed".
+    return os.strerror(error.errno).lower() if isinstance(error, OSError) and error.errno else str(error)

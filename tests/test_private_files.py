@@ -1,0 +1,39 @@
+import fcntl
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from pushsum import Peer
+from pushsum.identity.authority import create_swarm, enroll_device
+from pushsum.private_files import write_private_file
+from pushsum.settings import SwarmSettings
+
+
+def test_every_sync_is_a_full_sync_on_apple_systems(tmp_path, monkeypatch):
+    synced_inodes = set()
+
+    def record_full_sync(descriptor, command):
+        assert command == fcntl.F_FULLFSYNC
+        synced_inodes.add(os.fstat(descriptor).st_ino)
+
+    monkeypatch.setattr(fcntl, "F_FULLFSYNC", 51, raising=False)
+    monkeypatch.setattr(fcntl, "fcntl", record_full_sync)
+    for name in ("fsync", "fdatasync"):
+        monkeypatch.delattr(os, name, raising=False)
+    credentials_path = tmp_path / "keys" / "nested" / "phone.credentials"
+    create_swarm(tmp_path / "swarm", SwarmSettings())
+    enroll_device(tmp_path / "swarm", "phone", credentials_path)
+    assert {path.stat().st_ino for path in (tmp_path, *tmp_path.rglob("*"))} <= synced_inodes
+    synced_inodes.clear()
+    with Peer(tmp_path / "data", credentials=credentials_path, model={"w": np.ones(1)}, listen=None):
+        assert {(tmp_path / name).stat().st_ino for name in ("", "data", "data/peer.state")} <= synced_inodes
+
+
+def test_only_one_concurrent_writer_creates_a_file(tmp_path):
+    with ThreadPoolExecutor(8) as executor:
+        writes = [executor.submit(write_private_file, tmp_path / "key", [b"%d" % index]) for index in range(8)]
+    assert [index for index, write in enumerate(writes) if not write.exception()] == [
+        int((tmp_path / "key").read_text())
+    ]
+    assert os.listdir(tmp_path) == ["key"]
