@@ -1,10 +1,11 @@
 """The arguments that open a peer."""
 
-import math
 import numbers
 import os
 from collections.abc import Container, Sequence
 from dataclasses import dataclass
+
+import numpy as np
 
 from pushsum.arrays import Tensors
 from pushsum.errors import InvalidInputError
@@ -32,11 +33,16 @@ class PeerConfig:
     # For fault injection: certificate names that are refused from the first dial on.
     blocked_peers: Container[str] = frozenset()
 
+    def __post_init__(self) -> None:
+        # It is saved, and recovery accepts only a real bool.
+        object.__setattr__(self, "adopt", convert_flag("adopt", self.adopt))
+
     def validate(self) -> None:
         """Raise InvalidInputError for any argument that is wrong whatever the data directory holds."""
-        for name, path in (("data_directory", self.data_directory), ("credentials", self.credentials)):
-            if not isinstance(path, str | os.PathLike) or not os.fspath(path) or "\0" in os.fspath(path):
-                raise InvalidInputError(f"{name} must be a path, got {path!r:.100}")
+        check_path("data_directory", self.data_directory)
+        check_path("credentials", self.credentials)
+        if self.weight is not None and not _is_number(self.weight):
+            raise InvalidInputError(f"weight must be a positive number, got {self.weight!r:.100}")
         if isinstance(self.seeds, str) or not isinstance(self.seeds, Sequence):
             raise InvalidInputError(f'seeds must be a list of "host:port" addresses, got {self.seeds!r:.100}')
         for seed in self.seeds:
@@ -51,12 +57,37 @@ class PeerConfig:
         check_timeout("join_timeout_s", self.join_timeout_s)
 
 
+def convert_flag(name: str, value: object) -> bool:
+    """Return `value` as a bool. It may also be None, 0, 1 or a NumPy scalar, but not a string such as "false"."""
+    if value is not None and not (isinstance(value, numbers.Integral | np.bool_) and int(value) in (0, 1)):
+        raise InvalidInputError(f"{name} must be True or False, got {value!r:.100}")
+    return bool(value)
+
+
+def check_path(name: str, path: object) -> None:
+    text = os.fspath(path) if isinstance(path, os.PathLike) else path
+    if not isinstance(text, str) or not text or "\0" in text:
+        raise InvalidInputError(f"{name} must be a path, got {path!r:.100}")
+
+
 def check_timeout(name: str, timeout_s: float) -> None:
-    if isinstance(timeout_s, bool) or not isinstance(timeout_s, numbers.Real) or not 0 <= float(timeout_s) <= math.inf:
+    if not _is_number(timeout_s) or not timeout_s >= 0:
         raise InvalidInputError(f"{name} must be a non-negative number of seconds, got {timeout_s!r:.100}")
 
 
 def check_type(name: str, value: object, expected_type: type, *, is_optional: bool = False) -> None:
-    if not isinstance(value, expected_type) and not (is_optional and value is None):
+    is_instance = isinstance(value, expected_type) and (expected_type is bool or not isinstance(value, bool))
+    if not is_instance and not (is_optional and value is None):
         expected = f"{expected_type.__name__} or None" if is_optional else expected_type.__name__
         raise InvalidInputError(f"{name} must be of type {expected}, got {type(value).__name__}")
+
+
+def _is_number(value: object) -> bool:
+    """Return whether `value` is a real number that a float can represent."""
+    if isinstance(value, bool) or not isinstance(value, numbers.Real):
+        return False
+    try:
+        float(value)
+    except OverflowError:
+        return False
+    return True
