@@ -212,3 +212,19 @@ def test_only_a_stale_socket_is_replaced(tmp_path, monkeypatch):
                 pass
         connect_unix_socket(tmp_path / "api.sock", 60).close()
     assert [path.name for path in tmp_path.iterdir()] == ["file"]
+
+
+def test_plus_sign_in_an_update_id_is_the_same_over_http_and_client(client, http_client):
+    update_id = "2027-01-08T01:00:00+00:00"
+    response = http_client.post(f"/v1/updates?update_id={update_id}", content=safetensors.numpy.save(DELTA))
+    assert response.json()["update_id"] == update_id
+    assert client.submit_update(DELTA, update_id=update_id).update_index == 1
+    assert http_client.get(f"/v1/receipt?update_id={update_id}").json() == response.json()
+
+
+def test_form_encoded_retry_of_an_id_with_a_space_applies_once(client, http_client):
+    client.submit_update(DELTA, update_id="a b")
+    receipt = http_client.post("/v1/updates?update_id=a+b", content=safetensors.numpy.save(DELTA)).json()
+    assert (receipt["update_id"], client.get_status().update_count) == ("a b", 1)
+    client.submit_update(DELTA, update_id="a+b")
+    assert http_client.get("/v1/receipt?update_id=a+b").json()["update_index"] == 2

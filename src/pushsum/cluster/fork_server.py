@@ -17,11 +17,13 @@ import socket
 import ssl
 import sys
 import traceback
+from pathlib import Path
 from typing import NoReturn
 
 import psutil
 
 from pushsum.cluster.host import run_host
+from pushsum.peer.unix_socket import call_with_path
 
 _PARENT_POLL_PERIOD_S = 0.5
 
@@ -58,7 +60,7 @@ def _fork_host(control_path: str, log_path: str, is_shared: bool) -> int:
         os.unlink(control_path)
     # Listening before the fork lets the cluster connect at once, with no wait for the child to be ready.
     with socket.socket(socket.AF_UNIX) as listener, open(log_path, "ab") as log:
-        listener.bind(control_path)
+        call_with_path(listener, "bind", Path(control_path))
         listener.listen(socket.SOMAXCONN)
         if (pid := os.fork()) == 0:
             _run_child(listener, log.fileno(), is_shared)

@@ -20,6 +20,7 @@ from typing import Any, TypeVar
 import psutil
 
 from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableError
+from pushsum.peer.unix_socket import call_with_path
 
 T = TypeVar("T")
 _SIGNAL_TIMEOUT_S = 60.0
@@ -76,7 +77,7 @@ class HostProcess:
 
         with socket.socket(socket.AF_UNIX) as connection:
             with self._translate_errors():
-                connection.connect(str(self._control_path))
+                call_with_path(connection, "connect", self._control_path)
                 connection.sendall(request)
                 connection.shutdown(socket.SHUT_WR)
             yield receive_result
@@ -125,7 +126,7 @@ class Launcher:
     """Starts peer processes through a fork server. Thread-safe."""
 
     def __init__(self, preload_modules: Sequence[str]) -> None:
-        # Not under the cluster's directory: the path of a Unix socket is limited to about 100 bytes.
+        # Not under the cluster's directory: a socket path of over 103 bytes is slower to connect to.
         self.socket_directory = Path(tempfile.mkdtemp(prefix="pushsum-"))
         self._lock = threading.Lock()
         self._process_count = 0

@@ -62,7 +62,8 @@ class ApiServer:
 
     async def _wait_for_estimate(self, request: Request) -> Response:
         receipt = None
-        if (update_id := request.parameters.get("mixed_after")) is not None:
+        if "mixed_after" in request.parameters:
+            update_id = await self._resolve_update_id(request, "mixed_after")
             receipt = await self._driver.get_receipt(update_id)
             if receipt is None:
                 raise InvalidInputError(f"mixed_after names update_id {update_id!r}, which this peer has not saved")
@@ -82,7 +83,7 @@ class ApiServer:
         base_round_index = _parse_parameter(request, "base_round_index", int)
         receipt = await self._driver.submit_update(
             decode_safetensors(body)[0],
-            update_id=_get_update_id(request),
+            update_id=await self._resolve_update_id(request),
             # Only the age of a base matters, so its tensors are not sent.
             base=None if base_round_index is None else Estimate({}, base_round_index, is_current=True),
             as_step=bool(_parse_parameter(request, "as_step", bool)),
@@ -91,7 +92,7 @@ class ApiServer:
         return create_json_response(dataclasses.asdict(receipt))
 
     async def _get_receipt(self, request: Request) -> Response:
-        receipt = await self._driver.get_receipt(_get_update_id(request))
+        receipt = await self._driver.get_receipt(await self._resolve_update_id(request))
         return _NO_CONTENT if receipt is None else create_json_response(dataclasses.asdict(receipt))
 
     async def _get_join_receipt(self, _request: Request) -> Response:
@@ -116,11 +117,19 @@ class ApiServer:
         await self._driver.leave(_parse_timeout(request))
         return _NO_CONTENT
 
+    async def _resolve_update_id(self, request: Request, name: str = "update_id") -> str:
+        """Return the update id in the query parameter `name`.
 
-def _get_update_id(request: Request) -> str:
-    if "update_id" not in request.parameters:
-        raise InvalidInputError("the query parameter update_id is required")
-    return request.parameters["update_id"]
+        An unescaped "+" is a plus sign, unless the update is already saved with a space there. Version 0.1 saved it
+        that way and form encoders mean it that way, and their retries must not apply twice.
+        """
+        if name not in request.parameters:
+            raise InvalidInputError(f"the query parameter {name} is required")
+        update_id, form_id = request.parameters[name], request.form_parameters[name]
+        get_receipt = self._driver.get_receipt
+        if form_id != update_id and not await get_receipt(update_id) and await get_receipt(form_id):
+            return form_id
+        return update_id
 
 
 def _parse_timeout(request: Request, default_s: float = DEFAULT_TIMEOUT_S) -> float:

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Self
-from urllib.parse import urlencode
+from urllib.parse import quote
 
 import h11
 import numpy as np
@@ -17,7 +17,7 @@ from pushsum import errors
 from pushsum.arrays import Buffer, Tensors
 from pushsum.errors import PeerUnavailableError
 from pushsum.peer.api_formats import decode_estimate, decode_join_receipt
-from pushsum.peer.config import check_timeout, check_type
+from pushsum.peer.config import check_path, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
 from pushsum.peer.unix_socket import connect_unix_socket
 from pushsum.protocol.audit import LEDGER_REPORT_SERIALIZER, LedgerReport
@@ -38,6 +38,7 @@ class Client(PeerInterface):
     """
 
     def __init__(self, socket_path: str | os.PathLike[str], *, response_timeout_s: float = 30.0) -> None:
+        check_path("socket_path", socket_path)
         check_timeout("response_timeout_s", response_timeout_s)
         self.socket_path = Path(socket_path).absolute()
         self._response_timeout_s = float(response_timeout_s)
@@ -135,9 +136,12 @@ class Client(PeerInterface):
             parameters = {**parameters, "timeout_s": json.dumps(float(timeout_s))}
             socket_timeout_s += float(timeout_s)
         method, path = route.split()
+        query = "&".join(
+            f"{name}={quote(value, safe='', errors='surrogatepass')}" for name, value in parameters.items()
+        )
         request = h11.Request(
             method=method,
-            target=f"{path}?{urlencode(parameters, errors='surrogatepass')}",
+            target=f"{path}?{query}",
             headers=[("Host", "localhost"), ("Content-Length", str(sum(map(len, parts))))],
         )
         try:
@@ -158,7 +162,7 @@ def _exchange_request(
     connection: socket.socket, request: h11.Request, parts: Sequence[Buffer]
 ) -> tuple[int, memoryview]:
     protocol = h11.Connection(h11.CLIENT)
-    # A peer that refuses a request closes without reading its body, and the response still says why.
+    # A peer that is stopping may close without reading the body, and the response still says why.
     with contextlib.suppress(ConnectionError):
         for part in (protocol.send(request), *parts):
             connection.sendall(part)

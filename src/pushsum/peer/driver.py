@@ -279,7 +279,11 @@ class PeerDriver:
                 raise PeerTimeoutError(f"after {timeout_name}={timeout_s:g}, {handle_timeout(core, now)}")
             return result
 
-        return await self._batches.submit_call(poll_until_deadline, deadline)
+        try:
+            return await self._batches.submit_call(poll_until_deadline, deadline)
+        finally:
+            # If the caller was cancelled, the next batch ends the call.
+            deadline = self._loop.time()
 
     async def _release_resources(self) -> None:
         try:

@@ -14,6 +14,8 @@ import h11
 
 from pushsum import errors
 from pushsum.arrays import Buffer
+from pushsum.descriptors import Headroom, can_accept_connection
+from pushsum.peer.byte_budget import ByteBudget
 
 # Further connections wait in the kernel's backlog.
 MAX_CONNECTION_COUNT = 128
@@ -21,6 +23,9 @@ MAX_HEAD_SIZE_BYTES = 64 * 2**10
 # How long a client may stall while it sends a request, and how long it has to read each part of a response.
 IO_TIMEOUT_S = 60.0
 _READ_SIZE_BYTES = 256 * 2**10
+# A body of up to this size never waits for larger ones.
+_SMALL_BODY_SIZE_BYTES = 128 * 2**10
+_HALF_CLOSED_POLL_PERIOD_S = 0.25
 # How long responses in progress, such as the one to `leave`, may take once the server stops.
 _DRAIN_TIMEOUT_S = 1.0
 _ACCEPT_RETRY_PERIOD_S = 0.1
@@ -39,6 +44,8 @@ logger = logging.getLogger(__name__)
 @dataclass(frozen=True, slots=True)
 class Request:
     parameters: dict[str, str]
+    # The same query decoded as an HTML form, in which "+" stands for a space.
+    form_parameters: dict[str, str]
     body: bytearray
 
 
@@ -82,9 +89,14 @@ async def serve_http(listener: socket.socket, routes: Routes) -> AsyncIterator[N
 
 
 async def _accept_connections(listener: socket.socket, routes: Routes, tasks: set[asyncio.Task[None]]) -> None:
+    # All large request bodies together take no more memory than the largest valid one.
+    body_budget = ByteBudget(max(route.max_body_size_bytes for route in routes.values()))
+    headroom = Headroom.LOCAL_API if listener.family == socket.AF_UNIX else Headroom.INBOUND
     while True:
         while len(tasks) >= MAX_CONNECTION_COUNT:
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        while tasks and not can_accept_connection(listener, headroom):
+            await asyncio.wait(tasks, timeout=_ACCEPT_RETRY_PERIOD_S, return_when=asyncio.FIRST_COMPLETED)
         try:
             client_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
         except OSError as error:
@@ -92,7 +104,7 @@ async def _accept_connections(listener: socket.socket, routes: Routes, tasks: se
             logger.debug("cannot accept an HTTP connection: %s", error)
             await asyncio.sleep(_ACCEPT_RETRY_PERIOD_S)
             continue
-        task = asyncio.create_task(_Connection(client_socket, routes).serve_request())
+        task = asyncio.create_task(_Connection(client_socket, routes, body_budget).serve_request())
         tasks.add(task)
         task.add_done_callback(tasks.discard)
         # `sock_accept` does not yield while connections are queued, which would starve the peer.
@@ -100,41 +112,80 @@ async def _accept_connections(listener: socket.socket, routes: Routes, tasks: se
 
 
 class _Connection:
-    def __init__(self, client_socket: socket.socket, routes: Routes) -> None:
+    def __init__(self, client_socket: socket.socket, routes: Routes, body_budget: ByteBudget) -> None:
         self._socket = client_socket
         self._routes = routes
+        self._body_budget = body_budget
+        self._method = ""
         self._loop = asyncio.get_running_loop()
         self._protocol = h11.Connection(h11.SERVER, max_incomplete_event_size=MAX_HEAD_SIZE_BYTES)
 
     async def serve_request(self) -> None:
-        # A client that disconnects or stalls gets no response, and retries. A HEAD request can get no error body.
-        with self._socket, contextlib.suppress(OSError, h11.LocalProtocolError):
+        # A client that disconnects or stalls gets no response, and retries.
+        with self._socket, contextlib.suppress(OSError):
             try:
-                route, request = await self._read_request()
+                response = await self._handle_request()
             except h11.RemoteProtocolError as error:
                 response = _create_error_response(errors.InvalidInputError(str(error)), error.error_status_hint)
-            else:
-                response = await _call_route(route, request)
             await self._send_response(response)
+            if self._protocol.their_state in (h11.SEND_BODY, h11.ERROR):
+                # Closing now would fail the client's next write, and many clients then never read the response.
+                self._socket.shutdown(socket.SHUT_WR)
+                async with asyncio.timeout(IO_TIMEOUT_S):
+                    await self._discard_input()
 
-    async def _read_request(self) -> tuple[Route, Request]:
+    async def _handle_request(self) -> Response:
+        async with contextlib.AsyncExitStack() as resources:
+            route, request = await self._read_request(resources)
+            # A request that changes the peer runs to its end even if nobody reads the response.
+            if self._method in ("GET", "HEAD") and (task := asyncio.current_task()):
+                watcher = asyncio.create_task(self._cancel_when_abandoned(task))
+                # The watcher must stop reading before the socket closes and its descriptor is reused.
+                resources.push_async_callback(asyncio.wait, [watcher])
+                resources.callback(watcher.cancel)
+            return await _call_route(route, request)
+
+    async def _cancel_when_abandoned(self, task: asyncio.Task[object]) -> None:
+        with contextlib.suppress(OSError):
+            await self._discard_input()
+            # A client that has only shut down its output still reads. An empty write fails once it has closed.
+            while True:
+                self._socket.send(b"")
+                await asyncio.sleep(_HALF_CLOSED_POLL_PERIOD_S)
+        task.cancel()
+
+    async def _discard_input(self) -> None:
+        while await self._loop.sock_recv(self._socket, _READ_SIZE_BYTES):
+            # `sock_recv` does not yield while data is available.
+            await asyncio.sleep(0)
+
+    async def _read_request(self, resources: contextlib.AsyncExitStack) -> tuple[Route, Request]:
+        """Return the request. A large body counts against the budget until `resources` is closed."""
         head = await self._read_event()
         if not isinstance(head, h11.Request):
             raise ConnectionAbortedError
         path, _, query = head.target.decode().partition("?")
-        route_key = f"{head.method.decode()} {path}"
+        self._method = head.method.decode()
+        route_key = f"{'GET' if self._method == 'HEAD' else self._method} {path}"
         if (route := self._routes.get(route_key)) is None:
             message = f"unknown request {route_key!r:.100}; valid requests are {', '.join(self._routes)}"
             raise h11.RemoteProtocolError(message, HTTPStatus.NOT_FOUND)
-        parameters = _parse_query(query, route.parameter_names)
-        _check_body_size(int(dict(head.headers).get(b"content-length", 0)), route)
+        parameters = _parse_query(query.replace("+", "%2B"), route.parameter_names)
+        headers = dict(head.headers)
+        is_chunked = b"transfer-encoding" in headers
+        max_size_bytes = route.max_body_size_bytes if is_chunked else int(headers.get(b"content-length", 0))
+        _check_body_size(max_size_bytes, route)
         if self._protocol.they_are_waiting_for_100_continue:
             await self._send_event(h11.InformationalResponse(status_code=HTTPStatus.CONTINUE, headers=[]))
         body = bytearray()
         while isinstance(event := await self._read_event(), h11.Data):
+            size_bytes = len(body) + len(event.data)
+            _check_body_size(size_bytes, route)
+            if len(body) <= _SMALL_BODY_SIZE_BYTES < size_bytes:
+                # The whole size at once: partial reservations could all wait for each other.
+                await resources.enter_async_context(self._body_budget.reserve_bytes(max_size_bytes))
             body += event.data
-            _check_body_size(len(body), route)
-        return route, Request(parameters, body)
+        return route, Request(parameters, _parse_query(query, route.parameter_names), body)
 
     async def _read_event(self) -> object:
         while (event := self._protocol.next_event()) is h11.NEED_DATA:
@@ -148,7 +199,7 @@ class _Connection:
             headers += [("Content-Type", response.content_type), ("Content-Length", str(sum(map(len, response.parts))))]
         reason = HTTPStatus(response.status).phrase
         await self._send_event(h11.Response(status_code=response.status, headers=headers, reason=reason))
-        for part in response.parts:
+        for part in () if self._method == "HEAD" else response.parts:
             await self._send_event(h11.Data(part))  # type: ignore[arg-type]
 
     async def _send_event(self, event: h11.Event) -> None:

@@ -3,9 +3,12 @@
 import contextlib
 import os
 import socket
+import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal
 
 from pushsum.errors import InvalidInputError
 
@@ -13,6 +16,16 @@ from pushsum.errors import InvalidInputError
 _MAX_ADDRESS_SIZE_BYTES = 103
 _PROBE_TIMEOUT_S = 1.0
 _CONNECT_RETRY_PERIOD_S = 0.01
+_DESCRIPTOR_DIRECTORY = "/proc/self/fd"
+# Binds or connects the socket that is its standard input, and prints the errno.
+_CHILD_PROGRAM = """
+import _socket, sys
+try:
+    getattr(_socket.socket(fileno=0), sys.argv[1])(sys.argv[2])
+    print(0)
+except OSError as error:
+    print(error.errno)
+"""
 
 
 def connect_unix_socket(path: Path, timeout_s: float) -> socket.socket:
@@ -20,8 +33,7 @@ def connect_unix_socket(path: Path, timeout_s: float) -> socket.socket:
     connection = socket.socket(socket.AF_UNIX)
     try:
         connection.settimeout(timeout_s)
-        with _open_address(path) as address:
-            _connect_with_retries(connection, address, time.monotonic() + timeout_s)
+        _connect_with_retries(connection, path, time.monotonic() + timeout_s)
     except BaseException:
         connection.close()
         raise
@@ -51,10 +63,7 @@ def open_unix_listener(path: Path) -> Iterator[socket.socket]:
         try:
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             path.unlink(missing_ok=True)
-            with _open_address(path) as address:
-                listener.bind(address)
-            # Connections are refused until `listen`, so no other user can connect before the mode is set.
-            path.chmod(0o600)
+            _bind_owner_only(listener, path)
             listener.listen(socket.SOMAXCONN)
         except OSError as error:
             raise InvalidInputError(f"cannot listen on {path}: {error}") from error
@@ -66,26 +75,57 @@ def open_unix_listener(path: Path) -> Iterator[socket.socket]:
             path.unlink(missing_ok=True)
 
 
-def _connect_with_retries(connection: socket.socket, address: str, deadline: float) -> None:
+def call_with_path(unix_socket: socket.socket, method_name: Literal["bind", "connect"], path: Path) -> None:
+    """Bind or connect `unix_socket` to `path`, even if that is too long for sockaddr_un."""
+    if _fits_address(path):
+        getattr(unix_socket, method_name)(str(path))
+        return
+    if not _fits_address(path.name):
+        raise OSError(f"the socket's file name exceeds the limit of {_MAX_ADDRESS_SIZE_BYTES} bytes")
+    descriptor = os.open(path.parent, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        alias = Path(_DESCRIPTOR_DIRECTORY, str(descriptor), path.name)
+        if _fits_address(alias) and os.path.isdir(alias.parent):
+            getattr(unix_socket, method_name)(str(alias))
+        else:
+            _call_in_child_process(unix_socket, method_name, path)
+    finally:
+        os.close(descriptor)
+
+
+def _fits_address(path: str | Path) -> bool:
+    return len(os.fsencode(path)) <= _MAX_ADDRESS_SIZE_BYTES
+
+
+def _call_in_child_process(unix_socket: socket.socket, method_name: str, path: Path) -> None:
+    """Use a relative path. Changing this process's own working directory would affect its other threads."""
+    command = [sys.executable, "-I", "-S", "-c", _CHILD_PROGRAM, method_name, path.name]
+    result = subprocess.run(command, stdin=unix_socket.fileno(), cwd=path.parent, capture_output=True)
+    if result.returncode:
+        raise OSError(f"{sys.executable} exited with code {result.returncode} during {method_name}")
+    if error_number := int(result.stdout):
+        raise OSError(error_number, os.strerror(error_number))
+
+
+def _bind_owner_only(listener: socket.socket, path: Path) -> None:
+    # The mask leaves the owner's bits alone, because it also applies to directories that other threads create.
+    previous_mask = os.umask(0o077)
+    try:
+        call_with_path(listener, "bind", path)
+    finally:
+        os.umask(previous_mask)
+    # This clears only the execute bit, which means nothing on a socket.
+    with contextlib.suppress(OSError):
+        path.chmod(0o600)
+
+
+def _connect_with_retries(connection: socket.socket, path: Path, deadline: float) -> None:
     """Unlike TCP, a Unix socket with a timeout fails at once while the listener's backlog is full."""
     while True:
         try:
-            connection.connect(address)
+            call_with_path(connection, "connect", path)
             return
         except BlockingIOError:
             if time.monotonic() >= deadline:
                 raise TimeoutError("the listener accepts no connections") from None
             time.sleep(_CONNECT_RETRY_PERIOD_S)
-
-
-@contextlib.contextmanager
-def _open_address(path: Path) -> Iterator[str]:
-    """Yield an address for `path` that fits in sockaddr_un. A long path needs Linux's /proc."""
-    if len(os.fsencode(path)) <= _MAX_ADDRESS_SIZE_BYTES:
-        yield str(path)
-        return
-    descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        yield f"/proc/self/fd/{descriptor}/{path.name}"
-    finally:
-        os.close(descriptor)
