@@ -172,7 +172,7 @@ def test_metrics_parse_as_prometheus_text(client, http_client):
     samples = {sample.name: sample for family in families for sample in family.samples}
     assert len(samples) == len(families)
     assert samples["pushsum_info"].labels["phase"] == "active"
-    assert (samples["pushsum_update_count"].value, samples["pushsum_round_period_seconds"].value) == (1, 0.05)
+    assert (samples["pushsum_updates"].value, samples["pushsum_round_period_seconds"].value) == (1, 0.05)
     assert samples["pushsum_disk_bytes_written_total"].value > 0
 
 
