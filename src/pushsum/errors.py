@@ -1,8 +1,14 @@
 """Exceptions, grouped by whose fault they are: the caller's, a remote peer's or the disk's."""
 
+from pushsum.escaping import escape_controls
+
 
 class PushsumError(Exception):
     """Base class of every exception that pushsum raises on purpose."""
+
+    def __str__(self) -> str:
+        # Messages quote file names and remote peers, and end up in tracebacks and logs.
+        return escape_controls(super().__str__(), keep_newlines=True)
 
 
 class InvalidInputError(PushsumError, ValueError):

@@ -5,6 +5,7 @@ import logging
 from datetime import UTC, datetime
 
 from pushsum.cli.output import convert_to_json
+from pushsum.escaping import escape_controls, escape_library_logs
 
 # Any other attribute of a record came from `extra`.
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
@@ -24,7 +25,14 @@ class JsonFormatter(logging.Formatter):
         return json.dumps(content | convert_to_json(extra_fields))
 
 
+class TextFormatter(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        # This also covers tracebacks and the records of other libraries.
+        return escape_controls(super().format(record), keep_newlines=True)
+
+
 def configure_logging(level: str, *, is_json: bool) -> None:
+    escape_library_logs()
     handler = logging.StreamHandler()
-    handler.setFormatter(JsonFormatter() if is_json else logging.Formatter("%(asctime)s %(levelname)s %(message)s"))
+    handler.setFormatter(JsonFormatter() if is_json else TextFormatter("%(asctime)s %(levelname)s %(message)s"))
     logging.basicConfig(level=level.upper(), handlers=[handler])

@@ -1,12 +1,15 @@
 """The command group. Subcommands are imported on demand, so that a peer does not pay for the tools."""
 
+import contextlib
 import importlib
 import os
+from collections.abc import Iterator
 
 import click
 
 from pushsum.cli.output import exit_with_error
 from pushsum.errors import PushsumError
+from pushsum.escaping import escape_controls
 
 # Summaries are listed here because reading them from the commands would import every one for `--help`.
 COMMAND_SUMMARIES = {
@@ -14,6 +17,8 @@ COMMAND_SUMMARIES = {
     "init": "Create a swarm: its settings and certificate authority.",
     "enroll": "Write credentials for new devices.",
     "renew": "Write fresh credentials for enrolled devices.",
+    "request": "Create a key and a certificate request on a device.",
+    "install": "Combine a device's key and certificate into credentials.",
     "revoke": "Revoke the certificates of devices.",
     "peer": "Run one peer and serve its local API.",
     "status": "Show the status of a running peer.",
@@ -45,11 +50,32 @@ class _LazyGroup(click.Group):
         with formatter.section("Commands"):
             formatter.write_dl(list(COMMAND_SUMMARIES.items()))
 
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        with _escape_errors():
+            return super().parse_args(ctx, args)
+
     def invoke(self, ctx: click.Context) -> object:
-        try:
-            return super().invoke(ctx)
-        except PushsumError as error:
-            exit_with_error(error)
+        with _escape_errors():
+            try:
+                return super().invoke(ctx)
+            except PushsumError as error:
+                exit_with_error(error)
+            except ModuleNotFoundError as error:
+                # The dependencies of the desktop tools are omitted on Android and iOS.
+                reason = f"this command needs the package {error.name!r}, which is not installed"
+                exit_with_error(PushsumError(reason))
+
+
+@contextlib.contextmanager
+def _escape_errors() -> Iterator[None]:
+    """Escape the messages in which click quotes an argument, which may be any file name."""
+    try:
+        yield
+    except click.UsageError as error:
+        message = escape_controls(error.format_message(), keep_newlines=True)
+        if message != error.format_message():
+            raise click.UsageError(message, error.ctx) from error
+        raise
 
 
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "show_default": True})

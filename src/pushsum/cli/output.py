@@ -12,6 +12,8 @@ from typing import Any, NoReturn
 
 import click
 
+from pushsum.escaping import escape_controls
+
 _JSON_MODE_KEY = "pushsum.is_json"
 _MAX_LISTED_NUMBER_COUNT = 5
 
@@ -35,7 +37,7 @@ def print_result(result: object, text: str | None = None) -> None:
     if is_json_mode():
         click.echo(json.dumps(convert_to_json(result)))
     else:
-        click.echo(format_fields(result) if text is None else text)
+        click.echo(format_fields(result) if text is None else escape_controls(text, keep_newlines=True))
 
 
 def describe_error(error: Exception) -> dict[str, object]:
@@ -66,7 +68,7 @@ def convert_to_json(value: Any) -> Any:
 
 def format_fields(result: object) -> str:
     """Return a dataclass or mapping as aligned `name  value` lines, with nested mappings indented."""
-    rows = _list_rows(convert_to_json(result), "")
+    rows = [(escape_controls(name), escape_controls(text)) for name, text in _list_rows(convert_to_json(result), "")]
     width = max((len(name) for name, _ in rows), default=0)
     return "\n".join(f"{name:<{width}}  {text}".rstrip() for name, text in rows)
 
@@ -92,5 +94,4 @@ def _format_value(value: Any) -> str:
         return "yes" if value else "no"
     if isinstance(value, float):
         return f"{value:.10g}"
-    # Some values quote remote peers, so control characters must not reach the terminal.
-    return "-" if value is None else "".join(char if char.isprintable() else ascii(char)[1:-1] for char in str(value))
+    return "-" if value is None else str(value)

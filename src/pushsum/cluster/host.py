@@ -17,6 +17,7 @@ from typing import Any
 
 from pushsum.cluster.partition import BlockedPeers, format_peer_name
 from pushsum.errors import PeerUnavailableError, PushsumError
+from pushsum.escaping import escape_library_logs
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.process import serve_driver
@@ -93,4 +94,5 @@ class PeerHost:
 def run_host(listener: socket.socket, is_shared: bool) -> None:
     """Serve `listener` until SIGTERM or, unless `is_shared`, until the process's one peer stops."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    escape_library_logs()
     asyncio.run(PeerHost(is_shared).serve_requests(listener))

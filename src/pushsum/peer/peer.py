@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar
 
 from pushsum.arrays import Tensors
 from pushsum.errors import PeerUnavailableError
+from pushsum.escaping import escape_library_logs
 from pushsum.network.shaping import Shaping
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
 from pushsum.peer.driver import PeerDriver
@@ -54,6 +55,7 @@ class Peer(PeerInterface):
         config = PeerConfig(
             data_directory, credentials, model, weight, listen, advertise, seeds, adopt, join_timeout_s, shaping
         )
+        escape_library_logs()
         self._loop_thread = _LoopThread()
         try:
             self._driver = self._loop_thread.run(lambda: PeerDriver.open(config))
