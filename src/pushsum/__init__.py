@@ -18,6 +18,9 @@ from pushsum.errors import (
 )
 
 if TYPE_CHECKING:
+    from pushsum.identity.authority import sign_certificate_request as sign_certificate_request
+    from pushsum.identity.certificate_requests import create_certificate_request as create_certificate_request
+    from pushsum.identity.installation import install_certificate as install_certificate
     from pushsum.network.shaping import Shaping as Shaping
     from pushsum.peer.client import Client as Client
     from pushsum.peer.holdings import read_holdings as read_holdings
@@ -42,7 +45,10 @@ _LAZY_MODULES = {
     "TorchTrainer": "pushsum.training.torch",
     "Trainer": "pushsum.training.trainer",
     "TrainerSettings": "pushsum.training.settings",
+    "create_certificate_request": "pushsum.identity.certificate_requests",
+    "install_certificate": "pushsum.identity.installation",
     "read_holdings": "pushsum.peer.holdings",
+    "sign_certificate_request": "pushsum.identity.authority",
     **dict.fromkeys(("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Receipt", "Status"), "pushsum.results"),
 }
 

@@ -105,3 +105,19 @@ def test_listed_integers_keep_every_digit():
 def test_run_refuses_a_start_time_that_is_never_reached(run_command, tmp_path, start_time):
     (tmp_path / "scenario.toml").write_text("peer_count = 2")
     assert "--start-time" in run_command("run", "scenario.toml", "--start-time", start_time, exit_code=1)["message"]
+
+
+def test_enrollment_and_renewal_with_a_device_held_key(swarm, run_command, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    serial_numbers = set()
+    for command in ("enroll", "renew"):
+        run_command("request", "phone")
+        (device,) = run_command(command, swarm.directory, "phone", "--request", "phone.csr")["devices"]
+        assert run_command("install", device["path"]) == device | {"path": "phone.credentials"}
+        serial_numbers.add(load_credentials("phone.credentials").identity.serial_number)
+    assert len(serial_numbers) == 2
+    for arguments in (["request", "phone"], ["renew", swarm.directory, "phone", "--request", "phone.csr"]):
+        for path in ("phone.key", "phone.credentials"):
+            content = (tmp_path / path).read_bytes()
+            assert "key" in run_command(*arguments, "-o", path, exit_code=1)["message"]
+            assert (tmp_path / path).read_bytes() == content

@@ -22,7 +22,7 @@ def restrict(event, arguments):
 
 sys.addaudithook(restrict)
 os.path.isdir = lambda path, isdir=os.path.isdir: not str(path).startswith("/proc") and isdir(path)
-if sys.orig_argv[3] not in ("init", "enroll", "revoke"):
+if sys.orig_argv[3] not in ("init", "request", "enroll", "revoke"):
     sys.modules.update(dict.fromkeys(["cryptography", "jinja2", "matplotlib", "ml_dtypes", "psutil", "pydantic"]))
 """
 
@@ -41,7 +41,10 @@ def test_life_cycle_of_a_peer(start_command, tmp_path, monkeypatch):
     monkeypatch.chdir(directory)
     write_safetensors("model", {"w": np.ones(3)})
     run_process("init", "swarm", "--round-period-s", 0.05)
-    run_process("enroll", "swarm", "phone")
+    run_process("request", "phone")
+    run_process("enroll", "swarm", "phone", "--request", "phone.csr")
+    run_process("install", "phone.certificate")
+    assert "needs the package 'cryptography'" in start_command("renew", "swarm", "phone").communicate()[1]
     peer_arguments = ["peer", "data", "--credentials", "phone.credentials", "--model", "model", "--dial-only"]
 
     peer = start_command(*peer_arguments)

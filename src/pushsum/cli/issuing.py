@@ -1,25 +1,31 @@
 """The command that `pushsum enroll` and `pushsum renew` share."""
 
 from collections import Counter
-from collections.abc import Callable
 from pathlib import Path
 
 import click
 
 from pushsum.cli.options import PATH_TYPE, device_names_argument, swarm_directory_argument
 from pushsum.cli.output import json_option, print_result
+from pushsum.cli.public_files import check_replaceable
 from pushsum.errors import InvalidInputError
-from pushsum.identity.authority import DEFAULT_VALIDITY_DAYS, Authority, Enrollment, open_authority
+from pushsum.identity.authority import DEFAULT_VALIDITY_DAYS, Authority, Enrollment, create_directory, open_authority
+from pushsum.identity.certificate_requests import MAX_REQUEST_SIZE_BYTES
+from pushsum.private_files import read_small_file, write_private_file
 
 
-def create_issuing_command(
-    issue_credentials: Callable[[Authority, dict[str, Path], int], list[Enrollment]], help_text: str
-) -> click.Command:
+def create_issuing_command(help_text: str, *, is_renewal: bool) -> click.Command:
     @click.command(help=help_text)
     @swarm_directory_argument
     @device_names_argument
     @click.option("--output", "-o", "output_path", type=PATH_TYPE, help="The file to write, for a single NAME.")
     @click.option("--output-directory", type=PATH_TYPE, help="Where to write NAME.credentials.  [default: .]")
+    @click.option(
+        "--request",
+        "request_path",
+        type=PATH_TYPE,
+        help="Sign this certificate request of a single NAME, and write NAME.certificate, which holds no key.",
+    )
     @click.option("--validity-days", default=DEFAULT_VALIDITY_DAYS, help="Days until the certificate expires.")
     @json_option
     def command(
@@ -27,18 +33,38 @@ def create_issuing_command(
         names: tuple[str, ...],
         output_path: Path | None,
         output_directory: Path | None,
+        request_path: Path | None,
         validity_days: int,
     ) -> None:
         if output_path and (output_directory or len(names) > 1):
             raise InvalidInputError("--output takes a single NAME and excludes --output-directory")
-        paths = {name: output_path or (output_directory or Path()) / f"{name}.credentials" for name in names}
+        if request_path and len(names) > 1:
+            raise InvalidInputError("--request takes a single NAME")
+        suffix = "certificate" if request_path else "credentials"
+        paths = {name: output_path or (output_directory or Path()) / f"{name}.{suffix}" for name in names}
         if len(paths) < len(names):
             raise InvalidInputError(f"NAME {Counter(names).most_common(1)[0][0]!r} is repeated")
         with open_authority(swarm_directory) as authority:
-            enrollments = issue_credentials(authority, paths, validity_days)
+            if request_path:
+                enrollments = [_sign_request(authority, *paths.popitem(), request_path, validity_days, is_renewal)]
+            else:
+                enrollments = (authority.renew_devices if is_renewal else authority.enroll_devices)(
+                    paths, validity_days
+                )
         print_result(
             {"devices": enrollments},
             "\n".join(f"Wrote {item.path} for {item.name}, valid until {item.expires_at:%F}." for item in enrollments),
         )
 
     return command
+
+
+def _sign_request(
+    authority: Authority, name: str, output_path: Path, request_path: Path, validity_days: int, is_renewal: bool
+) -> Enrollment:
+    check_replaceable(output_path, "CERTIFICATE")
+    request = read_small_file(request_path, MAX_REQUEST_SIZE_BYTES)
+    certificate, expires_at = authority.sign_request(name, request, validity_days, is_renewal=is_renewal)
+    create_directory(output_path.parent)
+    write_private_file(output_path, [certificate], overwrite=True)
+    return Enrollment(name, output_path, expires_at)

@@ -2,25 +2,39 @@
 
 A swarm directory holds `swarm.toml` (editable settings), `authority.pem` (the key and certificate),
 `revocations.crl`, and `devices/NAME` with the serial number of every certificate issued to that name. A serial
-number is saved before its certificate, so every certificate that exists can be revoked.
+number is saved before its certificate, so every certificate that exists can be revoked. `keys/HASH` names the device
+of each requested public key, so that a revoked key cannot return under another name.
 """
 
 import contextlib
 import fcntl
+import hashlib
 import os
-import re
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.identity.credentials import AUTHORITY_FILE_NAME, compute_swarm_id, format_credentials, read_credentials
+from pushsum.identity.certificate_requests import (
+    build_name,
+    check_device_name,
+    encode_private_key,
+    generate_private_key,
+    verify_certificate_request,
+)
+from pushsum.identity.credentials import (
+    AUTHORITY_FILE_NAME,
+    CredentialsContent,
+    compute_swarm_id,
+    format_credentials,
+    read_credentials,
+)
 from pushsum.identity.revocations import (
     MAX_REVOCATION_LIST_SIZE_BYTES,
     REVOCATION_FILE_NAME,
@@ -37,10 +51,9 @@ MAX_VALIDITY_DAYS = 3650
 # Certificates are backdated by this much, so that a device whose clock is behind accepts a new one.
 CLOCK_TOLERANCE = timedelta(days=7)
 _DEVICES_DIRECTORY_NAME = "devices"
+_KEYS_DIRECTORY_NAME = "keys"
 # RFC 5280's value for "no expiry". The swarm id is a hash of the authority's certificate, so it cannot be renewed.
 _NO_EXPIRY = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
-# Names are also file names. X.509 limits a common name to 64 characters.
-_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 _AUTHORITY_KEY_USAGE = x509.KeyUsage(
     key_cert_sign=True,
     crl_sign=True,
@@ -72,19 +85,19 @@ def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
     for name in (AUTHORITY_FILE_NAME, SETTINGS_FILE_NAME, REVOCATION_FILE_NAME):
         if os.path.lexists(directory / name):
             raise InvalidInputError(f"{directory / name} already exists; a swarm is never overwritten")
-    _create_directory(directory)
-    _create_directory(directory / _DEVICES_DIRECTORY_NAME)
-    key = ec.generate_private_key(ec.SECP256R1())
-    subject = _build_name(f"pushsum {os.urandom(4).hex()}")
+    create_directory(directory)
+    create_directory(directory / _DEVICES_DIRECTORY_NAME)
+    key = generate_private_key()
+    subject = build_name(f"pushsum {os.urandom(4).hex()}")
     certificate = (
-        _start_certificate(subject, subject, key, _NO_EXPIRY)
+        _start_certificate(subject, subject, key.public_key(), _NO_EXPIRY)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(_AUTHORITY_KEY_USAGE, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
         .sign(key, hashes.SHA256())
     )
     header = "# `pushsum enroll` and `pushsum renew` copy these settings into each device's credentials.\n\n"
-    write_private_file(directory / AUTHORITY_FILE_NAME, [certificate.public_bytes(_PEM), _encode_key(key)])
+    write_private_file(directory / AUTHORITY_FILE_NAME, [certificate.public_bytes(_PEM), encode_private_key(key)])
     write_private_file(directory / REVOCATION_FILE_NAME, [_sign_revocation_list(key, certificate, 0, [])])
     write_private_file(directory / SETTINGS_FILE_NAME, [(header + format_settings(settings)).encode()])
     return compute_swarm_id(certificate.public_bytes(_DER))
@@ -94,6 +107,22 @@ def enroll_device(swarm_directory: StrPath, name: str, output_path: StrPath) -> 
     """Write credentials for one new device to `output_path`, which must not exist."""
     with open_authority(swarm_directory) as authority:
         authority.enroll_devices({name: Path(output_path)})
+
+
+def sign_certificate_request(
+    swarm_directory: StrPath,
+    name: str,
+    request: bytes,
+    *,
+    is_renewal: bool = False,
+    validity_days: int = DEFAULT_VALIDITY_DAYS,
+) -> bytes:
+    """Enroll or renew the device `name` for the key in a PKCS #10 `request`, and return its certificate file.
+
+    The caller must have authenticated the sender of `request`. The result is the input of `install_certificate`.
+    """
+    with open_authority(swarm_directory) as authority:
+        return authority.sign_request(name, request, validity_days, is_renewal=is_renewal)[0]
 
 
 @contextlib.contextmanager
@@ -142,11 +171,36 @@ class Authority:
         A path may hold the same device's old credentials, which are replaced. Copies of them stay valid until expiry.
         """
         for name, path in paths.items():
-            if self._read_serial_numbers(name) & self.revocation_list.serial_numbers:
-                raise CredentialsError(f"device {name!r} is revoked; enroll it under a new name")
+            self._check_renewable(name)
             if path.exists() and read_credentials(path).identity.serial_number not in self._read_serial_numbers(name):
                 raise InvalidInputError(f"{path} holds the key of another device or swarm; keys are never overwritten")
         return self._issue_credentials(paths, validity_days, is_renewal=True)
+
+    def sign_request(
+        self, name: str, request: bytes, validity_days: int, *, is_renewal: bool
+    ) -> tuple[bytes, datetime]:
+        """Return a certificate file and its expiry. An enrollment may be repeated with the same key."""
+        public_key = verify_certificate_request(request)
+        key_hash = hashlib.sha256(
+            public_key.public_bytes(serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint)
+        )
+        key_record_path = self._directory / _KEYS_DIRECTORY_NAME / key_hash.hexdigest()
+        owner = key_record_path.read_text("ascii", "replace") if key_record_path.exists() else None
+        if owner not in (None, name):
+            raise InvalidInputError(f"the key in the request belongs to device {owner!r}; create a new key")
+        is_enrolled = self._get_record_path(name).exists()
+        if is_enrolled and not is_renewal and owner is None:
+            raise InvalidInputError(
+                f"device {name!r} is already enrolled with another key; `pushsum renew` replaces it"
+            )
+        if is_enrolled or is_renewal:
+            self._check_renewable(name)
+        expires_at, settings = _compute_expiry(validity_days), self._read_settings()
+        create_directory(key_record_path.parent)
+        write_private_file(key_record_path, [name.encode()], overwrite=True)
+        content = self._issue_certificate(name, public_key, expires_at, settings, is_renewal=is_enrolled)
+        comment = f"Public pushsum certificate of device {name}, valid until {expires_at}."
+        return format_credentials(content, comment).encode(), expires_at
 
     def revoke_devices(self, names: Sequence[str]) -> RevocationList:
         """Add every certificate ever issued to `names` to `revocations.crl`, and return the list."""
@@ -159,12 +213,16 @@ class Authority:
             self.revocation_list = revocation_list
         return self.revocation_list
 
+    def _check_renewable(self, name: str) -> None:
+        if self._read_serial_numbers(name) & self.revocation_list.serial_numbers:
+            raise CredentialsError(f"device {name!r} is revoked; enroll it under a new name")
+
+    def _read_settings(self) -> SwarmSettings:
+        path = self._directory / SETTINGS_FILE_NAME
+        return parse_settings(read_toml(path), path)
+
     def _get_record_path(self, name: str) -> Path:
-        if not _NAME_PATTERN.fullmatch(name):
-            raise InvalidInputError(
-                f"a device name must be 1 to 64 ASCII letters, digits, '.', '_' or '-', "
-                f"and start with a letter or digit, got {name!r:.100}"
-            )
+        check_device_name(name)
         return self._directory / _DEVICES_DIRECTORY_NAME / name
 
     def _read_serial_numbers(self, name: str) -> set[int]:
@@ -177,67 +235,68 @@ class Authority:
             raise CredentialsError(f"{path} is damaged: {error}") from error
 
     def _issue_credentials(self, paths: dict[str, Path], validity_days: int, *, is_renewal: bool) -> list[Enrollment]:
-        if not 1 <= validity_days <= MAX_VALIDITY_DAYS:
-            raise InvalidInputError(f"validity_days must be 1 to {MAX_VALIDITY_DAYS}, got {validity_days}")
-        settings_path = self._directory / SETTINGS_FILE_NAME
-        settings = parse_settings(read_toml(settings_path), settings_path)
-        expires_at = datetime.now(UTC).replace(microsecond=0) + timedelta(days=validity_days)
+        expires_at, settings = _compute_expiry(validity_days), self._read_settings()
         for directory in {path.parent for path in paths.values()}:
-            _create_directory(directory)
+            create_directory(directory)
         for name, path in paths.items():
-            serial_number, content = self._create_credentials(name, expires_at, settings)
-            serial_numbers = [*(self._read_serial_numbers(name) if is_renewal else ()), serial_number]
-            record_path = self._get_record_path(name)
-            write_private_file(record_path, [b"%x\n" % number for number in serial_numbers], overwrite=is_renewal)
+            key = generate_private_key()
+            content = self._issue_certificate(name, key.public_key(), expires_at, settings, is_renewal=is_renewal)
+            content = replace(content, private_key_pem=encode_private_key(key).decode())
+            comment = f"Secret pushsum credentials of device {name}, valid until {expires_at}."
             try:
-                write_private_file(path, [content.encode()], overwrite=is_renewal)
+                write_private_file(path, [format_credentials(content, comment).encode()], overwrite=is_renewal)
             except InvalidInputError:
                 if not is_renewal and not os.path.lexists(path):
-                    record_path.unlink()
+                    self._get_record_path(name).unlink()
                 raise
         return [Enrollment(name, path, expires_at) for name, path in paths.items()]
 
-    def _create_credentials(self, name: str, expires_at: datetime, settings: SwarmSettings) -> tuple[int, str]:
-        key = ec.generate_private_key(ec.SECP256R1())
+    def _issue_certificate(
+        self,
+        name: str,
+        public_key: ec.EllipticCurvePublicKey,
+        expires_at: datetime,
+        settings: SwarmSettings,
+        *,
+        is_renewal: bool,
+    ) -> CredentialsContent:
+        """Sign a certificate, and save its serial number."""
         purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         certificate = (
-            _start_certificate(_build_name(name), self._certificate.subject, key, expires_at)
+            _start_certificate(build_name(name), self._certificate.subject, public_key, expires_at)
             .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
             .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key()), critical=False)
             .sign(self._key, hashes.SHA256())
         )
-        return certificate.serial_number, format_credentials(
-            comment=f"Secret pushsum credentials of device {name}, valid until {expires_at}.",
-            authority_certificate=self._certificate.public_bytes(_DER),
-            revocation_list=self.revocation_list.data,
-            certificate_pem=certificate.public_bytes(_PEM).decode(),
-            private_key_pem=_encode_key(key).decode(),
-            settings=settings,
+        serial_numbers = [*(self._read_serial_numbers(name) if is_renewal else ()), certificate.serial_number]
+        lines = [b"%x\n" % number for number in serial_numbers]
+        write_private_file(self._get_record_path(name), lines, overwrite=is_renewal)
+        certificate_pem = certificate.public_bytes(_PEM).decode()
+        return CredentialsContent(
+            self._certificate.public_bytes(_DER), self.revocation_list, settings, certificate_pem, None
         )
 
 
-def _create_directory(directory: Path) -> None:
+def _compute_expiry(validity_days: int) -> datetime:
+    if not isinstance(validity_days, int) or not 1 <= validity_days <= MAX_VALIDITY_DAYS:
+        raise InvalidInputError(f"validity_days must be 1 to {MAX_VALIDITY_DAYS}, got {validity_days!r}")
+    return datetime.now(UTC).replace(microsecond=0) + timedelta(days=validity_days)
+
+
+def create_directory(directory: Path) -> None:
     try:
         create_private_directory(directory)
     except OSError as error:
         raise InvalidInputError(f"cannot create directory {directory}: {error.strerror}") from error
 
 
-def _build_name(common_name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
-
-
-def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
-    return key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-
-
 def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, expires_at: datetime
+    subject: x509.Name, issuer: x509.Name, public_key: ec.EllipticCurvePublicKey, expires_at: datetime
 ) -> x509.CertificateBuilder:
     return x509.CertificateBuilder(
         issuer_name=issuer,
         subject_name=subject,
-        public_key=key.public_key(),
+        public_key=public_key,
         # 127 bits, not the usual 159: each revoked serial number is gossiped to every peer.
         serial_number=x509.random_serial_number() >> 32,
         not_valid_before=datetime.now(UTC) - CLOCK_TOLERANCE,

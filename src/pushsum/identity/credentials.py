@@ -10,6 +10,7 @@ import contextlib
 import hashlib
 import logging
 import os
+import re
 import ssl
 import time
 from dataclasses import dataclass, field
@@ -27,6 +28,8 @@ FORMAT_VERSION = 1
 AUTHORITY_FILE_NAME = "authority.pem"
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
 _KEYS = ("format_version", "authority", "revocation_list", "certificate", "private_key", "settings")
+_PEM_PATTERN = re.compile(r"-----BEGIN [A-Z ]+-----[\w+/=\s]+-----END [A-Z ]+-----", re.ASCII)
+_INVALID_PREFIX = "invalid credentials (`pushsum enroll` writes them)"
 # OpenSSL constants that the ssl module does not name.
 _X509_V_FLAG_NO_CHECK_TIME = 0x200000
 _X509_V_ERR_CERT_REVOKED = 23
@@ -42,6 +45,19 @@ class Identity:
     serial_number: int
     valid_from: datetime
     expires_at: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class CredentialsContent:
+    """The fields of a credentials file, before any signature is checked."""
+
+    # DER encoding.
+    authority_certificate: bytes
+    revocation_list: RevocationList
+    settings: SwarmSettings
+    certificate_pem: str
+    # None in a certificate file, which the authority writes for a device that holds its own key.
+    private_key_pem: str | None = field(repr=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,55 +134,66 @@ def read_credentials(path: str | os.PathLike[str]) -> Credentials:
     """Return the credentials at `path` after checking the key and the signature, but not the validity period."""
     try:
         data = read_small_file(path, MAX_FILE_SIZE_BYTES)
-        content = parse_toml(data, path)
-        if (version := content.get("format_version")) != FORMAT_VERSION:
-            raise InvalidInputError(f"{path} has format_version {version!r:.100}, expected {FORMAT_VERSION}")
-        check_keys(content, _KEYS)
-        settings = parse_settings(content["settings"], path)
-        authority_certificate = base64.b64decode(content["authority"], validate=True)
-        revocation_list = parse_revocation_list(base64.b64decode(content["revocation_list"], validate=True))
-        client_context = _create_context(ssl.PROTOCOL_TLS_CLIENT, authority_certificate)
-        server_context = _create_context(ssl.PROTOCOL_TLS_SERVER, authority_certificate)
-        with _open_pem_file(Path(path), data, [content["certificate"], content["private_key"]]) as pem_path:
-            for context in (client_context, server_context):
-                # The empty password keeps OpenSSL from prompting on the terminal for an encrypted key.
-                context.load_cert_chain(pem_path, password="")
-        identity = _run_handshake(_create_context(ssl.PROTOCOL_TLS_CLIENT, authority_certificate), server_context)
     except InvalidInputError as error:
-        raise CredentialsError(f"invalid credentials (`pushsum enroll` writes them): {error}") from error
-    except (KeyError, TypeError, ValueError, ssl.SSLError) as error:
+        raise CredentialsError(f"{_INVALID_PREFIX}: {error}") from error
+    content = parse_credentials(data, path)
+    if content.private_key_pem is None:
+        raise CredentialsError(
+            f"{path} has no private_key; `pushsum install` makes credentials from a certificate file"
+        )
+    try:
+        with _open_pem_file(Path(path), data, [content.certificate_pem, content.private_key_pem]) as pem_path:
+            return verify_credentials(content, pem_path, Path(path))
+    except (ssl.SSLError, ValueError) as error:
         raise CredentialsError(f"the credentials in {path} are damaged: {error!r}") from error
     except OSError as error:
         raise CredentialsError(f"cannot pass the key in {path} to OpenSSL: {error}") from error
+
+
+def parse_credentials(data: bytes, source: object) -> CredentialsContent:
+    """Parse a credentials file or a certificate file. Errors name `source`."""
+    try:
+        content = parse_toml(data, source)
+        if (version := content.get("format_version")) != FORMAT_VERSION:
+            raise InvalidInputError(f"{source} has format_version {version!r:.100}, expected {FORMAT_VERSION}")
+        check_keys(content, _KEYS)
+        return CredentialsContent(
+            base64.b64decode(content["authority"], validate=True),
+            parse_revocation_list(base64.b64decode(content["revocation_list"], validate=True)),
+            parse_settings(content["settings"], source),
+            _get_pem_block(content, "certificate"),
+            _get_pem_block(content, "private_key") if "private_key" in content else None,
+        )
+    except InvalidInputError as error:
+        raise CredentialsError(f"{_INVALID_PREFIX}: {error}") from error
+    except (KeyError, TypeError, ValueError) as error:
+        raise CredentialsError(f"the credentials in {source} are damaged: {error!r}") from error
+
+
+def verify_credentials(content: CredentialsContent, pem_path: Path, path: Path) -> Credentials:
+    """Load the key and certificate from `pem_path`. Raise `ssl.SSLError` unless they match `content`'s authority."""
+    authority = content.authority_certificate
+    client_context = _create_context(ssl.PROTOCOL_TLS_CLIENT, authority)
+    server_context = _create_context(ssl.PROTOCOL_TLS_SERVER, authority)
+    for context in (client_context, server_context):
+        # The empty password keeps OpenSSL from prompting on the terminal for an encrypted key.
+        context.load_cert_chain(pem_path, password="")
+    identity = _run_handshake(_create_context(ssl.PROTOCOL_TLS_CLIENT, authority), server_context)
     return Credentials(
-        Path(path).absolute(),
-        identity,
-        settings,
-        authority_certificate,
-        revocation_list,
-        client_context,
-        server_context,
+        path.absolute(), identity, content.settings, authority, content.revocation_list, client_context, server_context
     )
 
 
-def format_credentials(
-    *,
-    comment: str,
-    authority_certificate: bytes,
-    revocation_list: bytes,
-    certificate_pem: str,
-    private_key_pem: str,
-    settings: SwarmSettings,
-) -> str:
-    """Return the content of a credentials file."""
+def format_credentials(content: CredentialsContent, comment: str) -> str:
+    private_key = f'private_key = """\n{content.private_key_pem}"""\n' if content.private_key_pem else ""
     return (
         f"# {comment}\n"
         f"format_version = {FORMAT_VERSION}\n"
-        f'authority = "{base64.b64encode(authority_certificate).decode()}"\n'
-        f'revocation_list = "{base64.b64encode(revocation_list).decode()}"\n'
-        f'certificate = """\n{certificate_pem}"""\n'
-        f'private_key = """\n{private_key_pem}"""\n'
-        f"\n[settings]\n{format_settings(settings)}"
+        f'authority = "{base64.b64encode(content.authority_certificate).decode()}"\n'
+        f'revocation_list = "{base64.b64encode(content.revocation_list.data).decode()}"\n'
+        f'certificate = """\n{content.certificate_pem}"""\n'
+        f"{private_key}"
+        f"\n[settings]\n{format_settings(content.settings)}"
     )
 
 
@@ -187,13 +214,19 @@ def get_remote_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> Identity:
     return Identity(certificate["subject"][0][0][1], int(certificate["serialNumber"], 16), valid_from, expires_at)
 
 
+def _get_pem_block(content: dict[str, Any], key: str) -> str:
+    if not (match := _PEM_PATTERN.search(content[key])):
+        raise ValueError(f"{key} is not in PEM format")
+    return "".join(f"{line.strip()}\n" for line in match[0].splitlines())
+
+
 def _open_pem_file(path: Path, data: bytes, pem_blocks: list[str]) -> contextlib.AbstractContextManager[Path]:
     """Return a file from which OpenSSL can read `pem_blocks`: `path`, whose content is `data`, or else a copy.
 
     The key is copied only if an editor or a TOML library has replaced the line feeds in those strings.
     """
     encoded_blocks = [("\n" + block).encode() for block in pem_blocks]
-    if all(block.endswith(b"\n") and block in data.replace(b"\r\n", b"\n") for block in encoded_blocks):
+    if all(block in data.replace(b"\r\n", b"\n") for block in encoded_blocks):
         return contextlib.nullcontext(path)
     return create_temporary_copy(b"".join(encoded_blocks), _find_scratch_directory(path))
 

@@ -198,7 +198,10 @@ def resolve_dtype(name: str) -> np.dtype[Any]:
     """Return the dtype for a key of `DTYPE_CODES`."""
     if name == "bfloat16":
         # Imported on demand: it has no phone wheels, and only bfloat16 models need it.
-        import ml_dtypes
+        try:
+            import ml_dtypes
+        except ModuleNotFoundError as error:
+            raise InvalidInputError("bfloat16 needs the package ml_dtypes; install it, or use float32") from error
 
         dtype: np.dtype[Any] = np.dtype(ml_dtypes.bfloat16)
         return dtype

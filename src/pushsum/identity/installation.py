@@ -1,0 +1,76 @@
+"""Combines a device's own key with the authority's certificate file. It runs on phones: it needs no `cryptography`.
+
+A certificate file is a credentials file without `private_key`, so it is not secret.
+"""
+
+import dataclasses
+import os
+import re
+import ssl
+from pathlib import Path
+
+from pushsum.errors import CredentialsError, InvalidInputError
+from pushsum.identity.credentials import (
+    Credentials,
+    Identity,
+    check_validity_period,
+    format_credentials,
+    format_pem,
+    parse_credentials,
+    read_credentials,
+    verify_credentials,
+)
+from pushsum.private_files import create_private_directory, create_temporary_copy, read_small_file, write_private_file
+
+_MAX_KEY_SIZE_BYTES = 64 * 1024
+_PEM_KEY_PATTERN = re.compile(rb"-----BEGIN ((?:\w+ )?PRIVATE KEY)-----([\w+/=\s]+)-----END")
+_DER_SEQUENCE_TAG = b"\x30"
+
+
+def install_certificate(
+    certificate: bytes, key_path: str | os.PathLike[str], credentials_path: str | os.PathLike[str]
+) -> Identity:
+    """Write `credentials_path` from the result of `sign_certificate_request` and the key that made the request.
+
+    An existing file is replaced only if it belongs to the same device and swarm.
+    """
+    if not isinstance(certificate, bytes):
+        raise InvalidInputError(f"certificate must be of type bytes, got {type(certificate).__name__}")
+    content = parse_credentials(certificate, "the certificate file")
+    content = dataclasses.replace(content, private_key_pem=read_private_key(key_path))
+    data = format_credentials(content, "Secret pushsum credentials, with a key that was made on this device.").encode()
+    path = Path(credentials_path)
+    try:
+        create_private_directory(path.parent)
+        with create_temporary_copy(data, path.parent) as pem_path:
+            credentials = verify_credentials(content, pem_path, path)
+    except (ssl.SSLError, ValueError) as error:
+        raise CredentialsError(
+            f"the certificate file is damaged or is not for the key in {key_path}: {error}"
+        ) from error
+    except OSError as error:
+        raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
+    check_validity_period(credentials.identity, "the certificate file")
+    if is_renewal := os.path.lexists(path):
+        _check_same_device(read_credentials(path), credentials)
+    write_private_file(path, [data], overwrite=is_renewal)
+    return credentials.identity
+
+
+def read_private_key(path: str | os.PathLike[str]) -> str:
+    """Return the key in a PEM file or a PKCS #8 DER file, as one PEM block."""
+    data = read_small_file(path, _MAX_KEY_SIZE_BYTES)
+    if (match := _PEM_KEY_PATTERN.search(data)) and not match[1].startswith(b"ENCRYPTED"):
+        label, lines = match[1].decode(), match[2].decode().split()
+        return "\n".join([f"-----BEGIN {label}-----", *lines, f"-----END {label}-----", ""])
+    if data.startswith(_DER_SEQUENCE_TAG):
+        return format_pem("PRIVATE KEY", data)
+    raise CredentialsError(f"{path} is not an unencrypted private key in PEM or PKCS #8 DER")
+
+
+def _check_same_device(old: Credentials, new: Credentials) -> None:
+    if (old.swarm_id, old.name) != (new.swarm_id, new.name):
+        raise InvalidInputError(
+            f"{old.path} holds the key of {old.name} in swarm {old.swarm_id}, but the certificate is for "
+            f"{new.name} in swarm {new.swarm_id}; keys are never overwritten"
+        )
