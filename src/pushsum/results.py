@@ -10,8 +10,9 @@ class Estimate:
     """A peer's estimate of the target, in the shapes and dtypes of the joined model."""
 
     tensors: Tensors
+    # The round in which the estimate last mixed.
     round_index: int
-    # False while the peer is frozen after a restart, catching up, or unmixed for over K rounds.
+    # True if it has mixed since the peer's start and within K rounds, and the peer reaches another or is alone.
     is_current: bool
 
 
@@ -64,13 +65,13 @@ class Status:
     joined_weight: float
     weight: float
     owed_weight: float
-    # A running mean of the weight that recent partners hold.
+    # The mean weight that the members of the peer's group hold.
     mean_partner_weight: float
     # The joined weights of the last 64 distinct partners.
     partner_joined_weights: tuple[float, ...]
     join_copy_count: int
     update_count: int
-    # The `update_index` of the last update that has been mixed with another peer.
+    # The `update_index` of the last update that its group has published.
     mixed_update_index: int
     rounds_since_mix: float
     # How often this data directory turned out to be an old copy.
@@ -83,6 +84,11 @@ class Status:
     last_refusal: str | None
     # Event totals since this process opened the peer. A counter that is absent is zero.
     counters: dict[str, int] = field(default_factory=dict)
+    group_id: str | None = None
+    group_size: int = 0
+    owned_stripe_count: int = 0
+    # Its group has too little weight to take its updates, which stay pending.
+    is_waiting_for_weight: bool = False
 
 
 @dataclass(frozen=True, slots=True)

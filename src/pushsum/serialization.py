@@ -1,12 +1,16 @@
 """Typed binary serialization of dataclasses, for the wire and the disk alike.
 
 Layout: a little-endian u32 header length, a JSON header, then raw buffers. The header is
-`[value, [buffer lengths]]`. A dataclass is the list of its fields, a union of dataclasses is `[class name, fields]`,
+`[value, [buffer lengths]]`. A dataclass is the list of its fields, a union of dataclasses is `[tag, fields]`,
 a dict is a list of pairs, and bytes and flat arrays refer to buffers, which are never copied when encoding.
-Decoding checks every value against its annotation and constructs only the annotated classes.
+Both directions check every value against its annotation, so nothing is written that could not be read.
+
+A tag is the member's index in its union. Renaming anything, appending a member to a union, or appending a field that
+has a default therefore keeps the format. Disk format 1 used class names as tags, which still decode.
 """
 
 import dataclasses
+import enum
 import json
 import math
 import struct
@@ -23,13 +27,17 @@ from numpy.typing import NDArray
 from pushsum.arrays import Buffer
 
 T = TypeVar("T")
-_Encoder = Callable[[Any, list[Buffer]], Any]
+# id(buffer) -> (index, buffer). A publish is in every member's outbox, and must be written once.
+_Buffers = dict[int, tuple[int, Buffer]]
+_Encoder = Callable[[Any, _Buffers], Any]
 _Decoder = Callable[[Any, list[memoryview]], Any]
 _HEADER_LENGTH = struct.Struct("<I")
 _ARRAY_DTYPES = ("<f4", "<f8", "<u8")
 # Buffers start at multiples of this offset, so that decoded arrays are aligned.
 _ALIGNMENT = 8
-_JSON_ENCODER = json.JSONEncoder(separators=(",", ":"), check_circular=False)
+# An empty buffer takes 2 bytes of the header, but 200 of memory.
+_HEADER_BYTES_PER_BUFFER = 64
+_JSON_ENCODER = json.JSONEncoder(separators=(",", ":"), check_circular=False, allow_nan=False)
 # JSON holds these as they are, so most fields need no call to an encoder or decoder.
 _PLAIN_TYPES = (int, str, bool)
 
@@ -41,13 +49,16 @@ class DecodeError(ValueError):
 class Serializer(Generic[T]):
     """Encodes and decodes values of one annotated type."""
 
-    def __init__(self, annotation: Any) -> None:
+    def __init__(self, annotation: Any, max_header_size_bytes: int = 2**32) -> None:
+        """Set `max_header_size_bytes` for remote data. Decoding takes up to about 40 times that much memory."""
+        self._max_header_size_bytes = max_header_size_bytes
         self._encode, self._decode = _compile(annotation)
 
     def encode(self, value: T) -> list[Buffer]:
         """Return the encoding as flat byte buffers, which alias the arrays in `value`."""
-        buffers: list[Buffer] = []
-        tree = self._encode(value, buffers)
+        indexed_buffers: _Buffers = {}
+        tree = self._encode(value, indexed_buffers)
+        buffers = [buffer for _, buffer in indexed_buffers.values()]
         header = _JSON_ENCODER.encode([tree, [len(buffer) for buffer in buffers]]).encode()
         parts: list[Buffer] = [_HEADER_LENGTH.pack(len(header)) + header]
         for buffer in buffers:
@@ -65,9 +76,11 @@ class Serializer(Generic[T]):
         """Return the value in `total_size` bytes of which `read(offset, size)` returns one range."""
         try:
             offset = _HEADER_LENGTH.size + _HEADER_LENGTH.unpack(read(0, _HEADER_LENGTH.size))[0]
-            if offset > total_size:
-                raise ValueError(f"the header declares {offset} bytes, got {total_size}")
+            if offset > (limit := min(total_size, self._max_header_size_bytes)):
+                raise ValueError(f"the header declares {offset} bytes; the limit is {limit}")
             tree, lengths = json.loads(str(read(_HEADER_LENGTH.size, offset - _HEADER_LENGTH.size), "utf-8"))
+            if len(lengths) > (limit := self._max_header_size_bytes // _HEADER_BYTES_PER_BUFFER):
+                raise ValueError(f"the header declares {len(lengths)} buffers; the limit is {limit}")
             buffers = []
             for length in lengths:
                 offset += -offset % _ALIGNMENT
@@ -86,7 +99,9 @@ class Serializer(Generic[T]):
 def _compile(annotation: Any) -> tuple[_Encoder, _Decoder]:
     origin, arguments = typing.get_origin(annotation), typing.get_args(annotation)
     if annotation in _PLAIN_TYPES:
-        return (lambda value, _: value), (lambda tree, _: _check_type(tree, annotation))
+        return (lambda value, _: _check_type(value, annotation)), (lambda tree, _: _check_type(tree, annotation))
+    if isinstance(annotation, enum.EnumType):
+        return (lambda value, _: value.value), (lambda tree, _: annotation(_check_type(tree, int)))
     if annotation is float:
         return (lambda value, _: float(value)), _decode_float
     if annotation is bytes:
@@ -103,11 +118,13 @@ def _compile(annotation: Any) -> tuple[_Encoder, _Decoder]:
     if origin is dict:
         return _compile_collection(dict, types.GenericAlias(tuple, arguments), dict.items)
     if origin is tuple:
-        return _compile_product(arguments, lambda value: value, lambda *values: values)
-    names = [field.name for field in dataclasses.fields(annotation)]
+        return _compile_product(arguments, len(arguments), lambda value: value, lambda *values: values)
+    fields = dataclasses.fields(annotation)
+    names = [field.name for field in fields]
+    required_count = sum(field.default is field.default_factory is dataclasses.MISSING for field in fields)
     hints = typing.get_type_hints(annotation)
     get_values = attrgetter(*names) if len(names) > 1 else lambda value: [getattr(value, name) for name in names]
-    return _compile_product(tuple(hints[name] for name in names), get_values, annotation)
+    return _compile_product(tuple(hints[name] for name in names), required_count, get_values, annotation)
 
 
 def _compile_collection(container: Any, item: Any, get_items: Callable[[Any], Any]) -> tuple[_Encoder, _Decoder]:
@@ -119,28 +136,33 @@ def _compile_collection(container: Any, item: Any, get_items: Callable[[Any], An
 
 
 def _compile_product(
-    annotations: tuple[Any, ...], get_values: Callable[[Any], Any], construct: Callable[..., Any]
+    annotations: tuple[Any, ...], required_count: int, get_values: Callable[[Any], Any], construct: Callable[..., Any]
 ) -> tuple[_Encoder, _Decoder]:
     plain = [(index, each) for index, each in enumerate(annotations) if each in _PLAIN_TYPES]
     nested = [(index, *_compile(each)) for index, each in enumerate(annotations) if each not in _PLAIN_TYPES]
 
-    def encode_product(value: Any, buffers: list[Buffer]) -> Any:
+    def encode_product(value: Any, buffers: _Buffers) -> Any:
         tree = list(get_values(value))
+        for index, expected_type in plain:
+            if type(tree[index]) is not expected_type:
+                _check_type(tree[index], expected_type)
         for index, encode, _ in nested:
             tree[index] = encode(tree[index], buffers)
         return tree
 
     def decode_product(tree: Any, buffers: list[memoryview]) -> Any:
-        if type(tree) is not list or len(tree) != len(annotations):
-            raise TypeError(f"expected a list of {len(annotations)} values")
+        count = len(_check_type(tree, list))
+        if not required_count <= count <= len(annotations):
+            raise TypeError(f"expected a list of {required_count} to {len(annotations)} values, got {count}")
         for index, expected_type in plain:
-            if type(tree[index]) is not expected_type:
+            if index < count and type(tree[index]) is not expected_type:
                 _check_type(tree[index], expected_type)
         for index, _, decode in nested:
-            tree[index] = decode(tree[index], buffers)
+            if index < count:
+                tree[index] = decode(tree[index], buffers)
         return construct(*tree)
 
-    return (encode_product if nested else lambda value, _: get_values(value)), decode_product
+    return encode_product, decode_product
 
 
 def _compile_union(members: tuple[Any, ...]) -> tuple[_Encoder, _Decoder]:
@@ -150,17 +172,21 @@ def _compile_union(members: tuple[Any, ...]) -> tuple[_Encoder, _Decoder]:
             lambda value, buffers: None if value is None else encode(value, buffers),
             lambda tree, buffers: None if tree is None else decode(tree, buffers),
         )
-    by_name = {member.__name__: _compile(member) for member in members}
-    return (
-        lambda value, buffers: [type(value).__name__, by_name[type(value).__name__][0](value, buffers)],
-        lambda tree, buffers: by_name[tree[0]][1](tree[1], buffers),
-    )
+    encoders = {member: (tag, _compile(member)[0]) for tag, member in enumerate(members)}
+    decoders = {key: _compile(member)[1] for tag, member in enumerate(members) for key in (tag, member.__name__)}
+
+    def encode_member(value: Any, buffers: _Buffers) -> Any:
+        tag, encode_fields = encoders[type(value)]
+        return [tag, encode_fields(value, buffers)]
+
+    return encode_member, lambda tree, buffers: decoders[tree[0]](tree[1], buffers)
 
 
-def _check_type(tree: Any, expected_type: type) -> Any:
-    if type(tree) is not expected_type:
-        raise TypeError(f"expected {expected_type.__name__}, got {type(tree).__name__}")
-    return tree
+def _check_type(value: Any, expected_type: type) -> Any:
+    # JSON writes a subclass, such as numpy.str_, as its base class, except for bool.
+    if not isinstance(value, expected_type) or (type(value) is bool and expected_type is not bool):
+        raise TypeError(f"expected {expected_type.__name__}, got {type(value).__name__}")
+    return value
 
 
 def _decode_float(tree: Any, _: list[memoryview]) -> Any:
@@ -169,12 +195,11 @@ def _decode_float(tree: Any, _: list[memoryview]) -> Any:
     return tree
 
 
-def _add_buffer(value: Buffer, buffers: list[Buffer]) -> int:
-    buffers.append(value)
-    return len(buffers) - 1
+def _add_buffer(value: Buffer, buffers: _Buffers) -> int:
+    return buffers.setdefault(id(value), (len(buffers), value))[0]
 
 
-def _encode_array(value: Any, buffers: list[Buffer]) -> Any:
+def _encode_array(value: Any, buffers: _Buffers) -> Any:
     return [_ARRAY_DTYPES.index(value.dtype.str), _add_buffer(value.view(np.uint8).data, buffers)]
 
 

@@ -18,7 +18,7 @@ class SwarmSettings:
     """Swarm-wide parameters. Every number must be positive and finite."""
 
     round_period_s: float = _declare(
-        10.0, "Seconds between the exchanges that a peer starts. Traffic is inversely proportional to it."
+        10.0, "Seconds between a group's publishes. Traffic is inversely proportional to it."
     )
     staleness_limit_rounds: int = _declare(
         40, "K: older shares are limited and older update bases refused. Keep it above several slow-peer periods."
@@ -28,16 +28,16 @@ class SwarmSettings:
     )
     max_update_norm: float | None = _declare(None, "Largest L2 norm of one update. Unset, any finite one is accepted.")
     agreement_tolerance: float = _declare(
-        1e-5, "Relative distance, in every tensor, below which two peers agree and send no payload."
+        3e-4, "Relative error, in every tensor, below which nothing more is sent. Estimates end within about twice this."
     )
     budget_bytes_per_parameter: float = _declare(
-        1.0, "Payload bytes per parameter that a peer may send each round, on average. float32 shares get 8 times this."
+        1.0, "Bytes per parameter that a peer may upload and gossip each round, on average. float32 shares get 8 times this."
     )
     # "float32" saves the codec's CPU and sends 9 times the bytes. Choose it only where bandwidth is free; see
     # journal/share-codec.md.
     share_encoding: str = _declare("lattice", "How shares are encoded.", ("lattice", "float32"))
     mixing: str = _declare(
-        "auto", "Mix in pairs or in groups; auto uses groups from 1,000,000 parameters.", ("auto", "pairs", "groups")
+        "auto", "Mix in groups, as auto does too, or in pairs of whole models.", ("auto", "pairs", "groups")
     )
     group_size: int = _declare(48, "Most members of a group. Larger groups send fewer bytes over more connections.")
 

@@ -5,9 +5,9 @@ import dataclasses
 import numpy as np
 import pytest
 
-from pushsum.protocol.audit import build_ledger_report, compute_audit
+from pushsum.ledger.audit import build_ledger_report, compute_audit
 from pushsum.protocol.messages import Payload
-from pushsum.protocol.shares import RawContent
+from pushsum.ledger.shares import RawContent
 from tests.protocol.harness import create_swarm, stop_at
 
 STEPS = ["Offer", "Accept", "Payload", "Staged", "Commit", "Ack", "Forgotten"]

@@ -3,8 +3,8 @@
 import numpy as np
 
 from pushsum.protocol.messages import Accept, Deposited, Progress, Query, Staged
-from pushsum.protocol.shares import HeldMass
-from pushsum.protocol.weights import UNITS_PER_WEIGHT
+from pushsum.ledger.shares import HeldMass
+from pushsum.ledger.weights import UNITS_PER_WEIGHT
 from tests.protocol.harness import Swarm, create_swarm
 
 

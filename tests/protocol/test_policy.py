@@ -5,10 +5,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from pushsum.protocol.holding import Holding, ShareMass
+from pushsum.ledger.holding import Holding, ShareMass
 from pushsum.protocol.policy import choose_credit_mode
-from pushsum.protocol.shares import Counterparty, IncomingShare
-from pushsum.protocol.weights import to_units
+from pushsum.ledger.shares import Counterparty, IncomingShare
+from pushsum.ledger.weights import to_units
 
 
 @pytest.mark.parametrize(

@@ -7,8 +7,8 @@ import pytest
 
 from pushsum.protocol import records, transitions, updates
 from pushsum.protocol.context import Context
-from pushsum.protocol.holding import Holding
-from pushsum.protocol.ledger import Ledger
+from pushsum.ledger.holding import Holding
+from pushsum.ledger.ledger import Ledger
 from pushsum.protocol.settlement import Settlement
 from pushsum.protocol.transfers import Transfers
 from pushsum.protocol.witness import Witness

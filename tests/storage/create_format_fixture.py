@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 from pushsum.protocol.effects import Effects
-from pushsum.protocol.transitions import apply_record
+from pushsum.ledger.transitions import apply_record
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import Store
 from tests.protocol.harness import RECORD_SERIALIZER, Disk, create_swarm, stop_at

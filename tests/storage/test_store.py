@@ -15,9 +15,9 @@ from hypothesis import strategies as st
 
 from pushsum.errors import CorruptDataError, DirectoryInUseError, StorageError
 from pushsum.protocol.effects import Effects
-from pushsum.protocol.records import Started, UpdateSaved
-from pushsum.protocol.state import STATE_SERIALIZER, create_state
-from pushsum.protocol.transitions import apply_record
+from pushsum.ledger.records import Started, UpdateSaved
+from pushsum.ledger.state import STATE_SERIALIZER, create_state
+from pushsum.ledger.transitions import apply_record
 from pushsum.results import Receipt
 from pushsum.simulation.disk import SimulatedDisk
 from pushsum.storage.files import LocalDirectory

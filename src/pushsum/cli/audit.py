@@ -10,7 +10,7 @@ from pushsum.identity.credentials import load_credentials
 from pushsum.network.audit_client import DEFAULT_REQUEST_TIMEOUT_S, audit_swarm
 from pushsum.peer.config import check_timeout
 from pushsum.peer.holdings import check_distinct_directories, count_replay_threads, read_ledger_report
-from pushsum.protocol.audit import compute_audit
+from pushsum.ledger.audit import compute_audit
 from pushsum.threads import map_in_threads
 
 # 1 is any other error and 2 is a usage error.

@@ -28,7 +28,7 @@ from pushsum.peer.client import Client
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.holdings import count_replay_threads
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
-from pushsum.protocol.audit import LedgerReport, compute_audit
+from pushsum.ledger.audit import LedgerReport, compute_audit
 from pushsum.results import AuditReport
 from pushsum.tensors.schema import convert_to_arrays
 from pushsum.threads import map_in_threads

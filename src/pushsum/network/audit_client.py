@@ -14,7 +14,7 @@ from pushsum.identity.credentials import Credentials
 from pushsum.network.addresses import parse_address
 from pushsum.network.events import Disconnected, FrameReceived
 from pushsum.network.transport import Transport
-from pushsum.protocol.audit import ContactReport, LedgerReport, compute_audit
+from pushsum.ledger.audit import ContactReport, LedgerReport, compute_audit
 from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, MESSAGE_SERIALIZER, AuditReply, AuditRequest
 from pushsum.results import AuditReport
 from pushsum.serialization import DecodeError

@@ -26,7 +26,7 @@ from pushsum.peer.batch_loop import FINAL_PHASES, BatchLoop
 from pushsum.peer.config import PeerConfig, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.worker import Worker
-from pushsum.protocol.audit import LedgerReport
+from pushsum.ledger.audit import LedgerReport
 from pushsum.protocol.core import PeerCore
 from pushsum.protocol.messages import get_max_message_size
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status

@@ -9,10 +9,10 @@ from pathlib import Path
 import numpy as np
 
 from pushsum.errors import InvalidInputError
-from pushsum.protocol.audit import LedgerReport, build_ledger_report
-from pushsum.protocol.shares import IncomingShare, ShareId
-from pushsum.protocol.state import PeerState
-from pushsum.protocol.weights import to_float
+from pushsum.ledger.audit import LedgerReport, build_ledger_report
+from pushsum.ledger.shares import IncomingShare, ShareId
+from pushsum.ledger.state import PeerState
+from pushsum.ledger.weights import to_float
 from pushsum.results import Holdings
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import STATE_NAME, read_state

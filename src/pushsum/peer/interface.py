@@ -6,7 +6,7 @@ from pushsum.arrays import Tensors
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 
 if TYPE_CHECKING:
-    from pushsum.protocol.audit import LedgerReport
+    from pushsum.ledger.audit import LedgerReport
 
 DEFAULT_TIMEOUT_S = 60.0
 DEFAULT_SUSPEND_TIMEOUT_S = 20.0

@@ -14,7 +14,7 @@ from pushsum.network.shaping import Shaping
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
-from pushsum.protocol.audit import LedgerReport
+from pushsum.ledger.audit import LedgerReport
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 
 T = TypeVar("T")

@@ -1,19 +1,20 @@
-"""Copies of a partner's estimate, to adopt on joining or for the trainer to rebase on. No mass moves."""
+"""Copies of a partner's estimate, to adopt on joining or for the application to read. No mass moves."""
+
+import random
 
 import numpy as np
 
 from pushsum.arrays import Array
+from pushsum.codec.vectors import decode_vector, encode_exact
+from pushsum.errors import ProtocolError
+from pushsum.ledger.records import Adopted, StripeRebased
+from pushsum.ledger.state import ADOPTED_BLOB_NAME
+from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
-from pushsum.protocol.context import Context
-from pushsum.protocol.inheritance import ADOPTED_BLOB_NAME
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.messages import EstimateReply, EstimateRequest
-from pushsum.protocol.records import Adopted
-from pushsum.protocol.shares import check_values
-from pushsum.protocol.standing import Standing
-from pushsum.tensors import mass
+from pushsum.protocol.writer import StateWriter
 
-_MAX_RETRY_PERIOD_S = 0.5
 # Admission control for a seed that many peers join through. Those it refuses learn other contacts from it.
 _MAX_COPIES_PER_ROUND = 2
 _MIN_COPIED_VALUES_PER_ROUND = 2_000_000
@@ -23,21 +24,26 @@ _ESTIMATE = "estimate"
 
 
 class Adoption:
-    def __init__(self, context: Context, connections: Connections, membership: Membership, standing: Standing) -> None:
-        self._context = context
+    def __init__(
+        self, writer: StateWriter, clock: Clock, connections: Connections, membership: Membership, rng: random.Random
+    ) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
         self._connections = connections
         self._membership = membership
-        self._standing = standing
-        self._is_requested = context.state.is_joining
-        self._retry_at = context.now
-        self._needs_current_until = context.now + _CURRENT_ESTIMATE_TIMEOUT_ROUNDS * context.period_s
+        self._rng = rng
+        self._is_requested = writer.state.is_joining
+        self._retry_at = self._sample_at = clock.now
+        self._needs_current_until = clock.now + _CURRENT_ESTIMATE_TIMEOUT_ROUNDS * clock.period_s
         self._copy_count = 0
         self._values: Array | None = None
+        # The swarm time at which the adopted estimate last mixed.
+        self.adopted_mixed_at: float | None = None
 
     def request(self) -> None:
-        self._is_requested, self._values = True, None
-        self._retry_at = self._context.now
-        self.handle_timer()
+        self._is_requested, self._values, self._retry_at = True, None, self._clock.now
+        self._clock.schedule(self._clock.now)
 
     def take_values(self) -> Array | None:
         values, self._values = self._values, None
@@ -46,50 +52,50 @@ class Adoption:
     def start_round(self) -> None:
         self._copy_count = 0
 
-    def handle_timer(self) -> None:
-        context = self._context
-        if not self._is_requested or not context.is_due(self._retry_at):
+    def advance(self) -> None:
+        if not self._is_requested:
             return
+        clock, connections = self._clock, list(self._connections)
         if self._membership.is_alone:
-            self._finish(None)
-            return
-        self._retry_at = context.now + min(context.period_s / 2, _MAX_RETRY_PERIOD_S)
-        context.schedule(self._retry_at)
-        if self._connections.is_awaiting(_ESTIMATE):
-            return
-        # Dial-only peers are in no view, but they may be the only ones that have joined.
-        dialers = [each for each in self._connections.list_dial_only() if not each.waits]
-        use_dialer = dialers and context.rng.random() < len(dialers) / (len(dialers) + self._membership.contact_count)
-        connection = context.rng.choice(dialers) if use_dialer else self._membership.choose_partner(())
-        if connection is not None:
-            needs_current = not context.state.is_joining or context.now < self._needs_current_until
-            self._connections.ask(connection, EstimateRequest(needs_current), _ESTIMATE)
+            self._is_requested = False
+            if self._state.is_joining:
+                self._writer.write(Adopted(has_estimate=False), sync=True)
+            else:
+                self._values = self._state.holding.estimate.copy()
+        elif not any(_ESTIMATE in each.requests for each in connections):
+            if (self._state.is_joining or not connections) and clock.is_due(self._sample_at):
+                self._sample_at = clock.now + 4 * clock.retry_s
+                clock.schedule(self._sample_at)
+                self._membership.sample(2)
+            if connections and clock.is_due(self._retry_at):
+                self._retry_at = clock.now + 2 * clock.retry_s
+                needs_current = not self._state.is_joining or clock.now < self._needs_current_until
+                self._connections.ask(self._rng.choice(connections), EstimateRequest(needs_current), _ESTIMATE)
 
-    def handle_request(self, connection: Connection, request: EstimateRequest) -> None:
-        state = self._context.state
-        limit = max(_MAX_COPIES_PER_ROUND, _MIN_COPIED_VALUES_PER_ROUND // state.schema.size)
-        values = None
-        is_suitable = self._standing.is_current if request.needs_current else self._context.can_move_mass
-        if is_suitable and self._copy_count < limit:
+    def handle_request(self, connection: Connection, *, is_suitable: bool, is_current: bool) -> None:
+        state, clock = self._state, self._clock
+        stripes: tuple[bytes, ...] = ()
+        if is_suitable and self._copy_count < max(_MAX_COPIES_PER_ROUND, _MIN_COPIED_VALUES_PER_ROUND // state.schema.size):
             self._copy_count += 1
-            values = mass.round_to_float32(state.holding.estimate)
-        self._connections.send(connection, EstimateReply(values))
+            stripes = tuple(encode_exact(stripe.select(state.holding.estimate), stripe.bounds) for stripe in state.stripes)
+        mixed_at = clock.mixed_at + clock.swarm_time - clock.local_time if is_current and clock.mixed_at is not None else None
+        self._connections.send(connection, EstimateReply(stripes, mixed_at))
 
     def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:
-        if self._connections.fulfil(connection, _ESTIMATE) and self._is_requested and reply.values is not None:
-            check_values(reply.values, self._context.state.schema.size)
-            self._finish(reply.values)
-
-    def _finish(self, values: Array | None) -> None:
-        context = self._context
-        self._is_requested = False
-        if not context.state.is_joining:
-            self._values = context.state.holding.estimate.copy() if values is None else values
+        state = self._state
+        if self._connections.fulfil(connection, _ESTIMATE) is None or not self._is_requested or not reply.stripes:
             return
-        if values is not None:
-            context.archive.save_blob(ADOPTED_BLOB_NAME, [values.view(np.uint8).data])
-        context.write(Adopted(values), sync=True)
-        self._standing.record_mix(self._standing.clock.time, replaces_estimate=True)
-        # The Hello on each open connection said that this peer had no weight.
-        self._connections.close_all()
-        self._membership.visit_anchors()
+        if len(reply.stripes) != state.stripe_count:
+            raise ProtocolError(f"expected an estimate of {state.stripe_count} stripes, got {len(reply.stripes)}")
+        values = np.empty_like(state.holding.estimate)
+        for stripe, data in zip(state.stripes, reply.stripes, strict=True):
+            stripe.select(values)[:] = state.holding.cast_values(decode_vector(data, stripe.bounds))
+        self._is_requested = False
+        if not state.is_joining:
+            self._values = values
+            return
+        self._writer.archive.save_blob(ADOPTED_BLOB_NAME, [values.view(np.uint8).data])
+        for index, data in enumerate(reply.stripes):
+            self._writer.write(StripeRebased(index, data))
+        self._writer.write(Adopted(has_estimate=True), sync=True)
+        self.adopted_mixed_at = reply.mixed_at

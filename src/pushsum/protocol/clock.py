@@ -1,81 +1,83 @@
-"""The swarm clock, and how long ago this peer last mixed.
+"""The core's time and its one timer.
 
-The clock runs on local monotonic time and jumps forward to any partner's. A peer that was off therefore learns
-from its partners how long it was away, a swarm that restarts as a whole loses no time, and no wall clock is read.
+`now` is the driver's monotonic time, which must include device sleep. The swarm time jumps forward to any partner's,
+and aligns rounds. The local time dates estimates and records, and also counts the time that the peer was off: by the
+wall clock, or by its first partner's swarm time if that shows more.
 """
 
-from pushsum.protocol.context import Context
+import math
 
-# A returning peer's age starts between these multiples of the staleness limit, and each received share halves it.
-_MIN_AGE_FACTOR = 3
-_MAX_AGE_FACTOR = 8
+from pushsum.ledger.state import SavedClock
+from pushsum.protocol import tuning
+from pushsum.settings import SwarmSettings
+
+# A wall clock that is wrong by years must not end the retention of shares in doubt.
+_MAX_COUNTED_DOWNTIME_S = 86400.0
 
 
-class SwarmClock:
-    def __init__(self, context: Context) -> None:
-        self._context = context
-        saved = context.state.profile
-        self._offset = saved.clock - context.now
-        self.origin = saved.clock_origin
-        self._mixed_at = saved.mixed_at
-        self._newest_partner_mixed_at = 0.0
-        self.has_heard_partner = False
-        self._is_catching_up = False
-        self._heard_at = self.mixed_at
-        # When this peer last heard a partner after more than the staleness limit without one.
-        self._returned_at = -float("inf")
+class Clock:
+    def __init__(self, saved: SavedClock, settings: SwarmSettings, now: float, wall_time: float) -> None:
+        self.now = now
+        # No timer is due before this. Every component schedules its timers again in each `advance`.
+        self.deadline = now
+        self.period_s = settings.round_period_s
+        self.retry_s = min(tuning.RETRY_ROUNDS * self.period_s, tuning.MAX_RETRY_S)
+        self.staleness_limit_s = settings.staleness_limit_rounds * self.period_s
+        # The local time of the last mix.
+        self.mixed_at = saved.mixed_at
+        self._wall_offset = wall_time - now
+        self._swarm_offset = saved.swarm_time - now
+        self._running_offset = saved.local_time - now
+        self._downtime_s = 0.0
+        self._awaits_partner = saved.wall_time is not None
+        if saved.wall_time is not None:
+            self._count_downtime(wall_time - saved.wall_time)
 
     @property
-    def time(self) -> float:
-        return self._context.now + self._offset
+    def swarm_time(self) -> float:
+        return self.now + self._swarm_offset
+
+    @property
+    def local_time(self) -> float:
+        return self.now + self._running_offset + self._downtime_s
+
+    @property
+    def swarm_round(self) -> int:
+        # The tolerance keeps a timer that was set for the start of a round from rounding to the one before.
+        return math.floor(self.swarm_time / self.period_s + 1e-6)
 
     @property
     def round_index(self) -> int:
-        return int((self.time - (self.origin or 0.0)) / self._context.period_s)
+        return int(self.local_time / self.period_s)
 
-    @property
-    def mixed_at(self) -> float:
-        """A peer that has met nobody is as fresh as it can be."""
-        return self.time if self._mixed_at is None else self._mixed_at
+    def get_time(self, swarm_round: float) -> float:
+        """Return the value of `now` at a point on the swarm's round counter."""
+        return swarm_round * self.period_s - self._swarm_offset
 
-    @property
-    def age_rounds(self) -> float:
-        return (self.time - self.mixed_at) / self._context.period_s
+    def is_recent(self, local_time: float | None) -> bool:
+        return local_time is not None and self.local_time - local_time <= self.staleness_limit_s
 
-    @property
-    def is_stale(self) -> bool:
-        return self.is_too_old(self.mixed_at, self._newest_partner_mixed_at)
+    def observe(self, partner_swarm_time: float) -> None:
+        jump_s = max(0.0, partner_swarm_time - self.swarm_time)
+        self._swarm_offset += jump_s
+        if self._awaits_partner:
+            self._awaits_partner = False
+            self._count_downtime(jump_s)
 
-    def is_too_old(self, mixed_at: float, reference_mixed_at: float) -> bool:
-        return reference_mixed_at - mixed_at > self._limit_s
+    def schedule(self, deadline: float) -> None:
+        if deadline < self.deadline:
+            self.deadline = deadline
 
-    def get_saved_mixed_at(self) -> float | None:
-        return self._mixed_at
+    def is_due(self, deadline: float) -> bool:
+        """Return whether `deadline` has passed, and schedule the timer for it if not."""
+        if self.now >= deadline:
+            return True
+        self.schedule(deadline)
+        return False
 
-    def observe(self, partner_time: float, partner_mixed_at: float) -> None:
-        jump = max(0.0, partner_time - self.time)
-        self._offset += jump
-        self.has_heard_partner = True
-        if self.origin is None:
-            self.origin, self._mixed_at = jump, self.time
-        if self.is_too_old(self._heard_at, self.time):
-            self._returned_at = self.time
-        self._heard_at = self.time
-        self._newest_partner_mixed_at = max(self._newest_partner_mixed_at, partner_mixed_at)
+    def build_record(self) -> SavedClock:
+        return SavedClock(self.swarm_time, self.local_time, self.now + self._wall_offset, self.mixed_at)
 
-    def record_mix(self, partner_mixed_at: float, *, replaces_estimate: bool) -> None:
-        """Note that the estimate has mixed with, or been found equal to, a partner's."""
-        # Only a peer that has just returned needs several fresh shares. Without that bound, a light fresh peer could
-        # keep all heavy ones stale for ever, since it takes too little from them to have shares to give.
-        if not self.is_stale or self.is_too_old(self._returned_at, self.time):
-            self._mixed_at, self._is_catching_up = self.time, False
-        elif not self.is_too_old(partner_mixed_at, self._newest_partner_mixed_at):
-            age_s = min(self.time - self.mixed_at, _MAX_AGE_FACTOR * self._limit_s)
-            # A peer just past the limit would be fresh after one share, with most of its estimate still old.
-            if not self._is_catching_up:
-                age_s, self._is_catching_up = max(age_s, _MIN_AGE_FACTOR * self._limit_s), True
-            self._mixed_at = self.time - (0.0 if replaces_estimate else age_s / 2)
-
-    @property
-    def _limit_s(self) -> float:
-        return self._context.settings.staleness_limit_rounds * self._context.period_s
+    def _count_downtime(self, downtime_s: float) -> None:
+        limit_s = max(_MAX_COUNTED_DOWNTIME_S, 2 * self.staleness_limit_s)
+        self._downtime_s = max(self._downtime_s, min(downtime_s, limit_s))

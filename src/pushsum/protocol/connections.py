@@ -1,224 +1,301 @@
-"""The core's view of its connections: who is at the other end, which replies are due, and when to give up.
+"""The core's view of its connections: who is at the other end, and which requests are open.
 
-Every operation that awaits a reply registers a wait. An overdue wait closes the connection, and the closing is the
-one place where unfinished operations end, whatever the cause.
+Each request has its own deadline. When that passes, a ping follows the request. Both directions keep their order, so
+a request that is unanswered when the ping returns was lost, and only its own bytes can delay that. A connection that
+stays silent for the timeout while anything is awaited has failed.
 """
 
+import math
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 
-from pushsum.protocol.context import Context
-from pushsum.protocol.lineage import Lineage
-from pushsum.protocol.messages import Hello, Message, Progress
-from pushsum.protocol.shares import Counterparty
+from pushsum.ledger.lineage import Lineage
+from pushsum.ledger.shares import Contact
+from pushsum.protocol import tuning
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.effects import Effects
+from pushsum.protocol.messages import Hello, Message, Ping, Progress
 
-_MIN_TIMEOUT_S = 2.0
-_MIN_TIMEOUT_ROUNDS = 2
-_MAX_MEASURED_TIMEOUT_S = 120.0
-# The timeout is this multiple of the slowest recent reply, whose weight decays with each reply.
-_TIMEOUT_FACTOR = 4
-_SLOWEST_REPLY_DECAY = 0.97
-# A dial is late after this part of a round, or this multiple of the slowest recent one. Its operations then move on to
-# another peer, long before the timeout decides whether this one is lost.
-_LATE_DIAL_ROUNDS = 1 / 16
-_MIN_LATE_DIAL_S = 0.25
-_LATE_DIAL_FACTOR = 3
-_MAX_CONNECTION_COUNT = 40
-# Just under a round, so that an attempt from the previous round never holds up this round's.
-_UNRESPONSIVE_ROUNDS = 0.9
-_IDLE_TIMEOUT_S = 30.0
-_HELLO = "hello"
+_ROUND_TRIP_DECAY = 0.9
+_MAX_OUTCOME_COUNT = 1024
 
 
 @dataclass(eq=False, slots=True)
 class Connection:
     connection_id: int
-    # Where the other end accepts connections, once known.
-    address: str | None
+    dialed_address: str | None
+    opened_at: float
     used_at: float
+    heard_at: float
+    # Silence counts from here. It leaves out the time that nothing was awaited, or that this peer itself stood still.
+    silent_since: float
     remote_host: str | None = None
     # Set by the other end's Hello.
-    counterparty: Counterparty | None = None
+    remote: Contact | None = None
     lineage: Lineage | None = None
-    # For each awaited reply, the time of its last progress.
-    waits: dict[Hashable, float] = field(default_factory=dict)
-    progress_sent_at: float = -float("inf")
-    is_late_dial: bool = False
+    # Request key -> when it was sent.
+    requests: dict[Hashable, float] = field(default_factory=dict)
+    ping_number: int = 0
+    ping_sent_at: float | None = None
+    # When a large message last made progress, in either direction.
+    progressed_at: float = -math.inf
+    progress_sent_at: float = -math.inf
 
     @property
-    def is_inbound(self) -> bool:
-        return self.connection_id < 0
-
-    @property
-    def peer(self) -> Counterparty:
-        if self.counterparty is None:
+    def contact(self) -> Contact:
+        if self.remote is None:
             raise RuntimeError(f"connection {self.connection_id} has not received a Hello")
-        return self.counterparty
+        return self.remote
+
+    def resolve(self, contact: Contact) -> Contact:
+        """Return `contact` as named by the other end, which does not know its own address if that is a wildcard."""
+        return self.contact if contact.incarnation == self.contact.incarnation else contact
+
+
+@dataclass(frozen=True, slots=True)
+class DialOutcome:
+    ended_at: float
+    # Who answered, or why nobody did.
+    peer_id: int | None
+    failure: str | None = None
 
 
 class Connections:
     def __init__(
         self,
-        context: Context,
+        clock: Clock,
+        effects: Effects,
+        counters: Counter[str],
         build_hello: Callable[[], Hello],
-        on_late_dial: Callable[[Connection], None],
-        on_closed: Callable[[Connection, bool], None],
+        on_closed: Callable[[Connection, str | None], None],
     ) -> None:
-        """`on_late_dial` is called at most once for a connection, and `on_closed(connection, has_failed)` once."""
-        self._context = context
+        """`on_closed` gets each closed connection, and the address that has failed, if one has."""
+        self._clock = clock
+        self._effects = effects
+        self._counters = counters
         self._build_hello = build_hello
-        self._on_late_dial = on_late_dial
         self._on_closed = on_closed
         self._by_id: dict[int, Connection] = {}
-        self._by_address: dict[str, Connection] = {}
+        self._by_peer_id: dict[int, Connection] = {}
+        self._dials: dict[str | None, Connection] = {}
+        self._outcomes: dict[str | None, DialOutcome] = {}
+        # The connections that may be awaiting something, in a dict for its order.
+        self._waiting: dict[Connection, None] = {}
         self._next_id = 1
-        self._slowest_reply_s = 0.0
-        self._slowest_dial_s = 0.0
-        self._replied_at = context.now
-        # Whether any peer has dialed this one since it started. If not, it may be behind NAT.
-        self.is_reachable = False
+        self._slowest_round_trip_s = 0.0
 
     def __iter__(self) -> Iterator[Connection]:
-        return iter(list(self._by_id.values()))
+        """Iterate over one established connection for each peer."""
+        return iter(list(self._by_peer_id.values()))
 
     def __len__(self) -> int:
-        return len(self._by_id)
+        return len(self._by_peer_id)
 
     @property
     def timeout_s(self) -> float:
-        measured_s = min(_TIMEOUT_FACTOR * self._slowest_reply_s, _MAX_MEASURED_TIMEOUT_S)
-        return max(_MIN_TIMEOUT_S, _MIN_TIMEOUT_ROUNDS * self._context.period_s, measured_s)
+        measured_s = min(tuning.TIMEOUT_ROUND_TRIP_FACTOR * self._slowest_round_trip_s, tuning.MAX_MEASURED_TIMEOUT_S)
+        return max(tuning.MIN_TIMEOUT_S, tuning.TIMEOUT_ROUNDS * self._clock.period_s, measured_s)
+
+    @property
+    def is_dialing(self) -> bool:
+        return bool(self._dials)
 
     def get(self, connection_id: int) -> Connection | None:
         return self._by_id.get(connection_id)
 
-    def find(self, address: str) -> Connection | None:
-        return self._by_address.get(address)
+    def find(self, peer_id: int) -> Connection | None:
+        return self._by_peer_id.get(peer_id)
 
-    def is_open(self, connection: Connection) -> bool:
-        return connection.connection_id in self._by_id
+    def get_outcome(self, address: str | None) -> DialOutcome | None:
+        return self._outcomes.get(address)
 
-    def is_unresponsive(self, connection: Connection) -> bool:
-        """Return whether the dial is late or a reply has taken most of a round, which steers partner choice."""
-        threshold = self._context.now - _UNRESPONSIVE_ROUNDS * self._context.period_s
-        return connection.is_late_dial or any(progress_at < threshold for progress_at in connection.waits.values())
+    def has_failed(self, contact: Contact, since: float) -> bool:
+        """Return whether `contact` is not connected, and either cannot be dialed or has failed to answer since then."""
+        if contact.peer_id in self._by_peer_id:
+            return False
+        outcome = self._outcomes.get(contact.address)
+        has_failed = outcome is not None and outcome.ended_at >= since and outcome.peer_id != contact.peer_id
+        return has_failed or contact.address is None
 
-    def is_awaiting(self, wait_key: Hashable) -> bool:
-        """Return whether any responsive connection has a wait for `wait_key`."""
-        return any(wait_key in each.waits and not self.is_unresponsive(each) for each in self)
-
-    def list_dial_only(self) -> list[Connection]:
-        """Return the connections from peers that cannot be dialed."""
-        return [each for each in self if each.counterparty and not each.address]
-
-    def connect(self, address: str) -> Connection:
-        """Return the connection to `address`, dialing if there is none."""
-        connection = self._by_address.get(address)
-        if connection is None:
-            connection = self._by_address[address] = self._add(self._next_id, address)
-            self._next_id += 1
-            self._context.effects.dials.append((connection.connection_id, address))
-            self._context.counters["dials"] += 1
-            self._context.schedule(self._context.now + self._late_dial_s)
-            self.send(connection, self._build_hello())
+    def connect(self, contact: Contact) -> Connection | None:
+        """Return the connection to that peer. If there is none yet, dial it and return None."""
+        connection = self._by_peer_id.get(contact.peer_id)
+        if connection is None and contact.address is not None:
+            self.dial(contact.address, contact.peer_id)
         return connection
+
+    def dial(self, address: str, expected_peer_id: int | None = None) -> None:
+        """Dial `address`, unless that is under way or has just been tried."""
+        clock, outcome = self._clock, self._outcomes.get(address)
+        if address in self._dials:
+            return
+        if outcome is not None:
+            was_answered = outcome.peer_id is not None and expected_peer_id in (None, outcome.peer_id)
+            if not clock.is_due(outcome.ended_at + clock.retry_s * (1 if was_answered else 4)):
+                return
+        connection = self._dials[address] = self._add(self._next_id, address)
+        self._next_id += 1
+        self._effects.dials.append((connection.connection_id, address))
+        self._counters["dials"] += 1
+        self.send(connection, self._build_hello())
 
     def accept(self, connection_id: int) -> Connection:
         return self._add(connection_id, None)
 
-    def identify(self, connection: Connection, counterparty: Counterparty) -> None:
-        """Record the other end's Hello, and answer it if it dialed."""
-        connection.counterparty, connection.is_late_dial = counterparty, False
-        if not connection.is_inbound:
-            dial_s = self._context.now - connection.waits[_HELLO]
-            self._slowest_dial_s = max(self._slowest_dial_s * _SLOWEST_REPLY_DECAY, dial_s)
-        self.fulfil(connection, _HELLO)
-        if connection.is_inbound:
-            self.is_reachable = True
-            self.send(connection, self._build_hello())
-            connection.address = counterparty.address
-            if counterparty.address is not None:
-                self._by_address[counterparty.address] = connection
-
-    def send(self, connection: Connection, message: Message) -> None:
-        connection.used_at = self._context.now
-        self._context.effects.sends.append((connection.connection_id, message))
-
-    def ask(self, connection: Connection, message: Message, wait_key: Hashable) -> None:
-        """Send `message` and await the reply that will fulfil `wait_key`."""
-        self.send(connection, message)
-        self.expect(connection, wait_key)
-
-    def expect(self, connection: Connection, wait_key: Hashable) -> None:
-        connection.waits[wait_key] = self._context.now
-        self._context.schedule(self._context.now + self.timeout_s)
-
-    def fulfil(self, connection: Connection, wait_key: Hashable) -> bool:
-        """End a wait. Return False if there was none, so that the reply is a duplicate or comes too late."""
-        progress_at = connection.waits.pop(wait_key, None)
-        if progress_at is None:
+    def register(self, connection: Connection, contact: Contact, own_peer_id: int) -> bool:
+        """Record who is at the other end. Return False if the connection is a duplicate, and has been closed."""
+        connection.remote = contact
+        if connection.dialed_address is not None:
+            del self._dials[connection.dialed_address]
+            self._record_outcome(connection.dialed_address, DialOutcome(self._clock.now, contact.peer_id))
+            self._observe_round_trip(self._clock.now - connection.opened_at)
+        other = self._by_peer_id.get(contact.peer_id)
+        # Of two simultaneous dials, both ends keep that of the lower id. Otherwise the older connection is dead.
+        is_crossed = (
+            other is not None
+            and other.contact.incarnation == contact.incarnation
+            and (other.dialed_address is None) != (connection.dialed_address is None)
+            and other.opened_at > connection.opened_at - self.timeout_s
+        )
+        if is_crossed and (connection.dialed_address is None) == (own_peer_id < contact.peer_id):
+            self.close(connection)
             return False
-        self._slowest_reply_s = max(self._slowest_reply_s * _SLOWEST_REPLY_DECAY, self._context.now - progress_at)
-        self._replied_at = self._context.now
+        self._by_peer_id[contact.peer_id] = connection
+        if other is not None:
+            self.close(other)
         return True
 
-    def extend_waits(self, connection: Connection) -> None:
-        connection.used_at = self._context.now
-        connection.waits = dict.fromkeys(connection.waits, self._context.now)
+    def send(self, connection: Connection, message: Message) -> None:
+        connection.used_at = self._clock.now
+        self._effects.sends.append((connection.connection_id, message))
 
-    def report_progress(self, connection: Connection) -> None:
-        """Tell the sender of a large message that it is arriving; socket buffers hide that from it."""
-        self.extend_waits(connection)
-        if self._context.now - connection.progress_sent_at >= self._context.period_s / 2:
-            connection.progress_sent_at = self._context.now
+    def broadcast(self, message: Message) -> None:
+        for connection in self:
+            self.send(connection, message)
+
+    def ask(self, connection: Connection, message: Message, key: Hashable) -> None:
+        """Send a request. `key` stays in `connection.requests` until `fulfil`, or until the request is found lost."""
+        self._start_waiting(connection)
+        connection.requests[key] = self._clock.now
+        self.send(connection, message)
+
+    def fulfil(self, connection: Connection, key: Hashable) -> float | None:
+        """End a request and return its duration, or None if the reply is a duplicate or comes too late."""
+        sent_at = connection.requests.pop(key, None)
+        return None if sent_at is None else self._clock.now - sent_at
+
+    def confirm_alive(self, connection: Connection) -> bool:
+        """Return whether the other end has just been heard. If not, ping it, so that it soon will have been."""
+        if self._clock.now - connection.heard_at <= self.timeout_s / 8:
+            return True
+        self.ping(connection)
+        return False
+
+    def ping(self, connection: Connection, silent_since: float = math.inf) -> None:
+        """Find out whether the other end is alive, within the timeout from now or from `silent_since`."""
+        now = self._clock.now
+        if connection.ping_sent_at is None or self._clock.is_due(connection.ping_sent_at + 2 * self.timeout_s):
+            self._start_waiting(connection)
+            connection.silent_since = min(connection.silent_since, max(silent_since, now - self.timeout_s / 2))
+            connection.ping_sent_at = now
+            connection.ping_number += 1
+            self._effects.sends.append((connection.connection_id, Ping(connection.ping_number, is_reply=False)))
+
+    def handle_ping(self, connection: Connection, ping: Ping) -> None:
+        if not ping.is_reply:
+            self._effects.sends.append((connection.connection_id, Ping(ping.number, is_reply=True)))
+        elif ping.number == connection.ping_number and (ping_sent_at := connection.ping_sent_at) is not None:
+            connection.ping_sent_at = None
+            connection.requests = {key: time for key, time in connection.requests.items() if time >= ping_sent_at}
+            if connection.progressed_at < ping_sent_at:
+                self._observe_round_trip(self._clock.now - ping_sent_at)
+
+    def record_message(self, connection: Connection) -> None:
+        connection.used_at = connection.heard_at = connection.silent_since = self._clock.now
+
+    def record_progress(self, connection: Connection, *, is_inbound: bool) -> None:
+        """Note that a large message is moving. Socket buffers hide that from its sender, which is therefore told."""
+        self.record_message(connection)
+        connection.progressed_at = now = self._clock.now
+        if is_inbound and now - connection.progress_sent_at >= tuning.MIN_TIMEOUT_S / 4:
+            connection.progress_sent_at = now
             self.send(connection, Progress())
 
-    def close(self, connection: Connection, *, has_failed: bool = False) -> None:
-        if self.is_open(connection):
-            self._context.effects.closes.append(connection.connection_id)
-            self.remove(connection, has_failed=has_failed)
+    def close(self, connection: Connection, failure: str | None = None) -> None:
+        if connection.connection_id in self._by_id:
+            self._effects.closes.append(connection.connection_id)
+            self.remove(connection, failure)
 
     def close_all(self) -> None:
         """Make every partner read a new Hello."""
-        for connection in self:
+        for connection in list(self._by_id.values()):
             self.close(connection)
+        self._outcomes.clear()
 
-    def remove(self, connection: Connection, *, has_failed: bool) -> None:
+    def remove(self, connection: Connection, failure: str | None) -> None:
         """Forget a connection that the driver has already closed."""
         del self._by_id[connection.connection_id]
-        if connection.address is not None and self._by_address.get(connection.address) is connection:
-            del self._by_address[connection.address]
-        self._on_closed(connection, has_failed)
+        self._waiting.pop(connection, None)
+        address = connection.dialed_address if connection.remote is None else connection.remote.address
+        if connection.remote is None:
+            self._dials.pop(address, None)
+            self._counters["dials_failed"] += address is not None and failure is not None
+        elif self._by_peer_id.get(connection.remote.peer_id) is connection:
+            del self._by_peer_id[connection.remote.peer_id]
+        if failure is not None and address is not None:
+            self._record_outcome(address, DialOutcome(self._clock.now, None, failure))
+        self._on_closed(connection, None if failure is None else address)
+        connection.requests.clear()
 
-    def handle_timer(self) -> None:
-        timeout_s = self.timeout_s
+    def excuse_stall(self, duration_s: float) -> None:
+        """Hold nobody's silence against it for a time in which this peer did not run."""
+        self._observe_round_trip(min(duration_s, self.timeout_s / 2))
+        for connection in self._waiting:
+            connection.silent_since = min(self._clock.now, connection.silent_since + duration_s)
+
+    def advance(self) -> None:
+        clock, timeout_s = self._clock, self.timeout_s
+        for connection in list(self._waiting):
+            if not self._is_waiting(connection):
+                self._waiting.pop(connection, None)
+            elif clock.is_due(connection.silent_since + timeout_s):
+                self._counters["timeouts"] += 1
+                # If nobody else has answered either, it may be this peer's own link that is slow.
+                if all(each.heard_at <= connection.silent_since for each in self):
+                    self._slowest_round_trip_s = timeout_s / (tuning.TIMEOUT_ROUND_TRIP_FACTOR - 1)
+                self.close(connection, f"no answer within {timeout_s:.3g} s")
+            elif connection.requests and clock.is_due(min(connection.requests.values()) + timeout_s / 2):
+                self.ping(connection)
+
+    def start_round(self) -> None:
+        clock = self._clock
+        cutoff = clock.now - max(tuning.MIN_IDLE_TIMEOUT_S, tuning.IDLE_TIMEOUT_ROUNDS * clock.period_s)
         for connection in self:
-            if connection.waits and self._context.is_due(min(connection.waits.values()) + timeout_s):
-                self._context.counters["timeouts"] += 1
-                # If nobody else has answered either, it may be this peer's own link or processor that is slow.
-                if self._context.now - self._replied_at >= timeout_s:
-                    self._slowest_reply_s = max(self._slowest_reply_s, timeout_s / (_TIMEOUT_FACTOR - 1))
-                self.close(connection, has_failed=True)
-            elif self._has_become_late(connection):
-                connection.is_late_dial = True
-                self._on_late_dial(connection)
-
-    def close_idle(self) -> None:
-        idle = sorted((each for each in self if not each.waits), key=lambda each: each.used_at)
-        for connection in idle:
-            if len(self) > _MAX_CONNECTION_COUNT or self._context.now - connection.used_at > _IDLE_TIMEOUT_S:
+            if connection.used_at < cutoff and not self._is_waiting(connection):
                 self.close(connection)
 
-    @property
-    def _late_dial_s(self) -> float:
-        measured_s = min(_LATE_DIAL_FACTOR * self._slowest_dial_s, self._context.period_s)
-        return max(_MIN_LATE_DIAL_S, _LATE_DIAL_ROUNDS * self._context.period_s, measured_s)
+    def _is_waiting(self, connection: Connection) -> bool:
+        return bool(connection.requests) or connection.ping_sent_at is not None or connection.remote is None
 
-    def _has_become_late(self, connection: Connection) -> bool:
-        is_dialing = not connection.is_inbound and _HELLO in connection.waits and not connection.is_late_dial
-        return is_dialing and self._context.is_due(connection.waits[_HELLO] + self._late_dial_s)
+    def _start_waiting(self, connection: Connection) -> None:
+        if not self._is_waiting(connection):
+            connection.silent_since = self._clock.now
+        if connection.connection_id in self._by_id:
+            self._waiting[connection] = None
+        self._clock.schedule(self._clock.now + self.timeout_s / 2)
+
+    def _observe_round_trip(self, duration_s: float) -> None:
+        self._slowest_round_trip_s = max(self._slowest_round_trip_s * _ROUND_TRIP_DECAY, duration_s)
+
+    def _record_outcome(self, address: str, outcome: DialOutcome) -> None:
+        self._outcomes.pop(address, None)
+        self._outcomes[address] = outcome
+        if len(self._outcomes) > _MAX_OUTCOME_COUNT:
+            del self._outcomes[next(iter(self._outcomes))]
 
     def _add(self, connection_id: int, address: str | None) -> Connection:
-        connection = self._by_id[connection_id] = Connection(connection_id, address, self._context.now)
-        self.expect(connection, _HELLO)
+        now = self._clock.now
+        connection = self._by_id[connection_id] = Connection(connection_id, address, now, now, now, now)
+        self._start_waiting(connection)
         return connection

@@ -5,7 +5,7 @@ from typing import Protocol
 
 from pushsum.arrays import Buffer
 from pushsum.protocol.messages import Message
-from pushsum.protocol.records import Record
+from pushsum.ledger.records import Record
 
 
 @dataclass(slots=True)
@@ -18,11 +18,17 @@ class Effects:
 
     records: list[Record] = field(default_factory=list)
     must_sync: bool = False
-    # (connection_id, "host:port"). Messages for a connection that is still being dialed are queued.
+    # (connection_id, "host:port"). A message for a connection that is still being dialed is queued.
     dials: list[tuple[int, str]] = field(default_factory=list)
     sends: list[tuple[int, Message]] = field(default_factory=list)
     # Closed after their queued messages, as far as these can be sent without waiting long.
     closes: list[int] = field(default_factory=list)
+
+    def take(self) -> "Effects":
+        """Return this batch, and start an empty one."""
+        taken = Effects(self.records, self.must_sync, self.dials, self.sends, self.closes)
+        self.records, self.must_sync, self.dials, self.sends, self.closes = [], False, [], [], []
+        return taken
 
 
 class Archive(Protocol):

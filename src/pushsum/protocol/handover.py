@@ -1,141 +1,196 @@
-"""`leave` and `suspend`: hand over all mass, settle every open share, and for `leave` deposit the records."""
+"""`suspend` and `leave`. Both publish the peer's updates, and then pass on its stripes and its weight.
 
+`suspend` keeps the rounding remainders and any share in doubt on the disk. `leave` passes those on too, with its
+records, to a successor. Neither waits for a peer that has failed.
+"""
+
+import enum
+import random
+from dataclasses import replace
 from itertools import islice
 
 from pushsum.errors import PeerStateError
-from pushsum.protocol import policy
-from pushsum.protocol.audit import format_peer_id
-from pushsum.protocol.connections import Connection, Connections
-from pushsum.protocol.context import Context
+from pushsum.groups.mixer import Mixer
+from pushsum.ledger.estate import Estate, encode_estate
+from pushsum.ledger.ledger import Incarnation, Liability
+from pushsum.ledger.records import Left, PendingCommitted
+from pushsum.ledger.share_transitions import detach_shares
+from pushsum.ledger.shares import Contact, WeightShare
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connections
 from pushsum.protocol.membership import Membership
-from pushsum.protocol.messages import Deposit
-from pushsum.protocol.pairs import Pairs, Purpose
-from pushsum.protocol.records import Left
-from pushsum.protocol.settlement import Settlement
+from pushsum.protocol.messages import Goodbye
 from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.writer import StateWriter
 
-_MAX_RETRY_PERIOD_S = 0.25
-_DEPOSIT = "leave"
-# Each batch of join records goes to a random peer. With one heir for all of them, they would collect on ever fewer
-# peers, until a deposit exceeds the frame size limit (journal/resource-bounds.md).
+# Each batch of join records goes to a random member. With one successor for all of them, they would collect on ever
+# fewer peers (journal/resource-bounds.md).
 JOIN_BATCH_SIZE = 4096
+
+
+class _Stage(enum.Enum):
+    IDLE = enum.auto()
+    DRAINING = enum.auto()
+    # The peer has withdrawn from its group, and waits for the acknowledgments of its last shares.
+    CLOSING = enum.auto()
+    FINISHED = enum.auto()
 
 
 class Handover:
     def __init__(
         self,
-        context: Context,
+        writer: StateWriter,
+        clock: Clock,
         connections: Connections,
         membership: Membership,
-        pairs: Pairs,
         transfers: Transfers,
-        settlement: Settlement,
+        rng: random.Random,
     ) -> None:
-        self._context = context
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
         self._connections = connections
         self._membership = membership
-        self._pairs = pairs
         self._transfers = transfers
-        self._settlement = settlement
+        self._rng = rng
+        self._stage = _Stage.IDLE
         self._is_permanent = False
-        self._is_suspended = False
-        self._retry_at = 0.0
-        # The length of the prefix of `Ledger.joins` that other peers have saved. That dict only grows, at its end.
-        self._deposited_count = 0
-        # Connection id -> the end index of the batch that it carries. The last batch has no entry.
-        self._batch_ends: dict[int, int] = {}
+        self._initial_update_count = writer.state.receipts.count
+        self._successors: list[Contact] = []
+        # Why the handover has not finished.
+        self.blocker = "the peer is frozen after a restart"
 
     @property
     def phase(self) -> str | None:
-        if self._context.state.has_left:
-            return "left"
-        if self._is_suspended:
-            return "suspended"
-        if self._context.is_handing_over:
-            return "leaving" if self._is_permanent else "suspending"
-        return None
+        if self._stage is _Stage.FINISHED:
+            return "left" if self._is_permanent else "suspended"
+        return None if self._stage is _Stage.IDLE else "leaving" if self._is_permanent else "suspending"
 
     def begin(self, *, is_permanent: bool) -> None:
-        if self.phase in ("left", "suspended") or self._context.state.is_joining:
+        if self._stage is not _Stage.IDLE or self._state.is_joining:
             raise PeerStateError(f"the peer cannot hand over while it is {self.phase or 'joining'}")
         if is_permanent and self._membership.is_alone:
             raise PeerStateError("the last peer cannot leave: there is no other peer to take its mass")
-        self._context.is_handing_over = True
-        self._is_permanent = is_permanent
-        self._retry_at = self._context.now
-        self.advance()
+        self._stage, self._is_permanent = _Stage.DRAINING, is_permanent
 
-    def cancel(self) -> None:
-        if self.phase in ("leaving", "suspending"):
-            self._context.is_handing_over = False
+    def cancel(self, mixer: Mixer | None) -> bool:
+        """Return whether the peer has withdrawn, and so needs a new incarnation to go on."""
+        if self._stage is _Stage.FINISHED:
+            return False
+        has_withdrawn, self._stage = self._stage is _Stage.CLOSING, _Stage.IDLE
+        if mixer is not None:
+            mixer.is_leaving = mixer.is_releasing = mixer.uploader.is_flushing = False
+        return has_withdrawn
 
-    def advance(self) -> None:
-        """Take the next step, if the handover is under way. Called after every event."""
-        context = self._context
-        if self.phase not in ("leaving", "suspending"):
-            return
-        is_finished = self.find_blocker() is None
-        if is_finished and not self._is_permanent:
-            self._is_suspended = context.effects.must_sync = True
-        elif context.is_due(self._retry_at):
-            self._retry_at = context.now + min(context.period_s / 2, _MAX_RETRY_PERIOD_S)
-            context.schedule(self._retry_at)
-            if is_finished:
-                self._deposit_records()
-            elif context.can_move_mass:
-                self._hand_over()
+    def restart(self) -> None:
+        """Start over in a new incarnation."""
+        if self._stage is _Stage.CLOSING:
+            self._stage = _Stage.DRAINING
 
-    def handle_deposited(self, connection: Connection) -> None:
-        if not self._connections.fulfil(connection, _DEPOSIT):
-            return
-        if (batch_end := self._batch_ends.pop(connection.connection_id, None)) is not None:
-            self._deposited_count = max(self._deposited_count, batch_end)
-            self._retry_at = self._context.now
-        elif self.phase == "leaving" and self.find_blocker() is None:
-            self._context.write(Left(), sync=True)
+    def advance(self, mixer: Mixer | None) -> None:
+        if self._stage is _Stage.DRAINING and not self._is_permanent and self._has_nothing_to_hand_over(mixer):
+            self._finish()
+        if self._stage is _Stage.DRAINING and mixer is not None:
+            if (blocker := self._drain(mixer)) is not None:
+                self.blocker = blocker
+            else:
+                self._withdraw(mixer)
+        if self._stage is _Stage.CLOSING and not self._transfers.is_delivering:
+            self._close()
 
-    def find_blocker(self) -> str | None:
-        """Return why the mass is not yet handed over, or None if it is."""
-        state = self._context.state
-        if self._context.is_frozen:
-            return "the peer is frozen after a restart"
-        if state.held:
+    def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:
+        has_group = mixer is not None and len(mixer.configuration.members) > 1
+        is_empty = self._state.holding.weight == 0 and self._state.receipts.count == self._initial_update_count
+        return self._membership.is_alone or (is_empty and not has_group and not self._connections)
+
+    def _drain(self, mixer: Mixer) -> str | None:
+        """Take the next step, and return what the peer is waiting for."""
+        state, uploader, configuration = self._state, mixer.uploader, mixer.configuration
+        if not mixer.is_leaving:
+            mixer.is_leaving = uploader.is_flushing = True
+            uploader.find_coarse_remainders()
+            self._clock.schedule(self._clock.now)
+        staying = [each for each in configuration.members if each.joined_weight and each.contact.peer_id != state.ledger.peer_id]
+        if not mixer.is_releasing:
+            if len(configuration.members) == 1:
+                return "no reachable peer has taken the mass"
+            is_published = uploader.is_idle and uploader.mixed_update_index == state.receipts.count
+            if mixer.is_waiting_for_weight:
+                if max(uploader.mixed_update_index, self._initial_update_count) < state.receipts.count:
+                    return "its group has too little weight to take its updates"
+            elif not is_published:
+                return "its updates are not published yet"
+            mixer.is_releasing = True
+            self._clock.schedule(self._clock.now)
+        if state.holding.weight < 0:
             return "the peer has a debt to pay"
-        if self._has_mass() and not self._membership.is_alone:
+        own = configuration.by_peer_id[state.ledger.peer_id]
+        if state.holding.weight or own.weight or own.joined_weight or not staying:
             return "no reachable peer has taken the mass"
-        if self._transfers.is_receiving or self._transfers.is_sending:
-            return "a transfer is still open"
-        if (counterparty := self._settlement.find_unsettled(is_permanent=self._is_permanent)) is not None:
-            return f"a share is unsettled with peer {format_peer_id(counterparty.peer_id)} at {counterparty.address}"
-        if self._is_permanent and self._has_mass():
-            return "the last peer cannot leave"
-        return None
+        is_owner = own.contact.peer_id in configuration.stripes_by_owner
+        if (state.holding.sums and not is_owner) or not mixer.replica.confirm_uncounted():
+            return "an owner of its group has not answered"
+        if not (uploader.is_idle or mixer.is_waiting_for_weight):
+            return "an owner of its group has not taken its pending mass"
+        staying.sort(key=lambda each: (each.capability, self._rng.random()))
+        self._successors = [each.contact for each in staying if each.contact.address or self._connections.find(each.contact.peer_id)]
+        return None if self._successors else "no reachable peer has taken the ledger records"
 
-    def _has_mass(self) -> bool:
-        holding = self._context.state.holding
-        return holding.weight > 0 or holding.pending is not None
+    def _withdraw(self, mixer: Mixer) -> None:
+        self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"
+        mixer.formation.may_merge = False
+        mixer.formation.restart()
+        mixer.apply_configuration()
 
-    def _hand_over(self) -> None:
-        self._settlement.retry(is_urgent=True)
-        policy.release_installment(self._context)
-        if self._context.state.compute_owed_weight():
-            self._pairs.start(Purpose.PULL)
-        elif self._has_mass() and not self._context.state.held and not self._transfers.is_sending:
-            self._pairs.start(Purpose.HANDOVER)
-
-    def _deposit_records(self) -> None:
-        if self._connections.is_awaiting(_DEPOSIT):
+    def _close(self) -> None:
+        """Called whenever every share is acknowledged or in doubt."""
+        state = self._state
+        has_open_shares = any(outbox.count_open_shares() for outbox in state.outboxes.values())
+        if not self._is_permanent or not (state.ledger.inboxes or has_open_shares):
+            self._finish()
             return
-        connection = self._membership.choose_partner(()) or self._membership.choose_dial_only_partner()
-        if connection is None:
-            return
-        ledger, batch_end = self._context.state.ledger, self._deposited_count + JOIN_BATCH_SIZE
-        joins = dict(islice(ledger.joins.items(), self._deposited_count, batch_end))
-        if batch_end < len(ledger.joins):
-            self._batch_ends[connection.connection_id] = batch_end
-            deposit = Deposit(joins, (), True)
-        else:
-            self._batch_ends.pop(connection.connection_id, None)
-            joins |= {ledger.peer_id: ledger.joined_weight} if ledger.joined_weight else {}
-            deposit = Deposit(joins, tuple(ledger.sightings.values()), True)
-        self._connections.ask(connection, deposit, _DEPOSIT)
+        if not state.ledger.inboxes and self._successors:
+            self._successors.pop()
+        if self._successors:
+            self._commit_estate(self._successors[-1])
+            self._clock.schedule(self._clock.now)
+
+    def _commit_estate(self, successor: Contact) -> None:
+        state, ledger, load_blob = self._state, self._state.ledger, self._writer.archive.load_blob
+        estates = [
+            Estate(outboxes={channel: replace(outbox, shares=detach_shares(state, outbox, load_blob), archived=None)})
+            for channel, outbox in state.outboxes.items()
+            if channel != (ledger.head.incarnation, successor.incarnation)
+        ]
+        liabilities = dict(ledger.liabilities)
+        if any(entry.resumed for entry in ledger.chain):
+            liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
+        for key, liability in liabilities.items():
+            names = {mass.blob_name for entry in liability.chain for mass in entry.resumed if mass.blob_name}
+            estates.append(Estate(liabilities={key: liability}, blobs={name: load_blob(name) for name in sorted(names)}))
+        staged_blobs = {each.blob_name: load_blob(each.blob_name) for each in state.staged.values()}
+        estates.append(Estate(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
+        estates.append(Estate(observations=tuple(ledger.observations.values())))
+        joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
+        estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
+        # Weight can still arrive while the peer is closing.
+        if state.holding.weight > 0:
+            digests = tuple(map(state.holding.get_digest, state.stripes))
+            self._transfers.commit(successor, WeightShare(state.holding.weight, digests, {}))
+        self._transfers.write_commits(PendingCommitted(successor), [successor])
+        for estate in estates:
+            self._transfers.commit(successor, encode_estate(estate))
+        while batch := dict(islice(joins, JOIN_BATCH_SIZE)):
+            self._transfers.commit(self._rng.choice(self._successors), encode_estate(Estate(joins=batch)))
+
+    def _finish(self) -> None:
+        self._stage = _Stage.FINISHED
+        self._writer.write(Left() if self._is_permanent else self._clock.build_record(), sync=True)
+        self._connections.broadcast(Goodbye(self._successors[-1] if self._is_permanent else None, self._writer.sequence))
+
+
+def _drop_confirmed_mass(entry: Incarnation) -> Incarnation:
+    """A confirmed restart stays liable only for its weight, so that a leave need not send what it resumed."""
+    if not entry.is_confirmed:
+        return entry
+    return replace(entry, resumed=[replace(mass, blob_name=None) for mass in entry.resumed if mass.weight])

@@ -1,48 +1,50 @@
-"""Messages between peers. Each side of a connection starts with Hello; an auditor sends only AuditRequest."""
+"""Messages between peers. Each side of a connection starts with Hello; an auditor sends only AuditRequest.
+
+Every request is answered at once, in the batch that reads it.
+"""
 
 from dataclasses import dataclass
 
 from pushsum.arrays import Array, Buffer, Float32Array, Float64Array
-from pushsum.protocol.audit import LedgerReport
-from pushsum.protocol.ledger import Sighting
-from pushsum.protocol.lineage import Lineage
-from pushsum.protocol.shares import Content, ShareId
+from pushsum.groups.configuration import GroupConfiguration, GroupSummary, Member
+from pushsum.ledger.audit import LedgerReport
+from pushsum.ledger.lineage import Lineage
+from pushsum.ledger.shares import Channel, Contact, Share
 from pushsum.serialization import Serializer
 from pushsum.tensors.schema import TensorSchema
 
 # Room for the largest message that does not grow with the model, which is a ledger report.
 MAX_SCALAR_MESSAGE_SIZE_BYTES = 16 * 2**20
-
-
-@dataclass(frozen=True, slots=True)
-class Profile:
-    """What the sender's partners need to know to choose shares."""
-
-    weight: float
-    # Seconds on the swarm clock, now and when the sender last mixed.
-    clock: float
-    mixed_at: float
-    # Rounds that the sender takes for one exchange; at least 1. None before it has measured that, or if it is
-    # dial-only: a peer that a leaf cannot dial must not make it one.
-    pace: float | None
-    is_leaf: bool
+# Bounds the number of objects in a message. Only an auditor reads larger headers.
+MAX_HEADER_SIZE_BYTES = 2**20
 
 
 @dataclass(frozen=True, slots=True)
 class Hello:
     swarm_id: str
     schema_fingerprint: str
+    # Of the tensors that are not averaged, or None if the application gave none.
+    constants_fingerprint: str | None
     lineage: Lineage
     joined_weight: int
     address: str | None
-    # True while the sender is frozen: it wants a Verdict even if there is no objection.
-    wants_verdict: bool
-    profile: Profile
+    # The sender has restarted, and wants a ForkCheckReply even if there is no conflict.
+    is_unconfirmed: bool
+    swarm_time: float
 
 
 @dataclass(frozen=True, slots=True)
-class Verdict:
-    objection: Lineage | None
+class ModelDescription:
+    """Follows a Hello with another fingerprint, so that the other end can name the tensors that differ."""
+
+    schema: TensorSchema
+    constants: dict[str, str]
+
+
+@dataclass(frozen=True, slots=True)
+class Ping:
+    number: int
+    is_reply: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,13 +53,27 @@ class Progress:
 
 
 @dataclass(frozen=True, slots=True)
-class Contact:
-    address: str
-    age_rounds: int
+class ForkCheckReply:
+    conflicting_lineage: Lineage | None
 
 
 @dataclass(frozen=True, slots=True)
-class Rumor:
+class Activation:
+    """The sender is no longer fenced."""
+
+    sequence: int
+
+
+@dataclass(frozen=True, slots=True)
+class Goodbye:
+    """The sender has suspended or, if it names a successor, left."""
+
+    successor: Contact | None
+    sequence: int
+
+
+@dataclass(frozen=True, slots=True)
+class LineageAnnouncement:
     """A peer has restarted with this lineage, or this lineage is evidence against a copy of that peer."""
 
     lineage: Lineage
@@ -67,213 +83,181 @@ class Rumor:
 
 @dataclass(frozen=True, slots=True)
 class Shuffle:
-    contacts: tuple[Contact, ...]
-    rumors: tuple[Rumor, ...]
+    # Each with its age in shuffles.
+    contacts: tuple[tuple[Contact, int], ...]
     is_reply: bool
     # The sender had lost contact with the receiver, so a partition may have healed.
-    is_reunion: bool
+    is_reconnect: bool
+    announcements: tuple[LineageAnnouncement, ...] = ()
+    group: GroupSummary | None = None
+    # The stripes that the sender owns and, in a reply, its group's owners of those that the receiver does.
+    owned_stripes: tuple[int, ...] = ()
+    owners: tuple[tuple[int, Contact], ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
-class Deposit:
-    """Records for the receiver to keep: the sender's own join, or all its joins and evidence when it leaves."""
+class JoinRecord:
+    """Asks the receiver to keep the joined weight in the sender's Hello for good."""
 
-    joins: dict[int, int]
-    sightings: tuple[Sighting, ...]
-    is_leaving: bool
+    is_reply: bool
 
 
 @dataclass(frozen=True, slots=True)
-class Deposited:
-    is_leaving: bool
-
-
-@dataclass(frozen=True, slots=True)
-class Request:
-    """Asks the receiver for an Offer. It answers with one, or with a Decline of number 0."""
-
-    profile: Profile
-    is_forced: bool
-
-
-@dataclass(frozen=True, slots=True)
-class Offer:
-    number: int
-    profile: Profile
-    # The sender has no other candidate, so the receiver should accept whatever its weight.
-    is_forced: bool
-    is_handover: bool
-    answers_request: bool
-    sketch_seed: int
-
-
-@dataclass(frozen=True, slots=True)
-class Accept:
-    number: int
-    profile: Profile
-    # Of the receiver's estimate; None for a handover.
-    sketch: Float32Array | None
-    # The receiver has no weight, a debt or pending mass, so it needs the share even if the estimates agree.
-    needs_weight: bool
-
-
-@dataclass(frozen=True, slots=True)
-class Decline:
-    number: int
-    profile: Profile
-
-
-@dataclass(frozen=True, slots=True)
-class Withdraw:
-    """No payload follows the accepted offer."""
-
-    number: int
-    # If the reason is that the estimates agree, when the sender last mixed.
-    agreed_mixed_at: float | None = None
-
-
-@dataclass(frozen=True, slots=True)
-class Payload:
-    number: int
-    weight: int
-    sequence: int
-    mixed_at: float
-    content: Content
-
-
-@dataclass(frozen=True, slots=True)
-class RefinementRequest:
-    number: int
-    content: Buffer
-
-
-@dataclass(frozen=True, slots=True)
-class Refinement:
-    number: int
-    content: Buffer
-
-
-@dataclass(frozen=True, slots=True)
-class Staged:
-    number: int
+class Delivery:
+    channel: Channel
+    first_number: int
+    shares: tuple[Share, ...]
     sequence: int
 
 
 @dataclass(frozen=True, slots=True)
-class Commit:
-    share_id: ShareId
-    receiver_incarnation: int
-    staged_sequence: int
+class Acknowledgment:
+    channel: Channel
+    # The receiver's cursor, or None if it cannot credit the channel's shares.
+    number: int | None
+    # The stripes that the next share, a weight share, must carry.
+    missing_stripes: tuple[int, ...]
     sequence: int
 
 
 @dataclass(frozen=True, slots=True)
-class Abort:
-    share_id: ShareId
+class LocateRequest:
+    """Asks who answers for the receivers of undelivered shares: receiver incarnation -> last known peer id."""
+
+    receivers: dict[int, int]
 
 
 @dataclass(frozen=True, slots=True)
-class Query:
-    """Asks the sender of a staged share for Commit or Abort."""
-
-    share_id: ShareId
-    sender_sequence: int
+class LocateReply:
+    # By receiver incarnation.
+    contacts: dict[int, Contact]
 
 
 @dataclass(frozen=True, slots=True)
-class Ack:
-    """The receiver has saved the outcome of a Commit or Abort."""
+class MemberReport:
+    """A member's heartbeat to its coordinator. From anyone else, it asks to join."""
 
-    share_id: ShareId
+    group_id: int
+    version: int
+    # Its weight leaves out the shares between the two, so that it holds however many of them are in flight.
+    member: Member
+    estimate_digest: int
+    unreachable_owner_ids: tuple[int, ...]
+    # A group that this one should merge into.
+    merge_candidate: GroupSummary | None
     sequence: int
+    swarm_time: float
 
 
 @dataclass(frozen=True, slots=True)
-class Forgotten:
-    """The sender has closed the share, so the receiver need not acknowledge it again."""
+class CoordinatorReport:
+    """Answers a MemberReport, and is also sent whenever the configuration changes."""
 
-    share_id: ShareId
+    # None if the member has it.
+    configuration: GroupConfiguration | None
+    estimate_digest: int
+    sequence: int
+    swarm_time: float
 
 
 @dataclass(frozen=True, slots=True)
-class GroupJoin:
-    epoch: int
-    # The address for whose rank the receiver was chosen, and those that have turned the sender away.
-    address: str
-    excluded: tuple[str, ...]
-    profile: Profile
-    previous_group_id: int
+class Redirect:
+    # None if the sender may be about to coordinate, so that the receiver should ask again.
+    coordinator: Contact | None
+
+
+@dataclass(frozen=True, slots=True)
+class StripeStatus:
+    stripe_index: int
+    digest: int
+    # The swarm time of the last publish that mixed the stripe, or None if its estimate is not a mixed one.
+    mixed_at: float | None
+    # The coded estimate, if the receiver asked for it.
+    data: bytes | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class OwnerReport:
+    """Follows each round's publishes, also if there were none, and answers a SyncRequest."""
+
+    # Empty if the sender cannot answer yet.
+    stripes: tuple[StripeStatus, ...]
+    counted_weight: int
+    # The receiver's shares up to this number were in the sums that were published. None in an answer.
+    included_number: int | None
+    # Lower bounds for the peers that are connected now.
+    swarm_weight: float
+    swarm_size: float
+    swarm_time: float
+
+
+@dataclass(frozen=True, slots=True)
+class SyncRequest:
+    # Samples of each stripe on which the sender's estimate differs. They are empty after a failed decoding.
+    samples: dict[int, Array]
+
+
+@dataclass(frozen=True, slots=True)
+class GossipOffer:
+    stripe_index: int
+    exchange_id: int
+    group_id: int
+    # Of the group's mean, seeded with `exchange_id`, and for each segment the distance that is not worth an exchange.
     sketch: Float32Array
+    thresholds: Float64Array
+    census: Float64Array
+    # The swarm time until which more updates are expected.
+    busy_until: float
+    swarm_time: float
 
 
 @dataclass(frozen=True, slots=True)
-class GroupRedirect:
-    epoch: int
-    # None if the sender must look for itself.
-    address: str | None
+class GossipDecline:
+    """Refuses an offer, or cancels one's own."""
+
+    stripe_index: int
+    exchange_id: int
+    # The stripe's owner in the sender's group: the sender itself if it is only busy.
+    owner: Contact | None
 
 
 @dataclass(frozen=True, slots=True)
-class GroupAdmitted:
-    epoch: int
+class GossipMean:
+    stripe_index: int
+    exchange_id: int
+    weight: float
+    # For each segment, the RMS distance between the two means, or 0 if it is left out.
+    distances: Float64Array
+    # The indexes of the segments that are in `exact_values`. The others are in `lattice_data`.
+    exact_segments: tuple[int, ...]
+    exact_values: Float64Array
+    lattice_data: Buffer
+    census: Float64Array
+    busy_until: float
+    swarm_time: float
 
 
 @dataclass(frozen=True, slots=True)
-class GroupRoster:
-    epoch: int
-    group_id: int
-    # One for each stripe; None is the matchmaker. Empty if there is nothing to exchange or nobody to do it with.
-    owner_addresses: tuple[str | None, ...]
-    # The stripe that the receiver owns.
-    stripe_index: int | None
-    member_count: int
-    mean_weight: float
-    # For each tensor, the typical RMS distance of a member from the group's mean.
-    spreads: Float64Array
-    has_agreed: bool
-
-
-@dataclass(frozen=True, slots=True)
-class StripeRequest:
-    group_id: int
-    # The stripe that the sender owns.
-    stripe_index: int | None
-
-
-@dataclass(frozen=True, slots=True)
-class StripeInvite:
-    """The owner's sketch of its stripe, or None to refuse, and the number of the share that it will return."""
-
-    group_id: int
-    number: int
-    sketch: Float32Array | None
-
-
-@dataclass(frozen=True, slots=True)
-class StripeUpload:
-    group_id: int
-    weight: int
-    is_refinement: bool
-    content: Buffer
-
-
-@dataclass(frozen=True, slots=True)
-class StripeRefinementRequest:
-    group_id: int
-    content: Buffer
+class GossipRefinement:
+    stripe_index: int
+    exchange_id: int
+    is_reply: bool
+    data: Buffer
 
 
 @dataclass(frozen=True, slots=True)
 class EstimateRequest:
-    # False if the sender has found no current peer to adopt from, and takes any thawed peer's estimate.
+    # False if the sender has found no current peer to adopt from, and takes any active peer's estimate.
     needs_current: bool
 
 
 @dataclass(frozen=True, slots=True)
 class EstimateReply:
-    """A copy of the estimate; no mass moves. None if the sender is busy or not current."""
+    """A copy of the estimate, coded by stripe; no mass moves. Empty if the sender is busy or not current."""
 
-    values: Array | None
+    stripes: tuple[Buffer, ...]
+    # The swarm time of the sender's last mix.
+    mixed_at: float | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -286,43 +270,42 @@ class AuditReply:
     report: LedgerReport
 
 
+# A message's index is its tag on the wire, so new ones go at the end.
 Message = (
     Hello
-    | Verdict
+    | ModelDescription
+    | Ping
     | Progress
+    | ForkCheckReply
+    | Activation
+    | Goodbye
     | Shuffle
-    | Deposit
-    | Deposited
-    | Request
-    | Offer
-    | Accept
-    | Decline
-    | Withdraw
-    | Payload
-    | RefinementRequest
-    | Refinement
-    | Staged
-    | Commit
-    | Abort
-    | Query
-    | Ack
-    | Forgotten
-    | GroupJoin
-    | GroupRedirect
-    | GroupAdmitted
-    | GroupRoster
-    | StripeRequest
-    | StripeInvite
-    | StripeUpload
-    | StripeRefinementRequest
+    | JoinRecord
+    | Delivery
+    | Acknowledgment
+    | LocateRequest
+    | LocateReply
+    | MemberReport
+    | CoordinatorReport
+    | Redirect
+    | OwnerReport
+    | SyncRequest
+    | GossipOffer
+    | GossipDecline
+    | GossipMean
+    | GossipRefinement
     | EstimateRequest
     | EstimateReply
     | AuditRequest
     | AuditReply
 )
-MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message)
+MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES)
+AUDITOR_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_SCALAR_MESSAGE_SIZE_BYTES)
 
 
 def get_max_message_size(schema: TensorSchema) -> int:
-    """Return the size in bytes above which a frame is refused. The largest payload is the model in float64."""
-    return MAX_SCALAR_MESSAGE_SIZE_BYTES + 8 * schema.size
+    """Return the size in bytes above which a frame is refused.
+
+    The largest is the estate of a leaver with five unconfirmed restarts, each of which resumed up to three vectors.
+    """
+    return MAX_SCALAR_MESSAGE_SIZE_BYTES + 128 * schema.size

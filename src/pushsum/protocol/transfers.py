@@ -1,221 +1,334 @@
-"""The first half of an exchange: a payload moves, is refined until its hash matches, and is saved as staged.
+"""Sending and crediting shares. `ledger/share_transitions.py` has the saved side of each step.
 
-The sender owns the share throughout, so a broken transfer traps no mass: the sender aborts it alone.
+    sender: commit, sync -- Delivery ------> receiver: credit, sync
+    sender: forget      <-- Acknowledgment --
+
+No timeout refunds a share. An outbox is delivered again, on any connection to whoever answers for its receiver, until
+it is acknowledged or its retention ends. Meanwhile it is in nobody's estimate and blocks nothing.
 """
 
-from collections import deque
-from dataclasses import dataclass
+import random
+from collections import Counter, deque
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
 
-from pushsum.arrays import Buffer, Float64Array
-from pushsum.protocol.budget import ByteBudget
+from pushsum.ledger import records
+from pushsum.ledger.ledger import ResumedMass
+from pushsum.ledger.records import Location
+from pushsum.ledger.share_transitions import attach_stripes, detach_shares
+from pushsum.ledger.shares import (
+    SHARES_SERIALIZER,
+    ArchivedShares,
+    Channel,
+    CodedBlock,
+    Contact,
+    MassShare,
+    Outbox,
+    PublishShare,
+    Purpose,
+    Share,
+    StagedShare,
+    WeightShare,
+    is_empty,
+)
+from pushsum.ledger.state import load_shares
+from pushsum.protocol import tuning
+from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
-from pushsum.protocol.context import Context
-from pushsum.protocol.messages import Payload, Refinement, RefinementRequest, Staged
-from pushsum.protocol.records import ShareClosed, ShareReceived, ShareRefined, ShareReserved
-from pushsum.protocol.settlement import Settlement
-from pushsum.protocol.shares import Content, LatticeContent, LatticePlan, Plan, RawContent, ShareId, StripeContent
-from pushsum.protocol.standing import Standing
-from pushsum.protocol.witness import Witness
-from pushsum.tensors import lattice
+from pushsum.protocol.messages import Acknowledgment, Delivery, LocateReply, LocateRequest
+from pushsum.protocol.writer import StateWriter
 
+# Bounds the memory of one frame, and how long it keeps other messages waiting.
+_MAX_DELIVERY_SHARE_COUNT = 8
+_MAX_LOCATE_COUNT = 16
 _DURATION_SAMPLE_COUNT = 256
-# Each open transfer of the whole model holds a share in memory. Stalled ones count only toward the larger limit.
-_MAX_PROGRESSING_COUNT = 2
-_MAX_OPEN_COUNT = 4
+
+# Called with the deliverer, whether it sent the share itself to this incarnation, the share, and a function that
+# credits the share and must be called once. There is no deliverer if the outbox is on this disk.
+ShareHandler = Callable[[Contact | None, bool, Share, Callable[[Location], None]], None]
 
 
 @dataclass(slots=True)
-class _Transfer:
-    connection: Connection
-    is_stripe: bool
-    started_at: float
-    # The number of updates saved when the transfer started.
-    update_count: int
-    byte_count: int = 0
-    rounded: lattice.Lattice | None = None
+class _Attempts:
+    """What is not saved about the delivery of one outbox."""
+
+    failing_since: float | None = None
+    retry_at: float = 0.0
+    sent_number: int = 0
+    missing_stripes: frozenset[int] = frozenset()
 
 
 class Transfers:
     def __init__(
-        self, context: Context, connections: Connections, settlement: Settlement, witness: Witness, standing: Standing
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        counters: Counter[str],
+        rng: random.Random,
+        departure_timeout_s: float,
+        handle_share: ShareHandler,
     ) -> None:
-        self._context = context
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
         self._connections = connections
-        self._settlement = settlement
-        self._witness = witness
-        self._standing = standing
-        self._last_number = 0
-        self._outbound: dict[ShareId, _Transfer] = {}
-        self._inbound: dict[ShareId, _Transfer] = {}
-        self.budget = ByteBudget(context)
-        # Seconds from the acceptance to the commit of recent shares.
+        self._counters = counters
+        self._rng = rng
+        self._departure_timeout_s = departure_timeout_s
+        self._handle_share = handle_share
+        self._attempts: dict[Channel, _Attempts] = {}
+        # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
+        self._active = dict.fromkeys(writer.state.outboxes)
+        # Seconds from the sending to the acknowledgment of recent deliveries.
         self.durations_s: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
+        self._fastest_upload_s: float | None = None
 
     @property
-    def is_sending(self) -> bool:
-        return bool(self._outbound)
-
-    @property
-    def is_sending_stripe(self) -> bool:
-        return any(transfer.is_stripe for transfer in self._outbound.values())
-
-    @property
-    def is_receiving(self) -> bool:
-        return bool(self._inbound)
-
-    @property
-    def can_send(self) -> bool:
-        return self._has_room(self._outbound)
-
-    @property
-    def can_receive(self) -> bool:
-        return self._has_room(self._inbound)
-
-    @property
-    def has_spare_slot(self) -> bool:
-        return self._has_room(self._inbound, _MAX_PROGRESSING_COUNT + 1)
-
-    def allocate_number(self) -> int:
-        self._last_number += 1
-        return self._last_number
-
-    def send(
-        self, connection: Connection, number: int, weight: int, plan: Plan, distances: Float64Array | None = None
-    ) -> None:
-        """Reserve a share and send its payload. A lattice share needs the `distances` to the receiver's estimate."""
-        context = self._context
-        share_id = (context.state.ledger.head.incarnation, number)
-        # A receiver in doubt can ask a reachable sender. Any other sender must remember to tell it.
-        context.write(ShareReserved(number, connection.peer, weight, plan), sync=not self._connections.is_reachable)
-        share = context.state.outgoing[share_id]
-        if share.mass is None:
-            raise RuntimeError(f"share {share_id} was not reserved")
-        transfer = self._outbound[share_id] = self._create_transfer(connection, isinstance(plan, StripeContent))
-        content: Content
-        if isinstance(plan, LatticePlan) and share.steps is not None and distances is not None:
-            transfer.rounded = lattice.Lattice(share.mass.values, share.steps, plan.seed)
-            content = LatticeContent(lattice.encode_points(transfer.rounded, context.state.schema.bounds, distances))
-        else:
-            content = plan if isinstance(plan, StripeContent) else RawContent(share.mass.values, share.mass.scale)
-        self._spend(transfer, content.values.data if isinstance(content, RawContent) else content.data)
-        context.counters["values_sent"] += len(share.mass.values)
-        payload = Payload(number, weight, context.sequence, self._standing.clock.mixed_at, content)
-        self._connections.ask(connection, payload, share_id)
-
-    def expect(self, connection: Connection, number: int, *, is_stripe: bool = False) -> None:
-        """Open a slot for a share that `is_new`. Only a payload with a slot is staged, so none is staged twice."""
-        share_id = (connection.peer.incarnation, number)
-        self._inbound[share_id] = self._create_transfer(connection, is_stripe)
-        self._connections.expect(connection, share_id)
-
-    def is_expecting(self, share_id: ShareId) -> bool:
-        return share_id in self._inbound
-
-    def cancel(self, share_id: ShareId) -> bool:
-        """Free the slot of a share that will not be staged. Return whether there was one."""
-        transfer = self._inbound.pop(share_id, None)
-        if transfer is not None and transfer.is_stripe:
-            # An owner waits for stragglers for a part of the timeout, so its delay must not raise the timeout.
-            transfer.connection.waits.pop(share_id, None)
-        elif transfer is not None:
-            self._connections.fulfil(transfer.connection, share_id)
-        if share_id in self._context.state.partial:
-            self._context.write(ShareClosed(share_id))
-        return transfer is not None
-
-    def is_new(self, connection: Connection, number: int) -> bool:
-        """Return whether no share with this or a later number is staged from the sender, or ever was."""
-        ledger = self._context.state.ledger
-        account = ledger.accounts.get((ledger.head.incarnation, connection.peer.incarnation))
-        return number > (account.last_staged_number if account else 0)
-
-    def handle_payload(self, connection: Connection, payload: Payload) -> None:
-        share_id = (connection.peer.incarnation, payload.number)
-        if share_id not in self._inbound or share_id in self._context.state.partial:
-            return
-        self._witness.observe_sequence(connection, payload.sequence)
-        record = ShareReceived(
-            payload.number, connection.peer, payload.weight, payload.sequence, payload.mixed_at, payload.content
+    def is_delivering(self) -> bool:
+        """Whether any share is unacknowledged whose receiver has not just failed to take it."""
+        return any(
+            outbox.count_open_shares() and not self._is_stalled(channel, outbox)
+            for channel, outbox in self._state.outboxes.items()
         )
-        self._context.write(record)
-        self._answer_payload(connection, share_id)
 
-    def handle_refinement_request(self, connection: Connection, request: RefinementRequest) -> None:
-        share_id = (self._context.state.ledger.head.incarnation, request.number)
-        transfer = self._outbound.get(share_id)
-        if transfer is not None and transfer.connection is connection and transfer.rounded is not None:
-            data = lattice.encode_refinement(transfer.rounded, self._context.state.schema.bounds, request.content)
-            self._spend(transfer, data)
-            self._context.counters["refinements_sent"] += 1
-            self._connections.ask(connection, Refinement(request.number, data), share_id)
+    def take_fastest_upload_s(self) -> float | None:
+        """Return the shortest delivery of an update since the previous call."""
+        duration_s, self._fastest_upload_s = self._fastest_upload_s, None
+        return duration_s
 
-    def handle_refinement(self, connection: Connection, refinement: Refinement) -> None:
-        share_id = (connection.peer.incarnation, refinement.number)
-        if share_id in self._context.state.partial:
-            self._context.write(ShareRefined(share_id, refinement.content))
-            self._answer_payload(connection, share_id)
+    def commit(self, receiver: Contact, share: Share, source: Location = Location.PENDING) -> None:
+        self.write_commits(records.ShareCommitted(receiver, share, source), [receiver])
 
-    def handle_staged(self, connection: Connection, staged: Staged) -> None:
-        share_id = (self._context.state.ledger.head.incarnation, staged.number)
-        transfer = self._outbound.get(share_id)
-        if transfer is None or transfer.connection is not connection:
+    def write_commits(self, record: records.Record, receivers: list[Contact]) -> None:
+        """Save a record that commits shares to `receivers`. The next `advance` sends them."""
+        self._writer.write(record, sync=True)
+        self._active.update((self._get_channel(receiver), None) for receiver in receivers)
+
+    def count_unacknowledged(self, receiver: Contact) -> int:
+        outbox = self._state.outboxes.get(self._get_channel(receiver))
+        return len(outbox.list_shares_after(outbox.acknowledged_number)) if outbox else 0
+
+    def has_unsent(self, receiver: Contact) -> bool:
+        """Return whether a message that is sent now could overtake a share."""
+        channel = self._get_channel(receiver)
+        outbox, attempts = self._state.outboxes.get(channel), self._attempts.get(channel)
+        return outbox is not None and (attempts is None or attempts.sent_number < outbox.last_number)
+
+    def advance(self) -> None:
+        for channel in list(self._active):
+            outbox = self._state.outboxes.get(channel)
+            if outbox is None:
+                self._attempts.pop(channel, None)
+            else:
+                self._deliver(channel, outbox)
+            if outbox is None or outbox.archived:
+                del self._active[channel]
+
+    def start_round(self) -> None:
+        clock = self._clock
+        for channel, outbox in list(self._state.outboxes.items()):
+            idle_s = clock.local_time - outbox.committed_at
+            # An acknowledged share waits only for the original of a clone, which is detected much sooner.
+            is_acknowledged = outbox.acknowledged_number == outbox.last_number
+            if idle_s > tuning.RETENTION_S / (30 if is_acknowledged else 1):
+                self._writer.write(records.OutboxExpired(channel))
+            elif outbox.shares and idle_s > tuning.ARCHIVE_ROUNDS * clock.period_s and not self._is_in_flight(channel):
+                self._archive(channel, outbox)
+        self._active = dict.fromkeys(self._state.outboxes) | self._active
+
+    def resume_with(self, connection: Connection) -> None:
+        """Deliver at once to a peer that has connected or become active."""
+        for channel, outbox in self._state.outboxes.items():
+            if outbox.receiver.peer_id == connection.contact.peer_id:
+                self._active[channel] = None
+                self._get_attempts(channel).retry_at = self._clock.now
+        self.locate_receivers(connection)
+
+    def locate_receivers(self, connection: Connection) -> None:
+        """Ask where the receivers of failing deliveries are now."""
+        receivers = [
+            (channel[1], outbox.receiver.peer_id)
+            for channel, attempts in self._attempts.items()
+            if attempts.failing_since is not None and (outbox := self._state.outboxes.get(channel))
+        ]
+        if receivers:
+            sample = self._rng.sample(receivers, min(_MAX_LOCATE_COUNT, len(receivers)))
+            self._connections.send(connection, LocateRequest(dict(sample)))
+
+    def handle_locate_request(self, connection: Connection, request: LocateRequest) -> None:
+        ledger, contacts = self._state.ledger, {}
+        for incarnation, peer_id in request.receivers.items():
+            if incarnation in ledger.inboxes:
+                contacts[incarnation] = Contact(ledger.peer_id, ledger.head.incarnation, None)
+            elif (other := self._connections.find(peer_id)) is not None:
+                contacts[incarnation] = other.contact
+            elif (observation := ledger.observations.get(peer_id)) is not None and observation.successor is not None:
+                contacts[incarnation] = observation.successor
+        if contacts:
+            self._connections.send(connection, LocateReply(contacts))
+
+    def handle_locate_reply(self, connection: Connection, reply: LocateReply) -> None:
+        for channel, attempts in self._attempts.items():
+            if attempts.failing_since is not None and channel[1] in reply.contacts:
+                self._redirect(channel, connection.resolve(reply.contacts[channel[1]]))
+
+    def redirect_to_successor(self, peer_id: int, successor: Contact) -> None:
+        for channel, outbox in self._state.outboxes.items():
+            if outbox.receiver.peer_id == peer_id:
+                self._redirect(channel, successor)
+
+    def handle_delivery(self, connection: Connection, delivery: Delivery, *, can_credit: bool) -> None:
+        channel, number, missing_stripes = delivery.channel, None, []
+        if can_credit and (inbox := self._state.ledger.inboxes.get(channel[1])) is not None:
+            missing_stripes = self._credit_shares(connection.contact, channel, delivery.first_number, delivery.shares)
+            number = inbox.cursors.get(channel[0], 0)
+        self._connections.send(connection, Acknowledgment(channel, number, tuple(missing_stripes), self._writer.sequence))
+        # Whoever delivers for an incarnation that has ended may also receive for it.
+        reverse = self._state.outboxes.get((channel[1], channel[0]))
+        if reverse is not None and reverse.receiver.peer_id != connection.contact.peer_id:
+            self._connections.send(connection, LocateRequest({channel[0]: reverse.receiver.peer_id}))
+
+    def handle_acknowledgment(self, connection: Connection, acknowledgment: Acknowledgment) -> None:
+        channel, number = acknowledgment.channel, acknowledgment.number
+        duration_s, outbox = self._connections.fulfil(connection, channel), self._state.outboxes.get(channel)
+        if duration_s is None or outbox is None or outbox.archived:
             return
-        del self._outbound[share_id]
-        self._connections.fulfil(connection, share_id)
-        self._abort_overtaken(transfer)
-        share = self._context.state.outgoing.get(share_id)
-        # A Query may have aborted the share meanwhile.
-        if share is not None and share.mass is not None:
-            self._settlement.commit(connection, share_id, staged.sequence)
-            self._standing.record_sent_updates(transfer.update_count)
-            self._standing.pace.observe_transfer(transfer.byte_count, transfer.started_at)
-            self.durations_s.append(self._context.now - transfer.started_at)
+        attempts, incarnation = self._get_attempts(channel), connection.contact.incarnation
+        missing_stripes = frozenset(acknowledgment.missing_stripes)
+        attempts.sent_number = number or 0
+        if number is not None and number >= _get_next_number(outbox, incarnation):
+            if isinstance(first := outbox.shares[0], MassShare) and first.purpose.has_update:
+                self._fastest_upload_s = min(duration_s, self._fastest_upload_s or duration_s)
+            self._writer.write(records.SharesAcknowledged(channel, min(number, outbox.last_number), incarnation))
+            self.durations_s.append(duration_s)
+            attempts.failing_since, attempts.missing_stripes = None, missing_stripes
+        elif missing_stripes <= attempts.missing_stripes:
+            self._postpone(attempts)
+        else:
+            attempts.missing_stripes |= missing_stripes
 
-    def handle_closed(self, connection: Connection) -> None:
-        self._context.counters["exchanges_broken"] += sum(isinstance(key, tuple) for key in connection.waits)
-        for share_id in [key for key, transfer in self._outbound.items() if transfer.connection is connection]:
-            self._abort(share_id)
-        connection.waits.clear()
-        for share_id in [key for key, transfer in self._inbound.items() if transfer.connection is connection]:
-            self.cancel(share_id)
+    def _get_channel(self, receiver: Contact) -> Channel:
+        return self._state.ledger.head.incarnation, receiver.incarnation
 
-    def abort_unawaited(self) -> None:
-        """Free the slots of shares that were settled by a Query, and whose Staged never arrived."""
-        for share_id, transfer in list(self._outbound.items()):
-            if share_id not in transfer.connection.waits:
-                self._abort(share_id)
+    def _get_attempts(self, channel: Channel) -> _Attempts:
+        if (attempts := self._attempts.get(channel)) is None:
+            attempts = self._attempts[channel] = _Attempts(retry_at=self._clock.now)
+        return attempts
 
-    def _create_transfer(self, connection: Connection, is_stripe: bool) -> _Transfer:
-        return _Transfer(connection, is_stripe, self._context.now, self._context.state.receipts.count)
+    def _is_in_flight(self, channel: Channel) -> bool:
+        connection = self._connections.find(self._state.outboxes[channel].receiver.peer_id)
+        return connection is not None and channel in connection.requests
 
-    def _abort(self, share_id: ShareId) -> None:
-        self._outbound.pop(share_id).connection.waits.pop(share_id, None)
-        self._settlement.abort(share_id)
+    def _is_stalled(self, channel: Channel, outbox: Outbox) -> bool:
+        since = self._get_attempts(channel).failing_since
+        if since is None or self._is_in_flight(channel):
+            return False
+        has_failed = outbox.receiver.address is not None and self._connections.has_failed(outbox.receiver, since)
+        return has_failed or self._clock.is_due(since + self._connections.timeout_s)
 
-    def _abort_overtaken(self, staged: _Transfer) -> None:
-        """Abort much older transfers on the same connection. Its other traffic keeps them from timing out."""
-        cutoff = staged.started_at - self._connections.timeout_s
-        for share_id, transfer in list(self._outbound.items()):
-            if transfer.connection is staged.connection and transfer.started_at < cutoff:
-                self._abort(share_id)
+    def _redirect(self, channel: Channel, receiver: Contact) -> None:
+        outbox = self._state.outboxes.get(channel)
+        if outbox is not None and outbox.receiver != receiver and receiver.peer_id != self._state.ledger.peer_id:
+            self._writer.write(records.OutboxRedirected(channel, receiver))
+            self._active[channel] = None
+            self._get_attempts(channel).retry_at = self._clock.now
 
-    def _answer_payload(self, connection: Connection, share_id: ShareId) -> None:
-        context = self._context
-        if (partial := context.state.partial.get(share_id)) is not None:
-            self._connections.ask(connection, RefinementRequest(share_id[1], partial.decoding.request), share_id)
+    def _postpone(self, attempts: _Attempts) -> None:
+        clock = self._clock
+        if attempts.failing_since is None:
+            attempts.failing_since = clock.now
+        age_s = clock.now - attempts.failing_since
+        max_interval_s = max(tuning.MAX_REDELIVERY_ROUNDS * clock.period_s, (age_s - self._departure_timeout_s) / 16)
+        attempts.retry_at = clock.now + min(max(4 * clock.retry_s, age_s / 2), max_interval_s)
+        clock.schedule(attempts.retry_at)
+
+    def _deliver(self, channel: Channel, outbox: Outbox) -> None:
+        connection = self._connections.find(outbox.receiver.peer_id)
+        if connection is not None and channel in connection.requests:
             return
-        self.cancel(share_id)
-        context.effects.must_sync = True
-        self._connections.ask(connection, Staged(share_id[1], context.sequence), share_id)
+        is_local = channel[1] in self._state.ledger.inboxes
+        acknowledger = connection.contact.incarnation if connection else outbox.acknowledger_incarnation
+        number, attempts = _get_next_number(outbox, acknowledger), self._get_attempts(channel)
+        if number > outbox.last_number or not self._clock.is_due(attempts.retry_at):
+            return
+        if connection is None and not is_local:
+            self._connections.connect(outbox.receiver)
+            self._postpone(attempts)
+            return
+        if outbox.archived:
+            self._writer.write(records.OutboxRestored(channel, load_shares(outbox, self._writer.archive.load_blob)))
+        shares = outbox.list_shares_after(number - 1)
+        if connection is None or is_local:
+            self._credit_shares(None, channel, number, tuple(shares))
+            if self._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) >= outbox.last_number:
+                self._writer.write(records.SharesAcknowledged(channel, outbox.last_number, acknowledger))
+            self._postpone(attempts)
+            return
+        sent = tuple(self._prepare_share(share, attempts) for share in shares[:_MAX_DELIVERY_SHARE_COUNT])
+        attempts.sent_number = number + len(sent) - 1
+        self._connections.ask(connection, Delivery(channel, number, sent, self._writer.sequence), channel)
 
-    def _spend(self, transfer: _Transfer, data: Buffer) -> None:
-        byte_count = memoryview(data).nbytes
-        transfer.byte_count += byte_count
-        self.budget.spend(byte_count)
+    def _prepare_share(self, share: Share, attempts: _Attempts) -> Share:
+        """Return the share as it is sent, and count its bytes."""
+        kind, size_bytes = "handover", 0
+        if isinstance(share, WeightShare):
+            stripes = [self._state.stripes[index] for index in sorted(attempts.missing_stripes)]
+            copies = attach_stripes(self._state, share, stripes).copies
+            share = replace(share, copies={stripe.index: copies[stripe.index] for stripe in stripes})
+            size_bytes = sum(map(len, share.copies.values()))
+        elif isinstance(share, PublishShare):
+            kind, size_bytes = "publish", len(share.publish.data)
+        elif isinstance(share, MassShare):
+            kind = {Purpose.GOSSIP: "gossip", Purpose.RETURN: "handover"}.get(share.purpose, "upload")
+            size_bytes = len(share.block.data) if isinstance(share.block, CodedBlock) else share.block.values.nbytes
+        self._counters[f"{kind}_bytes_sent"] += size_bytes
+        self._counters["payload_bytes_sent"] += size_bytes
+        self._counters["shares_sent"] += 1
+        return share
 
-    def _has_room(
-        self, transfers: dict[ShareId, _Transfer], max_progressing_count: int = _MAX_PROGRESSING_COUNT
-    ) -> bool:
-        connections = [transfer.connection for transfer in transfers.values() if not transfer.is_stripe]
-        progressing_count = sum(not self._connections.is_unresponsive(connection) for connection in connections)
-        return len(connections) < _MAX_OPEN_COUNT and progressing_count < max_progressing_count
+    def _credit_shares(
+        self, deliverer: Contact | None, channel: Channel, first_number: int, shares: tuple[Share, ...]
+    ) -> list[int]:
+        """Credit the shares that are next on `channel`. Return the stripes that the first uncredited one lacks."""
+        state = self._state
+        credited_count = state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) - first_number + 1
+        is_direct = deliverer is not None and channel == (deliverer.incarnation, state.ledger.head.incarnation)
+        for share in shares[credited_count:] if credited_count >= 0 else ():
+            if isinstance(share, WeightShare):
+                differing = (each.index for each in state.stripes if state.holding.get_digest(each) != share.digests[each.index])
+                if missing_stripes := [index for index in differing if index not in share.copies]:
+                    return missing_stripes
+            outbox_count = len(state.outboxes)
+            self._handle_share(deliverer, is_direct, share, partial(self._credit, channel, share))
+            if len(state.outboxes) > outbox_count:
+                self._active = dict.fromkeys(state.outboxes) | self._active
+                self._clock.schedule(self._clock.now)
+        return []
+
+    def _credit(self, channel: Channel, share: Share, destination: Location) -> None:
+        state, ledger, writer = self._state, self._state.ledger, self._writer
+        staged = state.staged.get((channel[0], share.number)) if isinstance(share, StagedShare) else None
+        staged_blocks = () if staged is None else writer.load_blocks(staged.blob_name)
+        previous_weight = state.holding.weight
+        writer.write(records.ShareCredited(channel, share, destination, staged_blocks), sync=True)
+        self._counters["shares_received"] += 1
+        # A copy of this disk may credit the same share, so a rollback must give it up.
+        depth = ledger.find_depth(ledger.inboxes[channel[1]].holder_incarnation)
+        if depth is not None and depth < len(ledger.chain) - 1 and not is_empty(share):
+            blob_name = writer.save_blocks(staged_blocks or state.list_share_blocks(share))
+            if blob_name is not None:
+                writer.write(records.MassResumed(ResumedMass(blob_name, state.holding.weight - previous_weight, depth)))
+
+    def _archive(self, channel: Channel, outbox: Outbox) -> None:
+        shares = detach_shares(self._state, outbox, self._writer.archive.load_blob)
+        blob_name = self._writer.save_blob("outbox", SHARES_SERIALIZER.encode(shares))
+        archived = ArchivedShares(blob_name, len(shares), outbox.count_open_shares())
+        self._writer.write(records.OutboxArchived(channel, archived))
+
+
+def _get_next_number(outbox: Outbox, receiver_incarnation: int) -> int:
+    """Return the number of the first share that this incarnation has not acknowledged."""
+    has_acknowledged = outbox.acknowledger_incarnation == receiver_incarnation
+    return max(outbox.first_number, outbox.acknowledged_number + 1 if has_acknowledged else 0)

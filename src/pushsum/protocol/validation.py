@@ -4,62 +4,90 @@ The serializer guarantees only types and finite floats. A value beyond these lim
 stop the peer, or be saved and stop it again at every start. The codecs validate their own payloads.
 """
 
-import numpy as np
+from collections.abc import Iterable
 
-from pushsum.arrays import Array
 from pushsum.errors import ProtocolError
+from pushsum.groups.configuration import GroupConfiguration, Member
+from pushsum.ledger.shares import PublishShare, Share, WeightShare, get_weight
+from pushsum.ledger.weights import MAX_UNITS, to_float
 from pushsum.protocol import messages
-from pushsum.protocol.weights import MAX_UNITS, to_float
 
 _MAX_WEIGHT = to_float(MAX_UNITS)
+# Sums over a group must stay below MAX_UNITS.
+_MAX_MEMBER_UNITS = MAX_UNITS >> 20
 # 30,000 years, at which a float64 clock still resolves a millisecond.
-_MAX_CLOCK_S = 1e12
-_MAX_EPOCH = 2**63
+_MAX_TIME_S = 1e12
 
 
-def check_message(message: messages.Message) -> None:
+def check_message(message: messages.Message, stripe_count: int) -> None:
     """Raise ProtocolError if a field of `message` is out of range."""
-    if (profile := getattr(message, "profile", None)) is not None:
-        _check_profile(profile)
-    if (sketch := getattr(message, "sketch", None)) is not None:
-        _check_float32("sketch", sketch)
+    for name in ("swarm_time", "busy_until", "mixed_at"):
+        _check_time(name, getattr(message, name, None))
+    if (stripe_index := getattr(message, "stripe_index", None)) is not None:
+        _check_stripes([stripe_index], stripe_count)
     match message:
-        case messages.Payload():
-            _check_range("a share's weight", message.weight, 0, MAX_UNITS)
-            _check_time("mixed_at", message.mixed_at)
-        case messages.Withdraw(agreed_mixed_at=float(mixed_at)):
-            _check_time("agreed_mixed_at", mixed_at)
+        case messages.Delivery():
+            _check_range("first_number", message.first_number, 1, 2**63)
+            for share in message.shares:
+                check_share(share, stripe_count)
+        case messages.Acknowledgment():
+            _check_stripes(message.missing_stripes, stripe_count)
+        case messages.OwnerReport():
+            _check_stripes((status.stripe_index for status in message.stripes), stripe_count)
+            _check_range("swarm_weight", message.swarm_weight, 0, _MAX_WEIGHT)
+            _check_range("swarm_size", message.swarm_size, 1, 2**63)
+            for status in message.stripes:
+                _check_time("mixed_at", status.mixed_at)
+        case messages.MemberReport():
+            _check_member(message.member)
+        case messages.CoordinatorReport(configuration=GroupConfiguration() as configuration):
+            _check_configuration(configuration, stripe_count)
+        case messages.Shuffle():
+            _check_stripes([*message.owned_stripes, *(index for index, _ in message.owners)], stripe_count)
+        case messages.SyncRequest():
+            _check_stripes(message.samples, stripe_count)
+        case messages.GossipOffer():
+            _check_range("exchange_id", message.exchange_id, 0, 2**63)
+        case messages.GossipMean():
+            _check_range("weight", message.weight, 0, _MAX_WEIGHT)
         case messages.Hello():
             _check_range("joined_weight", message.joined_weight, 0, MAX_UNITS)
-        case messages.Deposit():
-            for weight in (*message.joins.values(), *(sighting.joined_weight for sighting in message.sightings)):
-                _check_range("joined_weight", weight, 0, MAX_UNITS)
-        case messages.GroupJoin():
-            _check_range("epoch", message.epoch, 0, _MAX_EPOCH)
-        case messages.StripeUpload():
-            _check_range("an upload's weight", message.weight, 1, MAX_UNITS)
-        case messages.EstimateReply() if message.values is not None:
-            _check_float32("an estimate", message.values)
 
 
-def _check_profile(profile: messages.Profile) -> None:
-    _check_range("weight", profile.weight, 0, _MAX_WEIGHT)
-    _check_time("clock", profile.clock)
-    _check_time("mixed_at", profile.mixed_at)
-    if profile.pace is not None and profile.pace < 1:
-        raise ProtocolError(f"pace must be at least 1, got {profile.pace}")
+def check_share(share: Share, stripe_count: int) -> None:
+    _check_range("a share's weight", get_weight(share), 0, _MAX_MEMBER_UNITS)
+    if isinstance(share, PublishShare):
+        _check_stripes([share.publish.stripe_index], stripe_count)
+        _check_range("counted_weight", share.counted_weight, -_MAX_MEMBER_UNITS, _MAX_MEMBER_UNITS)
+    elif isinstance(share, WeightShare):
+        _check_range("the number of digests", len(share.digests), stripe_count, stripe_count)
 
 
-def _check_time(name: str, time_s: float) -> None:
-    # Rounding can put a new swarm's clock just below zero.
-    _check_range(name, time_s, -_MAX_CLOCK_S, _MAX_CLOCK_S)
+def _check_configuration(configuration: GroupConfiguration, stripe_count: int) -> None:
+    for member in configuration.members:
+        _check_member(member)
+    member_ids = configuration.by_peer_id.keys()
+    is_complete = len(configuration.owner_ids) == stripe_count and configuration.stripes_by_owner.keys() <= member_ids
+    if not is_complete or len(member_ids) < len(configuration.members):
+        raise ProtocolError("a group configuration needs distinct members, and one of them as each stripe's owner")
+
+
+def _check_member(member: Member) -> None:
+    _check_range("joined_weight", member.joined_weight, 0, _MAX_MEMBER_UNITS)
+    for weight in (member.weight, member.target_weight):
+        _check_range("a member's weight", weight, -_MAX_MEMBER_UNITS, _MAX_MEMBER_UNITS)
+
+
+def _check_stripes(indexes: Iterable[int], stripe_count: int) -> None:
+    for index in indexes:
+        _check_range("stripe_index", index, 0, stripe_count - 1)
+
+
+def _check_time(name: str, time_s: float | None) -> None:
+    if time_s is not None:
+        _check_range(name, time_s, -_MAX_TIME_S, _MAX_TIME_S)
 
 
 def _check_range(name: str, value: float, minimum: float, maximum: float) -> None:
     if not minimum <= value <= maximum:
         raise ProtocolError(f"{name} must be from {minimum:g} to {maximum:g}, got {value!r:.40}")
-
-
-def _check_float32(name: str, values: Array) -> None:
-    if values.dtype != np.float32:
-        raise ProtocolError(f"{name} must be float32, got {values.dtype}")

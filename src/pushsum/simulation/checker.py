@@ -16,8 +16,8 @@ import xxhash
 
 from pushsum.arrays import Array, Float64Array
 from pushsum.protocol import records
-from pushsum.protocol.shares import ShareId
-from pushsum.protocol.state import STATE_SERIALIZER, PeerState
+from pushsum.ledger.shares import ShareId
+from pushsum.ledger.state import STATE_SERIALIZER, PeerState
 from pushsum.results import Receipt
 
 MASS_TOLERANCE = 1e-12

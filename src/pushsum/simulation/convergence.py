@@ -13,7 +13,7 @@ import numpy as np
 
 from pushsum.arrays import Array
 from pushsum.errors import InvalidInputError
-from pushsum.protocol.state import STATE_SERIALIZER, create_state
+from pushsum.ledger.state import STATE_SERIALIZER, create_state
 from pushsum.settings import SwarmSettings
 from pushsum.simulation.network import Host, LinkModel, Network
 from pushsum.simulation.node import MemoryPersistence, Node, NodeConfig, World, get_address

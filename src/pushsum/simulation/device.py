@@ -11,7 +11,7 @@ from pushsum.arrays import Array
 from pushsum.errors import CorruptDataError, PeerStateError, StaleUpdateError, StorageError
 from pushsum.protocol.effects import Effects
 from pushsum.protocol.messages import Message
-from pushsum.protocol.state import PeerState
+from pushsum.ledger.state import PeerState
 from pushsum.results import Receipt
 from pushsum.simulation.checker import Checker, History
 from pushsum.simulation.disk import SimulatedDisk

@@ -4,8 +4,8 @@ import itertools
 
 import numpy as np
 
-from pushsum.protocol.audit import LedgerReport, build_ledger_report, compute_audit
-from pushsum.protocol.shares import ShareId
+from pushsum.ledger.audit import LedgerReport, build_ledger_report, compute_audit
+from pushsum.ledger.shares import ShareId
 from pushsum.simulation.checker import MASS_TOLERANCE, Amount, History, require
 from pushsum.simulation.swarm import Swarm
 

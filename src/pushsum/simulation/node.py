@@ -12,7 +12,7 @@ from pushsum.errors import PeerStateError
 from pushsum.protocol.core import PeerCore
 from pushsum.protocol.effects import Archive, Effects
 from pushsum.protocol.messages import Message
-from pushsum.protocol.state import PeerState
+from pushsum.ledger.state import PeerState
 from pushsum.settings import SwarmSettings
 from pushsum.simulation.network import Host, Network, Socket
 from pushsum.simulation.scheduler import Scheduler

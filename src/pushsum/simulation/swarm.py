@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from pushsum.arrays import Array
-from pushsum.protocol.state import create_state
+from pushsum.ledger.state import create_state
 from pushsum.settings import SwarmSettings
 from pushsum.simulation.checker import Checker, History, Member, Version
 from pushsum.simulation.device import CRASH_KINDS, CheckedNode, Device, DeviceOptions

@@ -12,9 +12,9 @@ from typing import TypeVar
 from pushsum.arrays import Buffer
 from pushsum.errors import CorruptDataError, StorageError
 from pushsum.protocol.effects import Effects
-from pushsum.protocol.records import Record
-from pushsum.protocol.state import STATE_SERIALIZER, PeerState
-from pushsum.protocol.transitions import apply_record, estimate_replay_cost
+from pushsum.ledger.records import Record
+from pushsum.ledger.state import STATE_SERIALIZER, PeerState
+from pushsum.ledger.transitions import apply_record, estimate_replay_cost
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.storage.files import FileSystem, OpenMode
 from pushsum.storage.frames import Frame, FrameFile

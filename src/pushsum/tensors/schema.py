@@ -42,6 +42,7 @@ DTYPE_CODES = {
     "uint64": "U64",
     "bool": "BOOL",
 }
+_FLOAT32_SUBSETS = ("float16", "bfloat16", "float32", "int8", "int16", "uint8", "uint16", "bool")
 _BFLOAT16_MAX = float.fromhex("0x1.fep127")
 _MAX_LISTED_NAME_COUNT = 5
 
@@ -95,6 +96,12 @@ class TensorSchema:
     def bounds(self) -> Bounds:
         """Strictly increasing offsets of the non-empty tensors in the flat vector."""
         return tuple(dict.fromkeys(self._offsets))
+
+    @cached_property
+    def estimate_dtype(self) -> np.dtype[Any]:
+        """float32 if that holds every tensor exactly, and otherwise float64."""
+        is_narrow = all(spec.dtype in _FLOAT32_SUBSETS for spec in self.specs if spec.size)
+        return np.dtype(np.float32 if is_narrow else np.float64)
 
     @cached_property
     def fingerprint(self) -> str:
@@ -154,9 +161,9 @@ class TensorSchema:
         expected_shapes = {spec.name: spec.shape for spec in self.specs}
         problems = []
         if missing_names := expected_shapes.keys() - shapes.keys():
-            problems.append(f"missing tensors {_format_names(missing_names)}")
+            problems.append(f"missing tensors {format_names(missing_names)}")
         if unexpected_names := shapes.keys() - expected_shapes.keys():
-            problems.append(f"unexpected tensors {_format_names(unexpected_names)}")
+            problems.append(f"unexpected tensors {format_names(unexpected_names)}")
         if problems:
             return "; ".join(problems)
         for name, expected_shape in expected_shapes.items():
@@ -235,7 +242,7 @@ def _get_finite_range(dtype_name: str) -> tuple[float, float]:
     return float(limits.min), maximum if maximum <= limits.max else math.nextafter(maximum, 0)
 
 
-def _format_names(names: Iterable[str]) -> str:
+def format_names(names: Iterable[str]) -> str:
     sorted_names = sorted(names)
     listed = ", ".join(repr(name) for name in sorted_names[:_MAX_LISTED_NAME_COUNT])
     omitted_count = len(sorted_names) - _MAX_LISTED_NAME_COUNT

@@ -4,11 +4,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from pushsum.arrays import Array, Float64Array
-from pushsum.tensors import mass
+from pushsum.arrays import Array
 
 _BLOCK_SIZE = 32
-_CHUNK_BLOCK_COUNT = 1024
 # Above this fraction of non-zero blocks, omitting the rest is not worth a copy.
 _MAX_SPARSE_DENSITY = 0.9
 
@@ -28,18 +26,22 @@ class SparseVector:
             return cls(b"", dense)
         return cls(np.packbits(is_kept).tobytes(), np.concatenate([blocks[is_kept].ravel(), tail]))
 
-    def add_to(self, target: Float64Array, scale: float) -> None:
-        """target += scale * self, bit-exactly."""
+    def expand_range(self, start: int, stop: int, size: int) -> Array | None:
+        """Return the values in [start, stop) of the vector of `size` values, or None if all were omitted."""
         if not self.block_mask:
-            mass.add_scaled(target, self.values, scale)
-            return
-        target_blocks, target_tail = _split_blocks(target)
+            return self.values[start:stop]
         blocks, tail = _split_blocks(self.values)
-        indexes = np.flatnonzero(np.unpackbits(np.frombuffer(self.block_mask, np.uint8)))
-        for start in range(0, len(indexes), _CHUNK_BLOCK_COUNT):
-            chunk = slice(start, start + _CHUNK_BLOCK_COUNT)
-            target_blocks[indexes[chunk]] += blocks[chunk].astype(np.float64) * scale
-        mass.add_scaled(target_tail, tail, scale)
+        first, last = start // _BLOCK_SIZE, -(-stop // _BLOCK_SIZE)
+        is_kept = np.unpackbits(np.frombuffer(self.block_mask, np.uint8), count=last)
+        indexes, offset = np.flatnonzero(is_kept[first:]), np.count_nonzero(is_kept[:first])
+        has_tail = last > size // _BLOCK_SIZE
+        if not len(indexes) and not has_tail:
+            return None
+        dense = np.zeros((last - first, _BLOCK_SIZE), self.values.dtype)
+        dense[indexes] = blocks[offset : offset + len(indexes)]
+        if has_tail:
+            dense[-1, : len(tail)] = tail
+        return dense.ravel()[start - first * _BLOCK_SIZE : stop - first * _BLOCK_SIZE]
 
 
 def _split_blocks(vector: Array) -> tuple[Array, Array]:

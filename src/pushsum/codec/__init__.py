@@ -1,0 +1,1 @@
+"""Coding of vectors: quantization, packing, sketches and the lattice code. No I/O."""

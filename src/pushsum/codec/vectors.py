@@ -1,0 +1,210 @@
+"""The format of every coded vector: one segment for each tensor, each with a coding of its own.
+
+The log holds coded vectors, so `decode_vector` must be bit-exact on every machine. It uses only integer and
+element-wise IEEE operations. See docs/share-codec.md.
+"""
+
+import enum
+import math
+import struct
+import zlib
+from functools import cache
+from itertools import pairwise
+
+import numpy as np
+
+from pushsum.arrays import Array, Bounds, Buffer, Float64Array
+from pushsum.codec.grid import MAX_FRAME_SIZE, split_frames
+from pushsum.codec.integers import MAX_INTEGER, decode_integers, encode_integers
+from pushsum.codec.packing import Reader, compress_bytes, pack_digits, unpack_digits
+from pushsum.codec.random_bits import generate_random_words
+from pushsum.errors import ProtocolError
+from pushsum.tensors.arithmetic import compute_max_magnitude, round_to_float32
+
+# Values of a step that select another coding than rounding.
+STEP_OMITTED, STEP_EXACT, STEP_FLOAT32 = math.inf, 0.0, -1.0
+# No honest value comes near this, and sums of the squares of such values cannot overflow.
+MAX_MAGNITUDE = 1e100
+_CODING, _STEP, _MODULUS = struct.Struct("<B"), struct.Struct("<d"), struct.Struct("<H")
+_DITHER_OFFSET_COUNT = 1 << 16
+_SAMPLE_COUNT = 256
+_MIN_SEGMENT_SAMPLE_COUNT = 16
+# The largest of a million normal differences is about twice the largest of the samples.
+_SAMPLE_MARGIN = 2.5
+# With a larger modulus, a failed guess would waste more than a correct one saves.
+_MAX_MODULUS = 128
+
+
+class _Coding(enum.IntEnum):
+    ZEROS = 0
+    INTEGERS = 1
+    RESIDUES = 2
+    FLOAT32 = 3
+    FLOAT64 = 4
+    FLOAT32_PLANES = 5
+    FLOAT64_PLANES = 6
+
+
+def encode_rounded(values: Float64Array, bounds: Bounds, steps: Float64Array, dither_seed: int | None = None) -> bytes:
+    """Round each segment to multiples of its step. Return b"" if every value rounds to zero.
+
+    With a `dither_seed`, rounding is unbiased and independent between seeds. The same seed and step round a remainder
+    to zero, so only values that have changed since cost any bits.
+    """
+    parts: list[bytes] = []
+    for (start, end), step in zip(pairwise(bounds), steps.tolist(), strict=True):
+        segment = values[start:end]
+        if step == STEP_OMITTED:
+            parts.append(_CODING.pack(_Coding.ZEROS))
+        elif step == STEP_EXACT:
+            parts += [_CODING.pack(_Coding.FLOAT64), segment.tobytes()]
+        elif step == STEP_FLOAT32:
+            # Mass can exceed the range of float32.
+            scale = math.ldexp(1.0, math.frexp(compute_max_magnitude(segment))[1])
+            parts += [_CODING.pack(_Coding.FLOAT32), _STEP.pack(scale), round_to_float32(segment / scale).tobytes()]
+        else:
+            parts += _encode_indexes(_round_segment(segment, step, dither_seed), step)
+    return b"".join(parts) if len(parts) > len(steps) else b""
+
+
+def encode_exact(values: Array, bounds: Bounds, reference_samples: Array | None = None) -> bytes:
+    """Encode `values` without loss. A segment on a power-of-two grid costs only the bits of its integers.
+
+    Given `take_samples` of a nearby reference, it may cost only their low bits. The receiver then decodes against that
+    reference, and must verify the result.
+    """
+    parts: list[bytes] = []
+    stride = _get_sample_stride(len(values))
+    differences = np.zeros(0) if reference_samples is None else np.abs(take_samples(values) - reference_samples)
+    for start, end in pairwise(bounds):
+        on_grid = _find_grid(values[start:end])
+        if on_grid is None:
+            parts += _encode_planes(values[start:end])
+            continue
+        indexes, step = on_grid
+        sampled = differences[-(-start // stride) : -(-end // stride)]
+        is_sampled = len(sampled) >= _MIN_SEGMENT_SAMPLE_COUNT
+        modulus = 2 * _SAMPLE_MARGIN * float(sampled.max()) / step + 3 if is_sampled else math.inf
+        if modulus <= _MAX_MODULUS:
+            radix = int(modulus)
+            parts += [_CODING.pack(_Coding.RESIDUES), _STEP.pack(step), _MODULUS.pack(radix)]
+            parts.append(pack_digits(indexes % radix, radix))
+        else:
+            parts += _encode_indexes(indexes, step)
+    return b"".join(parts)
+
+
+def take_samples(values: Array) -> Array:
+    return values[:: _get_sample_stride(len(values))].copy()
+
+
+def decode_vector(data: Buffer, bounds: Bounds, reference: Array | None = None) -> Float64Array:
+    """Return the finite values in `data`, or raise ProtocolError."""
+    reader, values = Reader(data), np.empty(bounds[-1])
+    for start, end in pairwise(bounds):
+        segment = values[start:end]
+        (coding,) = reader.read_struct(_CODING)
+        if coding == _Coding.ZEROS:
+            segment[:] = 0
+        elif coding == _Coding.INTEGERS:
+            step = _read_step(reader)
+            for low, high in split_frames(len(segment)):
+                np.multiply(decode_integers(reader, high - low), step, out=segment[low:high])
+        elif coding == _Coding.RESIDUES and reference is not None:
+            _decode_residues(reader, reference[start:end], segment)
+        else:
+            _decode_floats(reader, coding, segment)
+    reader.check_exhausted()
+    return values
+
+
+def check_magnitude(values: Array) -> None:
+    if not compute_max_magnitude(values) <= MAX_MAGNITUDE:
+        raise ProtocolError(f"values are not finite or exceed {MAX_MAGNITUDE:g}")
+
+
+def _round_segment(segment: Float64Array, step: float, dither_seed: int | None) -> Array:
+    indexes = np.empty(len(segment), np.int32)
+    for low, high in split_frames(len(segment)):
+        coordinates = segment[low:high] * (1 / step)
+        if dither_seed is not None:
+            offset = dither_seed % _DITHER_OFFSET_COUNT
+            coordinates += _generate_dither((high - low).bit_length())[offset : offset + high - low]
+        # What is clipped stays with the sender, like any remainder.
+        np.rint(coordinates, out=coordinates).clip(-MAX_INTEGER, MAX_INTEGER, out=coordinates)
+        indexes[low:high] = coordinates
+    return indexes
+
+
+def _encode_indexes(indexes: Array, step: float) -> list[bytes]:
+    if not indexes.any():
+        return [_CODING.pack(_Coding.ZEROS)]
+    frames = [part for low, high in split_frames(len(indexes)) for part in encode_integers(indexes[low:high])]
+    return [_CODING.pack(_Coding.INTEGERS), _STEP.pack(step), *frames]
+
+
+def _find_grid(segment: Array) -> tuple[Array, float] | None:
+    """Return the integers and the largest power of two whose product is `segment`, if the integers are small."""
+    step = math.ldexp(1.0, max(math.frexp(compute_max_magnitude(segment))[1], -900)) / MAX_INTEGER
+    coordinates = np.multiply(segment, 1 / step, dtype=np.float64)
+    indexes = coordinates.astype(np.int32)
+    if not np.array_equal(indexes * step, segment):
+        return None
+    used_bits = int(np.bitwise_or.reduce(indexes)) or 1
+    shift = (used_bits & -used_bits).bit_length() - 1
+    return indexes >> shift, math.ldexp(step, shift)
+
+
+def _encode_planes(segment: Array) -> list[bytes]:
+    """Compress each byte of the values apart, so that the zero bytes of a narrower dtype cost nothing."""
+    narrowed = round_to_float32(segment)
+    coding = _Coding.FLOAT64_PLANES
+    if np.array_equal(narrowed, segment):
+        segment, coding = narrowed, _Coding.FLOAT32_PLANES
+    planes = segment.view(np.uint8).reshape(len(segment), -1).T
+    return [_CODING.pack(coding), *(compress_bytes(plane, zlib.Z_RLE) for plane in planes)]
+
+
+def _decode_residues(reader: Reader, reference: Array, segment: Float64Array) -> None:
+    step, (modulus,) = _read_step(reader), reader.read_struct(_MODULUS)
+    if not 1 < modulus <= _MAX_MODULUS:
+        raise ProtocolError(f"expected a modulus from 2 to {_MAX_MODULUS}, got {modulus}")
+    limit = MAX_INTEGER * step
+    lowest = np.rint(reference.astype(np.float64).clip(-limit, limit) / step).astype(np.int64) - modulus // 2
+    np.multiply(lowest + (unpack_digits(reader, len(segment), modulus) - lowest) % modulus, step, out=segment)
+
+
+def _decode_floats(reader: Reader, coding: int, segment: Float64Array) -> None:
+    # Casting a signaling NaN warns; the check below reports it.
+    with np.errstate(invalid="ignore"):
+        if coding == _Coding.FLOAT64:
+            segment[:] = reader.read_array("<f8", len(segment))
+        elif coding == _Coding.FLOAT32:
+            scale = _read_step(reader)
+            np.multiply(reader.read_array("<f4", len(segment)), scale, out=segment, dtype=np.float64)
+        elif coding in (_Coding.FLOAT32_PLANES, _Coding.FLOAT64_PLANES):
+            width = 4 if coding == _Coding.FLOAT32_PLANES else 8
+            planes = np.stack([reader.read_compressed(len(segment)) for _ in range(width)], axis=1)
+            segment[:] = planes.view(f"<f{width}").ravel()
+        else:
+            raise ProtocolError(f"unexpected segment coding {coding}")
+    check_magnitude(segment)
+
+
+def _read_step(reader: Reader) -> float:
+    step: float = reader.read_struct(_STEP)[0]
+    if not 1e-300 <= step <= MAX_MAGNITUDE / 2**31:
+        raise ProtocolError(f"step {step} is out of range")
+    return step
+
+
+def _get_sample_stride(size: int) -> int:
+    # An odd stride does not lock onto the columns of a matrix whose width is a power of two.
+    return size // _SAMPLE_COUNT | 1
+
+
+@cache
+def _generate_dither(size_bit_count: int) -> Array:
+    """Return values in (-0.5, 0.5). Windows into one table are enough, since only peers must be independent."""
+    words = generate_random_words("dither", min(1 << size_bit_count, MAX_FRAME_SIZE) + _DITHER_OFFSET_COUNT)
+    return ((words + 0.5) / 65536 - 0.5).astype(np.float32)

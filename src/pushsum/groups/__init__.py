@@ -1,0 +1,1 @@
+"""Mixing in persistent groups: configuration, upload, gossip and publish. No I/O."""

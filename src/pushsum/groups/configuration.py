@@ -1,0 +1,197 @@
+"""A group's members and owners, and the rules that a coordinator applies to them.
+
+A configuration is soft state. If members disagree about it, mixing slows and nothing else happens.
+"""
+
+import enum
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+from pushsum.ledger.shares import Contact
+from pushsum.protocol import tuning
+
+
+class Capability(enum.IntEnum):
+    """Only the members with a group's highest capability coordinate it and own its stripes."""
+
+    UNREACHABLE = 0
+    LEAVING = 1
+    SLOW = 2
+    FAST = 3
+
+
+@dataclass(frozen=True, slots=True)
+class Member:
+    contact: Contact
+    weight: int
+    # Zero once the member is ready to hand its weight over.
+    joined_weight: int
+    capability: Capability
+    # Whether it has installed the group's estimate, and whether it has then uploaded how its own differed.
+    is_synced: bool
+    is_merged: bool
+    is_training: bool
+    # What the member should hold. It sends any excess to the coordinator.
+    target_weight: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class GroupSummary:
+    group_id: int
+    coordinator: Contact
+    size: int
+    capability: Capability
+    is_current: bool
+    weight: int
+    joined_weight: int
+
+    @property
+    def rank(self) -> tuple[int, ...]:
+        """Of two groups that merge, the higher keeps its estimate."""
+        return self.capability > Capability.UNREACHABLE, self.is_current, self.size, self.capability, self.group_id
+
+
+@dataclass(frozen=True)
+class GroupConfiguration:
+    # Random, and new for each coordinator.
+    group_id: int
+    version: int
+    # The coordinator comes first.
+    members: tuple[Member, ...]
+    # A peer id for each stripe.
+    owner_ids: tuple[int, ...]
+    is_current: bool
+
+    @property
+    def coordinator(self) -> Contact:
+        return self.members[0].contact
+
+    @cached_property
+    def by_peer_id(self) -> dict[int, Member]:
+        return {member.contact.peer_id: member for member in self.members}
+
+    @cached_property
+    def stripes_by_owner(self) -> dict[int, list[int]]:
+        stripes: dict[int, list[int]] = {}
+        for index, owner_id in enumerate(self.owner_ids):
+            stripes.setdefault(owner_id, []).append(index)
+        return stripes
+
+    @cached_property
+    def weight(self) -> int:
+        return sum(member.weight for member in self.members)
+
+    @cached_property
+    def joined_weight(self) -> int:
+        return sum(member.joined_weight for member in self.members)
+
+    @cached_property
+    def training_weight(self) -> int:
+        return sum(member.joined_weight for member in self.members if member.is_training)
+
+    @cached_property
+    def is_mixed(self) -> bool:
+        """Whether the group's mean reflects most of its weight, and more than one peer."""
+        merged = [member.weight for member in self.members if member.is_merged]
+        return len(merged) > 1 and 0 < self.weight < 2 * sum(merged)
+
+    @cached_property
+    def is_starved(self) -> bool:
+        return not all(self.can_take_updates(member) for member in self.members)
+
+    @cached_property
+    def summary(self) -> GroupSummary:
+        capability = max(member.capability for member in self.members)
+        return GroupSummary(
+            self.group_id, self.coordinator, len(self.members), capability, self.is_current, self.weight, self.joined_weight
+        )
+
+    @cached_property
+    def essentials(self) -> object:
+        """What members act on. A change of anything else is not worth a broadcast."""
+        members = [(each.contact, each.weight, each.joined_weight, each.target_weight, each.capability) for each in self.members]
+        return self.group_id, members, self.owner_ids, self.is_current, self.is_mixed, self.training_weight
+
+    def can_take_updates(self, member: Member) -> bool:
+        """Return whether the group has enough weight not to magnify the member's updates."""
+        is_covered = member.weight >= member.joined_weight or 2 * self.weight >= self.joined_weight
+        return is_covered and self.weight >= max(1, member.joined_weight)
+
+    def should_merge_into(self, other: GroupSummary, max_size: int) -> bool:
+        own, min_size = self.summary, get_min_size(max_size)
+        if other.coordinator.address is None or other.coordinator.peer_id in self.by_peer_id:
+            return False
+        if min(own.size, other.size) < min_size and own.rank < other.rank:
+            return True
+        if other.size < min_size:
+            return False
+        has_spare_weight = other.weight > other.joined_weight > 0 or own.weight <= 0 < other.weight
+        is_as_current = other.is_current >= own.is_current or own.capability <= Capability.LEAVING
+        is_more_capable = (other.capability > own.capability and is_as_current) or other.joined_weight > own.joined_weight == 0
+        return is_more_capable or (self.is_starved and has_spare_weight)
+
+
+def get_min_size(max_size: int) -> int:
+    return (max_size + 1) // 2
+
+
+def list_eligible(members: Sequence[Member]) -> list[Member]:
+    """Return the members that may own stripes. One that has not synced would force its own estimate on the rest."""
+    synced = [member for member in members if member.is_synced and member.capability] or [members[0]]
+    best = max(member.capability for member in synced)
+    return [member for member in synced if member.capability == best]
+
+
+def assign_owners(members: Sequence[Member], previous_ids: Sequence[int | None]) -> tuple[int, ...]:
+    """Spread the stripes evenly over the eligible members, and move as few as possible."""
+    loads = Counter({member.contact.peer_id: 0 for member in list_eligible(members)})
+    base_load, extra_count = divmod(len(previous_ids), len(loads))
+    owner_ids: dict[int, int] = {}
+    for index, owner_id in enumerate(previous_ids):
+        if owner_id is not None and owner_id in loads and loads[owner_id] < base_load + (extra_count > 0):
+            extra_count -= loads[owner_id] == base_load
+            loads[owner_id] += 1
+            owner_ids[index] = owner_id
+    for index in range(len(previous_ids)):
+        if index not in owner_ids:
+            owner_ids[index] = min(reversed(loads), key=loads.__getitem__)
+            loads[owner_ids[index]] += 1
+    return tuple(owner_ids[index] for index in range(len(previous_ids)))
+
+
+def assign_target_weights(members: Sequence[Member]) -> tuple[Member, ...]:
+    """Leave weight where it joined. Only a surplus moves: first to members that lack their own, then evenly."""
+    weights, joined = [member.weight for member in members], [member.joined_weight for member in members]
+    total, kept = sum(weights), [min(max(weight, 0), limit) for weight, limit in zip(weights, joined, strict=True)]
+    if total < 0 or not any(joined):
+        targets = weights
+    elif total >= sum(joined):
+        targets = _divide(total, joined)
+        if kept == joined and all(w <= tuning.MAX_WEIGHT_RATIO * t for w, t in zip(weights, targets, strict=True)):
+            targets = weights
+    elif total >= sum(kept):
+        additions = _divide(total - sum(kept), [limit - weight for weight, limit in zip(kept, joined, strict=True)])
+        targets = [weight + addition for weight, addition in zip(kept, additions, strict=True)]
+    else:
+        targets = _divide(total, kept)
+    return tuple(replace(member, target_weight=target) for member, target in zip(members, targets, strict=True))
+
+
+def split_members(members: Sequence[Member]) -> tuple[list[Member], list[Member]] | None:
+    """Return two halves with similar owners and weight, each led by its coordinator, if both can have an owner."""
+    coordinator, *others = members
+    eligible_ids = {member.contact.peer_id for member in list_eligible(members)}
+    if len(eligible_ids) < 2 or coordinator.contact.peer_id not in eligible_ids:
+        return None
+    others.sort(key=lambda each: (each.contact.peer_id in eligible_ids, each.capability, each.weight), reverse=True)
+    return [coordinator, *others[1::2]], others[::2]
+
+
+def _divide(total: int, proportions: list[int]) -> list[int]:
+    """Split `total` exactly. The largest part takes the rounding."""
+    divisor = sum(proportions)
+    parts = [total * proportion // divisor for proportion in proportions]
+    parts[proportions.index(max(proportions))] += total - sum(parts)
+    return parts

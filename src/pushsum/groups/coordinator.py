@@ -1,0 +1,179 @@
+"""The coordinator's side of a group: it tracks the members, assigns the stripes, splits the group and moves weight.
+
+All weight in a group moves through the coordinator. It therefore knows every member's weight at one instant, and an
+owner never counts weight twice or not at all while it moves.
+"""
+
+import random
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+from pushsum.groups.census import GROUP_ID_BIT_COUNT
+from pushsum.groups.configuration import (
+    Capability,
+    GroupConfiguration,
+    Member,
+    assign_owners,
+    assign_target_weights,
+    list_eligible,
+    split_members,
+)
+from pushsum.groups.weight_sender import WeightSender
+from pushsum.protocol import tuning
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connection, Connections
+from pushsum.protocol.messages import CoordinatorReport, MemberReport
+from pushsum.protocol.writer import StateWriter
+
+
+@dataclass(slots=True)
+class _Entry:
+    # Its weight leaves out the shares between the member and the coordinator.
+    member: Member
+    reported_at: float
+    estimate_digest: int | None = None
+
+
+class Coordinator:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        weight_sender: WeightSender,
+        rng: random.Random,
+        max_size: int,
+        others: Sequence[Member],
+        owner_ids: Sequence[int | None],
+    ) -> None:
+        self._writer = writer
+        self._clock = clock
+        self._connections = connections
+        self._weight_sender = weight_sender
+        self._rng = rng
+        self._max_size = max_size
+        self._group_id = rng.getrandbits(GROUP_ID_BIT_COUNT)
+        self._entries = {each.contact.peer_id: _Entry(self._add_outflow(each, -1), clock.now) for each in others}
+        self._owner_ids = list(owner_ids)
+        self._configuration: GroupConfiguration | None = None
+        self._own: tuple[Member, bool] | None = None
+        self._is_changed = True
+        self._rebuild_at = self._check_at = clock.now
+        self._rotate_at = clock.now + tuning.ROTATION_ROUNDS * clock.period_s
+        self._demoted_until: dict[int, float] = {}
+
+    def handle_report(self, connection: Connection, report: MemberReport) -> None:
+        clock, member = self._clock, replace(report.member, contact=connection.contact, target_weight=0)
+        previous, configuration = self._entries.get(member.contact.peer_id), self._configuration
+        if report.group_id == self._group_id:
+            until = clock.now + tuning.DEMOTION_ROUNDS * clock.period_s
+            self._demoted_until.update((each, until) for each in report.unreachable_owner_ids if each in self._entries)
+        else:
+            # Its flags are about the estimate of another group.
+            is_known = previous is not None and previous.member.contact == member.contact and previous.member.is_synced
+            member = replace(member, is_synced=is_known and member.is_synced, is_merged=is_known and member.is_merged)
+        self._is_changed |= previous is None or previous.member != member or bool(report.unreachable_owner_ids)
+        self._entries[member.contact.peer_id] = _Entry(member, clock.now, report.estimate_digest)
+        if configuration is not None and (report.group_id, report.version) == (self._group_id, configuration.version):
+            configuration = None
+        self._send_report([member], configuration if previous is not None else None)
+
+    def remove_member(self, peer_id: int) -> None:
+        self._is_changed |= self._entries.pop(peer_id, None) is not None
+        self._demoted_until.pop(peer_id, None)
+
+    def advance(self, own: Member) -> GroupConfiguration:
+        """Return the configuration, which may name another coordinator."""
+        clock = self._clock
+        if self._entries and clock.is_due(self._check_at):
+            self._remove_silent_members()
+        is_current = clock.is_recent(clock.mixed_at)
+        self._is_changed |= self._own != (own, is_current) or clock.now >= self._rotate_at
+        self._own = own, is_current
+        if self._configuration is None or (self._is_changed and clock.is_due(self._rebuild_at)):
+            self._is_changed = False
+            self._configuration = self._rebuild(own, is_current)
+        if not self._is_changed and own.weight > self._configuration.by_peer_id[own.contact.peer_id].target_weight:
+            self._give_weight(own, self._configuration)
+        return self._configuration
+
+    def _remove_silent_members(self) -> None:
+        clock, timeout_s = self._clock, self._connections.timeout_s
+        self._check_at = clock.now + timeout_s / 6
+        clock.schedule(self._check_at)
+        for peer_id, entry in list(self._entries.items()):
+            connection = self._connections.find(peer_id)
+            silence_s = clock.now - max(entry.reported_at, connection.progressed_at if connection else entry.reported_at)
+            # A member that answers pings but sends no reports has moved to another group.
+            if silence_s > (2 * timeout_s if connection else timeout_s):
+                self.remove_member(peer_id)
+            elif connection is not None and silence_s > timeout_s / 3:
+                self._connections.ping(connection, silent_since=connection.heard_at)
+        for peer_id in [peer_id for peer_id, until in self._demoted_until.items() if until < clock.now]:
+            del self._demoted_until[peer_id]
+            self._is_changed = True
+
+    def _rebuild(self, own: Member, is_current: bool) -> GroupConfiguration:
+        others = [self._add_outflow(entry.member, 1) for entry in self._entries.values()]
+        members = [replace(own, is_synced=True)] + [
+            replace(each, capability=Capability.UNREACHABLE) if each.contact.peer_id in self._demoted_until else each
+            for each in others
+        ]
+        eligible = list_eligible(members)
+        if self._clock.now >= self._rotate_at:
+            self._rotate_at = self._clock.now + tuning.ROTATION_ROUNDS * self._clock.period_s
+            if len(eligible) >= 2 * len(self._owner_ids):
+                self._owner_ids[self._rng.randrange(len(self._owner_ids))] = self._rng.choice(eligible).contact.peer_id
+        if eligible[0] is not members[0]:
+            members.sort(key=lambda each: each is not eligible[0])
+            return self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), members, is_current))
+        if self._should_split(members) and (halves := split_members(members)) is not None:
+            members, others = halves
+            self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), others, is_current))
+            for member in others:
+                del self._entries[member.contact.peer_id]
+        configuration = self._build(self._group_id, members, is_current)
+        if self._configuration is not None and configuration.essentials == self._configuration.essentials:
+            return self._configuration
+        self._owner_ids = list(configuration.owner_ids)
+        return self._announce(configuration)
+
+    def _should_split(self, members: list[Member]) -> bool:
+        """A group that merged to get weight must not split before the weight has moved."""
+        if len(members) <= self._max_size:
+            return False
+        lacks_weight = any(each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members))
+        return not lacks_weight or len(members) > 2 * self._max_size + tuning.VIEW_SIZE
+
+    def _build(self, group_id: int, members: list[Member], is_current: bool) -> GroupConfiguration:
+        version = 1 if self._configuration is None else self._configuration.version + 1
+        owner_ids = assign_owners(members, self._owner_ids)
+        return GroupConfiguration(group_id, version, assign_target_weights(members), owner_ids, is_current)
+
+    def _announce(self, configuration: GroupConfiguration) -> GroupConfiguration:
+        # Each broadcast costs the square of the group's size, so a large group collects its changes for longer.
+        self._rebuild_at = self._clock.now + self._clock.retry_s * min(4, (len(configuration.members) - 1) / 8)
+        self._send_report(configuration.members, configuration)
+        return configuration
+
+    def _send_report(self, members: Sequence[Member], configuration: GroupConfiguration | None) -> None:
+        digest = self._weight_sender.compute_digest()
+        report = CoordinatorReport(configuration, digest, self._writer.sequence, self._clock.swarm_time)
+        for member in members:
+            if (connection := self._connections.find(member.contact.peer_id)) is not None:
+                self._connections.send(connection, report)
+
+    def _give_weight(self, own: Member, configuration: GroupConfiguration) -> None:
+        if configuration.group_id != self._group_id:
+            return
+        surplus = own.weight - configuration.members[0].target_weight
+        for member in sorted(configuration.members[1:], key=lambda each: each.weight >= each.joined_weight):
+            weight = min(surplus, member.target_weight - member.weight)
+            digest = self._entries[member.contact.peer_id].estimate_digest
+            if weight > 0 and digest is not None and self._weight_sender.send_weight(member, weight, digest):
+                surplus -= weight
+                self._is_changed = True
+
+    def _add_outflow(self, member: Member, sign: int) -> Member:
+        outflow = self._writer.state.ledger.compute_outflow(member.contact.incarnation)
+        return replace(member, weight=member.weight + sign * outflow) if outflow else member

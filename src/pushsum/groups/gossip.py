@@ -1,0 +1,335 @@
+"""Gossip between groups: each owner averages its stripe with the same stripe's owners in other groups.
+
+    initiator -- GossipOffer: a sketch of its mean ----------> responder
+    initiator <- GossipMean: lattice-coded, if they disagree -- responder
+    initiator -- a share of h * (own mean - partner's mean) --> responder,    h = W1 * W2 / (W1 + W2)
+
+The share is two opposite push-sum shares of weight h, netted into one. Only it moves mass, so an exchange that breaks
+earlier costs nothing. An owner takes part in one exchange at a time.
+"""
+
+import math
+import random
+from collections import Counter
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from pushsum.arrays import Bounds, Float64Array
+from pushsum.codec import lattice, sketch
+from pushsum.groups.budget import ByteBudget
+from pushsum.groups.census import Census
+from pushsum.groups.configuration import GroupConfiguration
+from pushsum.groups.gossip_coding import PartnerMean, Selection, check_segment_values
+from pushsum.groups.precision import Precision
+from pushsum.ledger.records import Location
+from pushsum.ledger.shares import CodedBlock, Contact, MassShare, Purpose
+from pushsum.ledger.state import PeerState
+from pushsum.ledger.weights import to_float
+from pushsum.protocol import tuning
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connection, Connections
+from pushsum.protocol.messages import GossipDecline, GossipMean, GossipOffer, GossipRefinement
+from pushsum.protocol.transfers import Transfers
+from pushsum.tensors.arithmetic import add_scaled, compute_rms
+from pushsum.tensors.stripes import Stripe
+
+# An exchange keeps others out for this long. A later reply is still used if none has started since.
+_EXCHANGE_TIMEOUT_FRACTION = 1 / 8
+_EMPTY = np.zeros(0)
+
+
+@dataclass(slots=True)
+class _Exchange:
+    partner: Contact
+    started_at: float
+    # Zero while the initiator waits for its connection.
+    exchange_id: int = 0
+    partner_mean: PartnerMean | None = None
+    # What a responder has sent, for refinements.
+    rounded: tuple[lattice.Lattice, Bounds] | None = None
+
+
+@dataclass(slots=True)
+class _OwnedStripe:
+    partners: dict[int, Contact] = field(default_factory=dict)
+    exchange: _Exchange | None = None
+    swarm_round: int = -1
+    start_at: float = 0.0
+    started_count: int = 0
+    # Gossip ends for the round when this reaches zero. Each agreement lowers it, and a disagreement raises it.
+    unconfirmed_count: int = 0
+    # From the last exchange since the last publish.
+    distances: Float64Array | None = None
+
+
+class Gossip:
+    def __init__(
+        self,
+        state: PeerState,
+        clock: Clock,
+        connections: Connections,
+        transfers: Transfers,
+        precision: Precision,
+        budget: ByteBudget,
+        counters: Counter[str],
+        rng: random.Random,
+        configuration: GroupConfiguration,
+    ) -> None:
+        self._state = state
+        self._clock = clock
+        self._connections = connections
+        self._transfers = transfers
+        self._precision = precision
+        self._budget = budget
+        self._counters = counters
+        self._rng = rng
+        self._configuration = configuration
+        self._census = Census(clock)
+        self._swarm: tuple[float, float] | None = None
+        self._owned: dict[int, _OwnedStripe] = {}
+        # The swarm time until which some group expects more updates.
+        self._busy_until = 0.0
+
+    @property
+    def is_busy(self) -> bool:
+        return self._clock.swarm_time < self._busy_until
+
+    @property
+    def lacks_partners(self) -> bool:
+        return any(len(owned.partners) < tuning.SAMPLE_COUNT for owned in self._owned.values())
+
+    def measure_swarm(self) -> tuple[float, float]:
+        """Return the weight and the number of the connected peers."""
+        self._swarm = self._swarm or self._census.estimate_swarm(self._configuration)
+        return self._swarm
+
+    def record_upload(self, purpose: Purpose) -> None:
+        """After an update the next publish is coarse, and after a coarse one so are those until its remainder is in."""
+        if purpose.has_update:
+            last_round = self._clock.swarm_round + 1 + tuning.STREAMING_ROUNDS * (purpose is Purpose.COARSE_UPDATE)
+            self._busy_until = max(self._busy_until, (last_round + tuning.UPLOAD_END_PHASE) * self._clock.period_s)
+
+    def take_distances(self, index: int) -> Float64Array | None:
+        """Return the distances to the last partner, or None if the stripe has had none since the previous call."""
+        owned, self._swarm = self._owned[index], None
+        distances, owned.distances = owned.distances, None
+        return distances
+
+    def reconfigure(self, configuration: GroupConfiguration) -> None:
+        previous, self._configuration, self._swarm = self._configuration, configuration, None
+        has_split = len(previous.members) >= 1.5 * len(configuration.members)
+        if previous.group_id != configuration.group_id and not has_split:
+            self._census.retire_group(previous.group_id)
+        indexes = configuration.stripes_by_owner.get(self._state.ledger.peer_id, ())
+        self._owned = {index: self._owned.get(index) or _OwnedStripe() for index in indexes}
+        for owned in self._owned.values():
+            owned.partners = {key: each for key, each in owned.partners.items() if key not in configuration.by_peer_id}
+
+    def add_partner(self, index: int, contact: Contact, *, may_replace: bool) -> None:
+        owned = self._owned.get(index)
+        if owned is None or contact.address is None or contact.peer_id in self._configuration.by_peer_id:
+            return
+        if may_replace or len(owned.partners) < tuning.GOSSIP_PARTNER_COUNT:
+            owned.partners[contact.peer_id] = contact
+        if len(owned.partners) > tuning.GOSSIP_PARTNER_COUNT:
+            del owned.partners[next(iter(owned.partners))]
+
+    def advance(self) -> None:
+        if self._configuration.weight > 0:
+            for index, owned in self._owned.items():
+                if owned.partners:
+                    self._advance_stripe(self._state.stripes[index], owned)
+
+    def handle_offer(self, connection: Connection, offer: GossipOffer, *, may_gossip: bool) -> None:
+        configuration, index = self._configuration, offer.stripe_index
+        owned = self._owned.get(index)
+        is_possible = may_gossip and configuration.weight > 0 and offer.group_id != configuration.group_id
+        if is_possible:
+            self._observe(offer)
+            self.add_partner(index, connection.contact, may_replace=False)
+        if owned is None or not is_possible or self._is_occupied(owned) or not self._budget.has_room:
+            owner = configuration.by_peer_id[configuration.owner_ids[index]].contact if is_possible else None
+            self._connections.send(connection, GossipDecline(index, offer.exchange_id, owner))
+        else:
+            self._send_mean(connection, offer, owned)
+
+    def handle_decline(self, connection: Connection, decline: GossipDecline) -> None:
+        if (owned := self._find_exchange(connection, decline)) is None:
+            return
+        owned.exchange = None
+        owned.started_count -= 1
+        if decline.owner is None or decline.owner.peer_id != connection.contact.peer_id:
+            owned.partners.pop(connection.contact.peer_id, None)
+            if decline.owner is not None:
+                self.add_partner(decline.stripe_index, decline.owner, may_replace=False)
+
+    def handle_mean(self, connection: Connection, message: GossipMean) -> None:
+        self._observe(message)
+        owned, stripe = self._find_exchange(connection, message), self._state.stripes[message.stripe_index]
+        if owned is None or owned.exchange is None:
+            return
+        check_segment_values("distances", message.distances, stripe)
+        if self._record_distances(owned, message.distances):
+            mean = self._compute_mean(stripe)
+            owned.exchange.partner_mean = PartnerMean(stripe, message, mean)
+            self._finish_exchange(connection, owned, owned.exchange.partner_mean, mean)
+        else:
+            owned.exchange = None
+
+    def handle_refinement(self, connection: Connection, message: GossipRefinement) -> None:
+        owned = self._find_exchange(connection, message)
+        exchange = owned.exchange if owned else None
+        if owned is None or exchange is None:
+            return
+        if message.is_reply and exchange.partner_mean is not None:
+            exchange.partner_mean.refine(message.data)
+            mean = self._compute_mean(self._state.stripes[message.stripe_index])
+            self._finish_exchange(connection, owned, exchange.partner_mean, mean)
+        elif not message.is_reply and exchange.rounded is not None:
+            data = lattice.encode_refinement(*exchange.rounded, message.data)
+            self._count_bytes(len(data))
+            self._connections.send(connection, GossipRefinement(message.stripe_index, message.exchange_id, True, data))
+
+    def handle_share(self, sender: Contact, index: int) -> None:
+        owned = self._owned.get(index)
+        if owned is not None and owned.exchange is not None and owned.exchange.partner.peer_id == sender.peer_id:
+            owned.exchange = None
+
+    def _advance_stripe(self, stripe: Stripe, owned: _OwnedStripe) -> None:
+        clock = self._clock
+        if owned.swarm_round != clock.swarm_round:
+            owned.swarm_round, owned.started_count, owned.unconfirmed_count = clock.swarm_round, 0, 1
+            owned.start_at = clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE) + self._draw_pause()
+        is_unfinished = owned.unconfirmed_count > 0 and owned.started_count < tuning.GOSSIP_EXCHANGE_COUNT
+        if not is_unfinished or clock.now > clock.get_time(clock.swarm_round + tuning.GOSSIP_END_PHASE):
+            return
+        if clock.is_due(owned.start_at) and not self._is_occupied(owned, counts_dial=True) and self._budget.has_room:
+            owned.exchange = _Exchange(self._rng.choice(list(owned.partners.values())), clock.now)
+        exchange = owned.exchange
+        if exchange is None or exchange.exchange_id:
+            return
+        if self._connections.has_failed(exchange.partner, clock.now - tuning.IDLE_TIMEOUT_ROUNDS * clock.period_s):
+            owned.partners.pop(exchange.partner.peer_id, None)
+            owned.exchange = None
+            clock.schedule(clock.now)
+        elif (connection := self._connections.connect(exchange.partner)) is not None:
+            self._send_offer(connection, stripe, owned)
+
+    def _draw_pause(self) -> float:
+        """Owners that all started exchanges back to back would find each other occupied."""
+        window_s = (tuning.GOSSIP_END_PHASE - tuning.GOSSIP_START_PHASE) * self._clock.period_s
+        return self._rng.random() * window_s / (1.5 * tuning.GOSSIP_EXCHANGE_COUNT)
+
+    def _is_occupied(self, owned: _OwnedStripe, *, counts_dial: bool = False) -> bool:
+        if owned.exchange is None or not (owned.exchange.exchange_id or counts_dial):
+            return False
+        timeout_s = _EXCHANGE_TIMEOUT_FRACTION * self._connections.timeout_s
+        connection = self._connections.find(owned.exchange.partner.peer_id)
+        progressed_at = connection.progressed_at if connection else -math.inf
+        return not self._clock.is_due(max(owned.exchange.started_at, progressed_at) + timeout_s)
+
+    def _find_exchange(
+        self, connection: Connection, message: GossipDecline | GossipMean | GossipRefinement
+    ) -> _OwnedStripe | None:
+        self._connections.fulfil(connection, message.exchange_id)
+        owned = self._owned.get(message.stripe_index)
+        is_open = owned is not None and owned.exchange is not None and owned.exchange.exchange_id == message.exchange_id
+        return owned if is_open else None
+
+    def _send_offer(self, connection: Connection, stripe: Stripe, owned: _OwnedStripe) -> None:
+        clock, exchange_id = self._clock, self._rng.getrandbits(32) + 1
+        thresholds = self._precision.compute_tolerances(stripe)
+        if self.is_busy and (total := self._state.holding.sums.get(stripe.index)) is not None:
+            changes = compute_rms(total, stripe.bounds) / to_float(self._configuration.weight)
+            thresholds = np.maximum(thresholds, tuning.GOSSIP_STOP_RATIO * changes)
+        offer = GossipOffer(
+            stripe.index,
+            exchange_id,
+            self._configuration.group_id,
+            sketch.compute_sketch(self._compute_mean(stripe), stripe.bounds, exchange_id),
+            thresholds,
+            _EMPTY if owned.started_count else self._census.build_table(self._configuration),
+            self._busy_until,
+            clock.swarm_time,
+        )
+        owned.exchange = _Exchange(connection.contact, clock.now, exchange_id)
+        owned.started_count += 1
+        owned.start_at = clock.now + self._draw_pause()
+        self._connections.ask(connection, offer, exchange_id)
+        clock.schedule(owned.start_at)
+
+    def _send_mean(self, connection: Connection, offer: GossipOffer, owned: _OwnedStripe) -> None:
+        stripe = self._state.stripes[offer.stripe_index]
+        sketch.check_sketch(offer.sketch, stripe.bounds)
+        check_segment_values("thresholds", offer.thresholds, stripe)
+        mean = self._compute_mean(stripe)
+        own_sketch = sketch.compute_sketch(mean, stripe.bounds, offer.exchange_id)
+        distances = sketch.estimate_rms(own_sketch.astype(np.float64) - offer.sketch, stripe.bounds)
+        distances[distances <= offer.thresholds] = 0
+        is_exact = self._precision.find_exact_segments(stripe)
+        exact = Selection.from_mask(stripe, (distances > 0) & is_exact)
+        coded, data = Selection.from_mask(stripe, (distances > 0) & ~is_exact), b""
+        if self._record_distances(owned, distances):
+            exchange = owned.exchange = _Exchange(connection.contact, self._clock.now, offer.exchange_id)
+            if coded.indexes:
+                steps = tuning.GOSSIP_STEP_RATIO * distances[coded.indexes]
+                exchange.rounded = lattice.quantize(coded.gather(mean), coded.bounds, steps, offer.exchange_id), coded.bounds
+                data = lattice.encode_points(*exchange.rounded, distances[coded.indexes])
+        message = GossipMean(
+            stripe.index,
+            offer.exchange_id,
+            to_float(self._configuration.weight),
+            distances,
+            tuple(exact.indexes),
+            exact.gather(mean),
+            data,
+            self._census.build_table(self._configuration) if len(offer.census) else _EMPTY,
+            self._busy_until,
+            self._clock.swarm_time,
+        )
+        self._count_bytes(len(data) + message.exact_values.nbytes)
+        self._connections.send(connection, message)
+
+    def _finish_exchange(
+        self, connection: Connection, owned: _OwnedStripe, partner: PartnerMean, own_mean: Float64Array
+    ) -> None:
+        index, exchange_id = partner.message.stripe_index, partner.message.exchange_id
+        if request := partner.refinement_request:
+            self._connections.ask(connection, GossipRefinement(index, exchange_id, False, request), exchange_id)
+            return
+        owned.exchange, owned.start_at = None, self._clock.now + self._draw_pause()
+        own_weight, partner_weight = to_float(self._configuration.weight), partner.message.weight
+        if own_weight > 0 and (data := partner.encode_difference(own_mean)):
+            block = CodedBlock(index, own_weight * partner_weight / (own_weight + partner_weight), data)
+            self._transfers.commit(connection.contact, MassShare(Purpose.GOSSIP, block), Location.SUM)
+            self._spend_budget(len(data))
+            self._counters["gossip_exchanges"] += 1
+
+    def _record_distances(self, owned: _OwnedStripe, distances: Float64Array) -> bool:
+        """Return whether the two means disagree."""
+        disagrees = bool(distances.any())
+        owned.distances = distances.astype(np.float64)
+        owned.unconfirmed_count = 2 if disagrees else owned.unconfirmed_count - (owned.exchange is not None)
+        return disagrees
+
+    def _observe(self, message: GossipOffer | GossipMean) -> None:
+        self._busy_until = max(self._busy_until, message.busy_until)
+        self._census.merge_table(message.census)
+
+    def _compute_mean(self, stripe: Stripe) -> Float64Array:
+        holding = self._state.holding
+        mean = stripe.select(holding.estimate).astype(np.float64)
+        if (total := holding.sums.get(stripe.index)) is not None and self._configuration.weight > 0:
+            add_scaled(mean, total, 1 / to_float(self._configuration.weight))
+        return mean
+
+    def _count_bytes(self, byte_count: int) -> None:
+        self._counters["gossip_bytes_sent"] += byte_count
+        self._counters["payload_bytes_sent"] += byte_count
+        self._spend_budget(byte_count)
+
+    def _spend_budget(self, byte_count: int) -> None:
+        """An owner of more than its part of the stripes gossips on the whole group's budget."""
+        fair_count = self._state.stripe_count / len(self._configuration.members)
+        self._budget.spend(byte_count * min(1.0, fair_count / len(self._owned)))

@@ -1,0 +1,240 @@
+"""Wires formation, upload, gossip and publish together, and decides where each received share goes."""
+
+import random
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+
+from pushsum.groups.budget import ByteBudget
+from pushsum.groups.configuration import Capability, GroupConfiguration, Member, get_min_size
+from pushsum.groups.formation import Formation
+from pushsum.groups.gossip import Gossip
+from pushsum.groups.pace import Pace
+from pushsum.groups.precision import Precision
+from pushsum.groups.publish import Publisher
+from pushsum.groups.replica import Replica
+from pushsum.groups.upload import Uploader
+from pushsum.groups.weight_sender import WeightSender
+from pushsum.ledger.records import Location, PendingMerged
+from pushsum.ledger.shares import Contact, MassShare, PublishShare, Purpose
+from pushsum.protocol import tuning
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connection, Connections
+from pushsum.protocol.membership import Membership
+from pushsum.protocol.messages import GossipOffer, OwnerReport, Shuffle
+from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.writer import StateWriter
+from pushsum.settings import SwarmSettings
+
+
+class Mixer:
+    """The mixing of one active incarnation."""
+
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        membership: Membership,
+        transfers: Transfers,
+        settings: SwarmSettings,
+        counters: Counter[str],
+        rng: random.Random,
+        address: str | None,
+    ) -> None:
+        self._writer = writer
+        self._state = state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._membership = membership
+        self._transfers = transfers
+        self._settings = settings
+        self._counters = counters
+        self._rng = rng
+        self._contact = Contact(state.ledger.peer_id, state.ledger.head.incarnation, address)
+        self._max_size = 1 if settings.mixing == "pairs" else settings.group_size
+        self.pace = Pace(clock)
+        # A peer that is handing over gives up its stripes first, and its weight once its updates are published.
+        self.is_leaving = self.is_releasing = False
+        self._is_synced = self._is_merged = True
+        self._stepped_at = clock.now
+        self._stale_since: float | None = None
+        # Since when the group has had too little weight to take this peer's updates.
+        self._starved_since: float | None = None
+        self._unreported_stripes = set(range(state.stripe_count))
+        weight_sender = WeightSender(state, clock, connections, transfers)
+        self.formation = Formation(
+            writer, clock, connections, membership, weight_sender, rng, self._max_size, self._describe_self
+        )
+        self.configuration = group = self.formation.configuration
+        precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
+        self.gossip = Gossip(state, clock, connections, transfers, precision, budget, counters, rng, group)
+        self.uploader = Uploader(
+            writer, clock, connections, transfers, precision, budget, counters, group, self.gossip.record_upload
+        )
+        self.replica = Replica(writer, clock, connections, group, self.uploader.record_rebase)
+        self.publisher = Publisher(
+            writer, clock, connections, transfers, precision, self.replica, self.gossip, counters, group, self._record_report
+        )
+        self._reconfigure(group)
+
+    @property
+    def is_current(self) -> bool:
+        return self.replica.has_mixed_recently and (bool(self._connections) or self._membership.is_alone)
+
+    @property
+    def is_waiting_for_weight(self) -> bool:
+        """Whether updates stay pending. After the departure timeout, the missing weight is taken to be departed."""
+        since = self._starved_since
+        has_timed_out = since is not None and self._clock.now - since > self._settings.departure_timeout_s
+        return since is not None and not (has_timed_out and self.configuration.weight > 0)
+
+    def take_step_scale(self) -> float:
+        """Return the factor by which one step of every training member moves the group's estimate by their mean."""
+        configuration, joined_weight = self.configuration, self._state.joined_weight
+        own, self._stepped_at = configuration.by_peer_id[self._contact.peer_id], self._clock.now
+        # Other idle members may be starting at this moment too.
+        divisor = configuration.training_weight if own.is_training else configuration.joined_weight
+        return max(configuration.weight, joined_weight) / max(divisor, joined_weight)
+
+    def start_round(self) -> None:
+        self.pace.start_round()
+        if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
+            self.pace.observe_upload(duration_s)
+        self.uploader.start_turn()
+
+    def advance(self) -> None:
+        self._is_synced |= self.replica.is_synced
+        if self._is_synced and not self._is_merged and (self.uploader.has_merged or self.is_waiting_for_weight):
+            self._is_merged = not any(self._transfers.count_unacknowledged(each.contact) for each in self._list_owners())
+        self.formation.advance(self.replica.unreachable_owner_ids)
+        self.apply_configuration()
+        self.publish_if_alone()
+        self.replica.advance()
+        self.publisher.advance(may_publish=self._is_mixing)
+        if self._is_mixing and not self.is_waiting_for_weight:
+            self.uploader.advance(self.replica.is_stripe_synced)
+        if self._may_gossip:
+            self.gossip.advance()
+
+    def apply_configuration(self) -> None:
+        if self.formation.configuration is not self.configuration:
+            self._reconfigure(self.formation.configuration)
+
+    def publish_if_alone(self) -> None:
+        """The only member of a swarm holds the target, with nobody to mix with."""
+        if self._state.holding.weight > 0 and self._membership.is_alone:
+            if not self.uploader.is_idle or self._state.holding.sums:
+                self._writer.write(PendingMerged())
+            self.uploader.record_merge()
+            self.replica.record_mix(range(self._state.stripe_count), self._clock.swarm_time)
+
+    def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
+        group = self.configuration
+        if not self.formation.may_merge:
+            return shuffle
+        indexes = request.owned_stripes if request is not None and self._may_gossip else ()
+        return replace(
+            shuffle,
+            group=group.summary,
+            owned_stripes=tuple(group.stripes_by_owner.get(self._contact.peer_id, ())) if self._may_gossip else (),
+            owners=tuple((index, group.by_peer_id[group.owner_ids[index]].contact) for index in indexes),
+        )
+
+    def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
+        if shuffle.group is not None:
+            self.formation.observe_group(replace(shuffle.group, coordinator=connection.resolve(shuffle.group.coordinator)))
+        may_replace = shuffle.is_reconnect or self._rng.random() < tuning.PARTNER_REPLACEMENT_PROBABILITY
+        for index, contact in shuffle.owners:
+            self.gossip.add_partner(index, connection.resolve(contact), may_replace=may_replace)
+
+    def handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
+        self.gossip.handle_offer(connection, offer, may_gossip=self._may_gossip)
+
+    def handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
+        for status in self.replica.handle_report(connection, report):
+            included_number = None if status.mixed_at is None else report.included_number
+            self._record_report(status.stripe_index, report.swarm_weight, report.swarm_size, included_number)
+
+    def handle_share(
+        self, sender: Contact | None, is_direct: bool, share: MassShare | PublishShare, credit: Callable[[Location], None]
+    ) -> None:
+        if isinstance(share, PublishShare):
+            is_next = sender is not None and is_direct and self.replica.can_install(sender, share.publish)
+            credit(Location.ESTIMATE if is_next else Location.PENDING)
+        elif sender is None or share.purpose is Purpose.RETURN:
+            credit(Location.PENDING)
+        elif share.purpose is Purpose.GOSSIP:
+            credit(Location.SUM)
+            self.gossip.handle_share(sender, share.block.stripe_index)
+        elif is_direct and any(member.contact.incarnation == sender.incarnation for member in self._state.counted):
+            credit(Location.SUM)
+            self.publisher.record_upload(share.purpose)
+        else:
+            # Without its sender's weight, this group could magnify the upload.
+            credit(Location.PENDING)
+            self._transfers.commit(sender, MassShare(Purpose.RETURN, share.block))
+
+    @property
+    def _is_mixing(self) -> bool:
+        """A peer that is looking for a group keeps its estimate, which is then cheaper to replace."""
+        return self.formation.may_merge and (len(self.configuration.members) > 1 or get_min_size(self._max_size) == 1)
+
+    @property
+    def _may_gossip(self) -> bool:
+        """A stale group first gets the time to merge into a current one, where its mass enters at a limited rate."""
+        clock = self._clock
+        if clock.mixed_at is None or clock.is_recent(clock.mixed_at):
+            self._stale_since = None
+        elif self._stale_since is None or not self._connections:
+            self._stale_since = clock.now
+        has_waited = self._stale_since is None or clock.now > self._stale_since + tuning.MAX_STALE_ROUNDS * clock.period_s
+        return self._is_mixing and has_waited
+
+    def _list_owners(self) -> list[Member]:
+        return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]
+
+    def _describe_self(self) -> Member:
+        capability = Capability.SLOW if self.pace.is_slow else Capability.FAST
+        if self._contact.address is None or self.is_leaving:
+            capability = Capability.LEAVING if self._contact.address else Capability.UNREACHABLE
+        return Member(
+            self._contact,
+            self._state.holding.weight,
+            0 if self.is_releasing else self._state.joined_weight,
+            capability,
+            self._is_synced,
+            self._is_merged,
+            is_training=self._clock.now - self._stepped_at <= self._clock.staleness_limit_s,
+        )
+
+    def _reconfigure(self, new: GroupConfiguration) -> None:
+        old, self.configuration, own_id = self.configuration, new, self._contact.peer_id
+        moved_stripes = [
+            index
+            for index, (old_id, new_id) in enumerate(zip(old.owner_ids, new.owner_ids, strict=True))
+            if old.by_peer_id[old_id].contact.incarnation != new.by_peer_id[new_id].contact.incarnation
+        ]
+        if new.coordinator.peer_id not in old.by_peer_id:
+            self._is_synced = self._is_merged = False
+            self._counters["groups_joined"] += 1
+        if new.can_take_updates(replace(new.by_peer_id[own_id], joined_weight=self._describe_self().joined_weight)):
+            self._starved_since = None
+        elif self._starved_since is None or len(old.members) == 1:
+            self._starved_since = self._clock.now
+        self.publisher.reconfigure(new)
+        self.replica.reconfigure(new, moved_stripes)
+        self.uploader.reconfigure(new, moved_stripes)
+        self.gossip.reconfigure(new)
+        has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
+        if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners:
+            self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)
+        self._clock.schedule(self._clock.now)
+
+    def _record_report(self, index: int, swarm_weight: float, swarm_size: float, included_number: float | None) -> None:
+        self.uploader.record_report(index, swarm_weight, swarm_size, included_number)
+        if included_number is not None:
+            self._unreported_stripes.discard(index)
+        if not self._unreported_stripes:
+            self._unreported_stripes = set(range(self._state.stripe_count))
+            self._counters["rounds_completed"] += 1

@@ -1,0 +1,205 @@
+"""An owner's sums: publishing them at the start of each round, and passing them on when the group changes.
+
+A sum is mass that belongs to the counted members in proportion to their weight. So before a member stops being counted,
+it gets its part. Otherwise the sum would be spread over less weight than it came from, which magnifies updates.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+
+import numpy as np
+
+from pushsum.arrays import Float64Array
+from pushsum.codec.vectors import STEP_OMITTED, check_magnitude, encode_exact, encode_rounded, take_samples
+from pushsum.errors import ProtocolError
+from pushsum.groups.configuration import GroupConfiguration
+from pushsum.groups.gossip import Gossip
+from pushsum.groups.precision import UNIT_ERROR_STEP, Precision, choose_steps
+from pushsum.groups.replica import MAX_SYNC_STRIPE_COUNT, Replica
+from pushsum.ledger.records import Location, MembersCounted, StripePublished, SumReleased
+from pushsum.ledger.shares import EMPTY_SHARE, CodedBlock, Contact, MassShare, Publish, Purpose
+from pushsum.ledger.state import CountedMember
+from pushsum.ledger.weights import to_float
+from pushsum.protocol import tuning
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connection, Connections
+from pushsum.protocol.messages import OwnerReport, StripeStatus, SyncRequest
+from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.writer import StateWriter
+from pushsum.tensors.arithmetic import compute_rms
+from pushsum.tensors.stripes import Stripe
+
+# Finer steps than this multiple of the distance between groups would publish their disagreement.
+_DISTANCE_STEP_RATIO = 2.0
+
+
+class Publisher:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        transfers: Transfers,
+        precision: Precision,
+        replica: Replica,
+        gossip: Gossip,
+        counters: Counter[str],
+        configuration: GroupConfiguration,
+        on_own_report: Callable[[int, float, float, float | None], None],
+    ) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._transfers = transfers
+        self._precision = precision
+        self._replica = replica
+        self._gossip = gossip
+        self._counters = counters
+        self._configuration = configuration
+        self._on_own_report = on_own_report
+        self._published_round = clock.swarm_round
+        # The members that have not been told of the last publish, each with its last share that was in it.
+        self._unreported: dict[Contact, int] = {}
+        self.unpublished_upload_count = 0
+
+    def record_upload(self, purpose: Purpose) -> None:
+        self.unpublished_upload_count += 1
+        self._gossip.record_upload(purpose)
+
+    def reconfigure(self, configuration: GroupConfiguration) -> None:
+        state, own_id = self._state, self._state.ledger.peer_id
+        self._configuration = configuration
+        sender_ids = {configuration.coordinator.peer_id, *configuration.owner_ids}
+        counted = tuple(
+            CountedMember(each.contact, each.weight, each.contact.peer_id in sender_ids) for each in configuration.members
+        )
+        if counted == state.counted:
+            return
+        kept = {member.contact.incarnation for member in counted}
+        removed = [each for each in state.counted if each.contact.incarnation not in kept and each.contact.peer_id != own_id]
+        if any(member.weight for member in removed):
+            for index in list(state.holding.sums):
+                self._return_parts(state.stripes[index], removed)
+        for member in removed:
+            # It may still have shares for this peer, and be unable to dial it.
+            if member.is_sender and not self._transfers.count_unacknowledged(member.contact):
+                self._transfers.commit(member.contact, EMPTY_SHARE)
+        self._writer.write(MembersCounted(counted))
+
+    def advance(self, *, may_publish: bool) -> None:
+        clock, configuration = self._clock, self._configuration
+        if clock.is_due(clock.get_time(self._published_round + 1)):
+            self._published_round = max(self._published_round + 1, clock.swarm_round)
+            clock.schedule(clock.get_time(self._published_round + 1))
+            self.unpublished_upload_count = 0
+            if may_publish and self._owned_stripes and configuration.weight > 0 and not self._is_congested():
+                self._publish_round()
+        for index in list(self._state.holding.sums):
+            if configuration.owner_ids[index] != self._state.ledger.peer_id and self._replica.is_stripe_synced(index):
+                self._forward_sum(self._state.stripes[index])
+
+    def send_reports(self) -> None:
+        """Tell each member of the last publish, once its shares are on their way."""
+        for contact in [contact for contact in self._unreported if not self._transfers.has_unsent(contact)]:
+            included_number, connection = self._unreported.pop(contact), self._connections.find(contact.peer_id)
+            if connection is not None:
+                self._connections.send(connection, self._build_report(connection.contact, included_number, {}))
+
+    def handle_sync_request(self, connection: Connection, request: SyncRequest) -> None:
+        state, data = self._state, {}
+        indexes = [index for index in request.samples if index in self._owned_stripes and self._can_report(connection.contact)]
+        for index in indexes[:MAX_SYNC_STRIPE_COUNT]:
+            stripe, samples = state.stripes[index], request.samples[index]
+            values = stripe.select(state.holding.estimate)
+            if len(samples):
+                check_magnitude(samples)
+                if len(samples) != len(take_samples(values)):
+                    raise ProtocolError(f"got {len(samples)} samples of stripe {index}")
+            data[index] = encode_exact(values, stripe.bounds, samples if len(samples) else None)
+            self._counters["sync_bytes_sent"] += len(data[index])
+            self._counters["payload_bytes_sent"] += len(data[index])
+        self._connections.send(connection, self._build_report(connection.contact, None, data))
+
+    @property
+    def _owned_stripes(self) -> list[int]:
+        return self._configuration.stripes_by_owner.get(self._state.ledger.peer_id, [])
+
+    def _is_congested(self) -> bool:
+        """Whether most members lack the previous publish, which means that this peer's own link is full."""
+        members = self._configuration.members
+        late_count = sum(self._transfers.count_unacknowledged(each.contact) > len(self._owned_stripes) for each in members)
+        return 2 * late_count >= len(members)
+
+    def _publish_round(self) -> None:
+        state, configuration = self._state, self._configuration
+        swarm_weight, swarm_size = self._gossip.measure_swarm()
+        for index in self._owned_stripes:
+            stripe, distances = state.stripes[index], self._gossip.take_distances(index)
+            useful_steps = 0.0 if distances is None else _DISTANCE_STEP_RATIO * distances
+            data, grid_steps = self._encode_change(stripe, math.inf if self._gossip.is_busy else useful_steps)
+            if data:
+                publish = Publish(index, data, grid_steps, state.holding.get_digest(stripe))
+                self._transfers.write_commits(StripePublished(publish), [each.contact for each in state.counted])
+            is_mixed = configuration.is_mixed or (distances is not None and len(configuration.members) == 1)
+            if is_mixed:
+                self._replica.record_mix([index], self._clock.swarm_time)
+            self._on_own_report(index, swarm_weight, swarm_size, math.inf if is_mixed else None)
+        inbox = state.ledger.inboxes[state.ledger.head.incarnation]
+        self._unreported = {each.contact: inbox.cursors.get(each.contact.incarnation, 0) for each in state.counted}
+
+    def _encode_change(self, stripe: Stripe, useful_steps: Float64Array | float) -> tuple[bytes, Float64Array]:
+        """Return the coded sum per unit of counted weight, which is empty if negligible, and the estimate's grid."""
+        total, weight = self._state.holding.sums.get(stripe.index), self._get_counted_weight()
+        if total is None or weight <= 0:
+            return b"", np.zeros(0)
+        change = total * (1 / weight)
+        magnitudes, tolerances = compute_rms(change, stripe.bounds), self._precision.compute_tolerances(stripe)
+        fine_steps = choose_steps(stripe, magnitudes, UNIT_ERROR_STEP * tolerances, 0.0)
+        grid_steps = np.exp2(np.floor(np.log2(fine_steps / 2)))
+        steps = np.rint(choose_steps(stripe, magnitudes, fine_steps, useful_steps) / grid_steps) * grid_steps
+        codings = self._precision.select_codings(stripe, steps, magnitudes <= tuning.THRESHOLD_RATIO * tolerances)
+        is_rounded = (codings > 0) & (codings < STEP_OMITTED)
+        return encode_rounded(change, stripe.bounds, codings), grid_steps * is_rounded
+
+    def _get_counted_weight(self) -> float:
+        return to_float(sum(member.weight for member in self._state.counted))
+
+    def _return_parts(self, stripe: Stripe, members: list[CountedMember]) -> None:
+        data, _ = self._encode_change(stripe, 0.0)
+        for member in members:
+            if data and member.weight:
+                share = MassShare(Purpose.RETURN, CodedBlock(stripe.index, to_float(member.weight), data))
+                self._transfers.commit(member.contact, share, Location.SUM)
+
+    def _forward_sum(self, stripe: Stripe) -> None:
+        """Pass a sum to the stripe's new owner, which counts the same members."""
+        connection = self._connections.find(self._configuration.owner_ids[stripe.index])
+        if connection is None or not self._connections.confirm_alive(connection):
+            return
+        data, _ = self._encode_change(stripe, 0.0)
+        if data:
+            share = MassShare(Purpose.UPLOAD, CodedBlock(stripe.index, self._get_counted_weight(), data))
+            self._transfers.commit(connection.contact, share, Location.SUM)
+        self._writer.write(SumReleased(stripe.index))
+        self._clock.schedule(self._clock.now)
+
+    def _can_report(self, contact: Contact) -> bool:
+        member = self._configuration.by_peer_id.get(contact.peer_id)
+        is_counted = member is not None and member.contact.incarnation == contact.incarnation
+        return is_counted and not self._transfers.has_unsent(contact)
+
+    def _build_report(self, contact: Contact, included_number: int | None, data: dict[int, bytes]) -> OwnerReport:
+        state, configuration = self._state, self._configuration
+        statuses = tuple(
+            StripeStatus(
+                index,
+                state.holding.get_digest(state.stripes[index]),
+                self._replica.get_mixed_at(index) if configuration.is_mixed else None,
+                data.get(index),
+            )
+            for index in (self._owned_stripes if self._can_report(contact) else ())
+        )
+        counted_weight = configuration.by_peer_id[contact.peer_id].weight if statuses else 0
+        return OwnerReport(statuses, counted_weight, included_number, *self._gossip.measure_swarm(), self._clock.swarm_time)

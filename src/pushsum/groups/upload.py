@@ -1,0 +1,229 @@
+"""A member's uploads: it rounds its pending mass, and commits each stripe to its owner. The remainder stays pending."""
+
+import math
+
+from collections import Counter, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from pushsum.arrays import Float64Array
+from pushsum.codec.vectors import encode_rounded
+from pushsum.groups.budget import ByteBudget
+from pushsum.groups.configuration import GroupConfiguration
+from pushsum.groups.precision import Precision, choose_steps
+from pushsum.ledger.records import PendingSummed
+from pushsum.ledger.shares import CodedBlock, Contact, MassShare, Purpose
+from pushsum.ledger.weights import to_float
+from pushsum.protocol import tuning
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connections
+from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.writer import StateWriter
+from pushsum.tensors.arithmetic import compute_rms
+from pushsum.tensors.stripes import Stripe
+
+# A step stays while the right one is within this factor. Below it, the remainders are uploaded again.
+_STEP_HYSTERESIS = 1.3
+# A turn outlasts its round, so that it spans a whole upload phase even if it starts late.
+_TURN_ROUNDS = 1.5
+
+
+@dataclass(slots=True)
+class _StripeUploads:
+    # The steps to which the stripe's pending mass was last rounded.
+    steps: Float64Array | None = None
+    swarm_weight: float = 0.0
+    swarm_size: float = 1.0
+    # How many of the peer's updates have been uploaded, and how many published.
+    uploaded_count: int = 0
+    mixed_count: int = 0
+    # (share number, uploaded_count) of the uploads that are not known to be published.
+    unpublished: deque[tuple[int, int]] = field(default_factory=deque)
+    # While stale mass goes up in installments, the time of the last one.
+    installment_at: float | None = None
+
+
+class Uploader:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        transfers: Transfers,
+        precision: Precision,
+        budget: ByteBudget,
+        counters: Counter[str],
+        configuration: GroupConfiguration,
+        on_own_upload: Callable[[Purpose], None],
+    ) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._transfers = transfers
+        self._precision = precision
+        self._budget = budget
+        self._counters = counters
+        self._configuration = configuration
+        self._on_own_upload = on_own_upload
+        self._stripes = [_StripeUploads() for _ in writer.state.stripes]
+        self._changed = writer.state.holding.changed_stripes
+        # The stripes that have not been uploaded in this turn. A slow peer gets a turn less often.
+        self._turn = set(range(len(self._stripes)))
+        self._turn_end = clock.now + _TURN_ROUNDS * clock.period_s
+        self._turn_count = 0
+        self._update_turns = deque([-math.inf, -math.inf], maxlen=2)
+        self._stale_until = -math.inf
+        # The stripes whose difference from the group's estimate has not been uploaded in full.
+        self._rebased: set[int] = set()
+        # Set during a handover, which needs neither a turn nor the budget, and leaves no coarse remainder.
+        self.is_flushing = False
+        if writer.state.receipts.count:
+            self._changed.update(self._turn)
+
+    @property
+    def mixed_update_index(self) -> int:
+        return min(each.mixed_count for each in self._stripes)
+
+    @property
+    def has_merged(self) -> bool:
+        return not self._rebased
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._changed
+
+    def start_turn(self) -> None:
+        self._turn = set(range(len(self._stripes)))
+        self._turn_end = self._clock.now + _TURN_ROUNDS * self._clock.period_s
+        self._turn_count += 1
+        if not self._is_streaming:
+            self.find_coarse_remainders()
+
+    def find_coarse_remainders(self) -> None:
+        for stripe, uploads in zip(self._state.stripes, self._stripes, strict=True):
+            if uploads.steps is not None and (uploads.steps > _STEP_HYSTERESIS * self._compute_fine_steps(stripe)).any():
+                self._changed.add(stripe.index)
+
+    def record_update(self) -> None:
+        self._changed.update(range(len(self._stripes)))
+        if self._update_turns[-1] != self._turn_count:
+            self._update_turns.append(self._turn_count)
+
+    def record_rebase(self, index: int) -> None:
+        clock, weight = self._clock, self._state.holding.weight
+        self._rebased.add(index)
+        self._changed.add(index)
+        if clock.mixed_at is None or clock.is_recent(clock.mixed_at) or weight <= 0:
+            return
+        self._counters["stale_shares_limited"] += 1
+        limit = tuning.STALE_WEIGHT_FRACTION * max(1, self._configuration.weight - weight)
+        self._stale_until = clock.now + (min(weight / limit, tuning.MAX_STALE_ROUNDS) - 1) * clock.period_s
+        self._stripes[index].installment_at = clock.now - clock.period_s
+
+    def record_merge(self) -> None:
+        """Note that all pending mass has entered the estimate."""
+        self._changed.clear()
+        self._rebased.clear()
+        for uploads in self._stripes:
+            uploads.uploaded_count = uploads.mixed_count = self._state.receipts.count
+            uploads.steps = None
+
+    def record_report(self, index: int, swarm_weight: float, swarm_size: float, included_number: float | None) -> None:
+        """`included_number` is None unless the owner has just published a mixed estimate."""
+        uploads = self._stripes[index]
+        uploads.swarm_weight, uploads.swarm_size = swarm_weight, swarm_size
+        while included_number is not None and uploads.unpublished and uploads.unpublished[0][0] <= included_number:
+            uploads.mixed_count = uploads.unpublished.popleft()[1]
+
+    def reconfigure(self, configuration: GroupConfiguration, moved_stripes: list[int]) -> None:
+        self._configuration = configuration
+        for index in moved_stripes:
+            uploads = self._stripes[index]
+            uploads.unpublished.clear()
+            if uploads.uploaded_count > uploads.mixed_count:
+                uploads.uploaded_count = uploads.mixed_count
+                self._changed.add(index)
+
+    def advance(self, is_stripe_synced: Callable[[int], bool]) -> None:
+        clock, configuration = self._clock, self._configuration
+        due = self._changed if self.is_flushing else self._changed & self._turn
+        if not due or not (self.is_flushing or (clock.now < self._turn_end and self._budget.has_room)):
+            return
+        is_in_phase = self.is_flushing or clock.now < clock.get_time(clock.swarm_round + tuning.UPLOAD_END_PHASE)
+        for index in sorted(due):
+            uploads = self._stripes[index]
+            has_update = uploads.uploaded_count < self._state.receipts.count
+            is_wanted = has_update or index in self._rebased or not self._is_streaming
+            if is_wanted and is_stripe_synced(index) and (is_in_phase or uploads.swarm_size <= len(configuration.members)):
+                self._upload(self._state.stripes[index], has_update)
+
+    @property
+    def _is_streaming(self) -> bool:
+        """Whether another update is expected soon, with which a coarse remainder can go up."""
+        previous, last = self._update_turns
+        is_recent = self._turn_count - last <= tuning.STREAMING_ROUNDS
+        return is_recent and last - previous <= tuning.STREAMING_ROUNDS and not self.is_flushing
+
+    def _upload(self, stripe: Stripe, has_update: bool) -> None:
+        state, uploads = self._state, self._stripes[stripe.index]
+        owner = self._configuration.by_peer_id[self._configuration.owner_ids[stripe.index]].contact
+        is_own = owner.peer_id == state.ledger.peer_id
+        connection = self._connections.find(owner.peer_id)
+        # A commit is final, so it must not go to an owner that has vanished since it was last heard.
+        is_connected = connection is not None and connection.contact.incarnation == owner.incarnation
+        if not is_own and not (connection is not None and is_connected and self._connections.confirm_alive(connection)):
+            return
+        purpose = Purpose.UPLOAD if not has_update else Purpose.COARSE_UPDATE if self._is_streaming else Purpose.UPDATE
+        fraction = self._take_installment(uploads)
+        if stripe.index in state.holding.pending and is_own:
+            self._writer.write(PendingSummed(stripe.index, fraction))
+            uploads.steps = None
+            self._on_own_upload(purpose)
+        elif stripe.index in state.holding.pending:
+            self._commit_rounded(stripe, owner, purpose, fraction)
+        if fraction < 1:
+            self._turn.discard(stripe.index)
+            return
+        self._changed.discard(stripe.index)
+        self._rebased.discard(stripe.index)
+        if has_update:
+            uploads.uploaded_count = state.receipts.count
+            uploads.unpublished.append((state.ledger.committed_counts.get(owner.incarnation, 0), uploads.uploaded_count))
+
+    def _take_installment(self, uploads: _StripeUploads) -> float:
+        """Return the fraction of the stripe's pending mass that may go up now."""
+        now, previous = self._clock.now, uploads.installment_at
+        if previous is None or now >= self._stale_until or self.is_flushing:
+            uploads.installment_at = None
+            return 1.0
+        uploads.installment_at = now
+        return (now - previous) / (self._stale_until - previous)
+
+    def _commit_rounded(self, stripe: Stripe, owner: Contact, purpose: Purpose, fraction: float) -> None:
+        uploads, pending = self._stripes[stripe.index], self._state.holding.pending[stripe.index]
+        magnitudes, fine_steps = compute_rms(pending, stripe.bounds), self._compute_fine_steps(stripe)
+        # Remainders that are left out are not independent, so they do not average down.
+        thresholds = fine_steps / math.sqrt(6 * uploads.swarm_size) * self._precision.find_exact_segments(stripe)
+        if uploads.steps is not None:
+            is_near = (fine_steps < _STEP_HYSTERESIS * uploads.steps) & (uploads.steps < _STEP_HYSTERESIS * fine_steps)
+            fine_steps = np.where(is_near, uploads.steps, fine_steps)
+        is_coarse = purpose is Purpose.COARSE_UPDATE or fraction < 1
+        uploads.steps = choose_steps(stripe, magnitudes, fine_steps, math.inf if is_coarse else 0.0)
+        codings = self._precision.select_codings(stripe, uploads.steps, magnitudes <= thresholds)
+        # A coarse remainder goes up later, so it need not be random. The seed survives a restart, as remainders do.
+        dither_seed = None if is_coarse else self._state.ledger.peer_id * (2 * stripe.index + 1) >> 16
+        if data := encode_rounded(pending, stripe.bounds, codings, dither_seed):
+            self._transfers.commit(owner, MassShare(purpose, CodedBlock(stripe.index, fraction, data)))
+            self._budget.spend(len(data))
+            # Remainders must not use up the turn of an update that is about to be saved.
+            if purpose is not Purpose.UPLOAD:
+                self._turn.discard(stripe.index)
+
+    def _compute_fine_steps(self, stripe: Stripe) -> Float64Array:
+        """Random remainders have a variance of a sixth of the squared step, and those of all peers average down."""
+        uploads = self._stripes[stripe.index]
+        weight = max(uploads.swarm_weight, to_float(1))
+        return self._precision.compute_tolerances(stripe) * (weight * math.sqrt(6 / uploads.swarm_size))

@@ -1,0 +1,1 @@
+"""Saved state, the records that change it, and the audit. No I/O."""

@@ -1,0 +1,177 @@
+"""The scalar records of one disk: its chain of incarnations, its accounts, and what it knows of other peers.
+
+Invariant: joined weight + credits - debits - retired outflow equals the weight that the disk holds.
+"""
+
+from dataclasses import dataclass, field, replace
+from itertools import dropwhile
+
+from pushsum.ledger.lineage import SHARE_INCREMENT, Lineage, LineageEntry
+from pushsum.ledger.shares import Contact, Inbox
+
+# The number of incarnations that a peer tells others. Older forks are still detected, by depth alone.
+LINEAGE_LENGTH = 8
+# Limits the memory for rollback evidence. The peers seen least recently are forgotten first.
+MAX_OBSERVATION_COUNT = 4096
+
+
+@dataclass(slots=True)
+class Account:
+    """Totals of weight between one incarnation of this peer and one of a counterparty."""
+
+    debited: int = 0
+    credited: int = 0
+    # The part of `debited` that the counterparty's own incarnation has not acknowledged.
+    unacknowledged: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class PeerObservation:
+    """The strongest evidence about another peer."""
+
+    lineage: Lineage
+    joined_weight: int
+    address: str | None
+    # On the local clock.
+    seen_at: float
+    has_left: bool = False
+    successor: Contact | None = None
+
+    @property
+    def contact(self) -> Contact:
+        return Contact(self.lineage.peer_id, self.lineage.head.incarnation, self.address)
+
+
+@dataclass(frozen=True, slots=True)
+class ResumedMass:
+    """Mass that an incarnation took over from those before it, and owes back if it resumed an old disk."""
+
+    # The archive blob with the mass as blocks. Without one, it is taken to be `weight` times the current estimate.
+    blob_name: str | None
+    weight: int
+    # The depth of the incarnation that owned it. It is owed for a fork that is deeper than this.
+    source_depth: int
+    # -1 for a debt that has been paid, so that a deeper fork does not owe it again.
+    sign: int = 1
+
+
+@dataclass(slots=True)
+class Incarnation:
+    incarnation: int
+    started_at: int
+    sequence: int = 0
+    # What was on the disk at the start, and then the shares that it credited for earlier incarnations.
+    resumed: list[ResumedMass] = field(default_factory=list)
+    # Whether a majority of the peers that it had last mixed with found no fork.
+    is_confirmed: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Liability:
+    """The chain of a leaver. Its successor pays if it turns out to have resumed an old disk."""
+
+    chain: list[Incarnation]
+    holder_incarnation: int = 0
+    # On the local clock.
+    received_at: float = 0.0
+
+
+@dataclass(slots=True)
+class Ledger:
+    # Zero before an adopting peer has joined, and after a rollback has truncated the chain.
+    joined_weight: int
+    chain: list[Incarnation] = field(default_factory=list)
+    # Keyed by (own incarnation, counterparty incarnation).
+    accounts: dict[tuple[int, int], Account] = field(default_factory=dict)
+    # The accounts of the first `retired_count` incarnations are compacted into their debits less their credits.
+    # Debts paid for leavers are added to that total.
+    retired_count: int = 0
+    retired_outflow: int = 0
+    # By receiver incarnation.
+    inboxes: dict[int, Inbox] = field(default_factory=dict)
+    # Receiver incarnation -> the number of shares that the running incarnation has committed to it.
+    committed_counts: dict[int, int] = field(default_factory=dict)
+    observations: dict[int, PeerObservation] = field(default_factory=dict)
+    # By the leaver's last incarnation.
+    liabilities: dict[int, Liability] = field(default_factory=dict)
+    # Join records replicated here. Unlike observations, they are never forgotten.
+    joins: dict[int, int] = field(default_factory=dict)
+    join_holders: list[int] = field(default_factory=list)
+    rollback_count: int = 0
+
+    @property
+    def peer_id(self) -> int:
+        return self.chain[0].incarnation
+
+    @property
+    def head(self) -> Incarnation:
+        return self.chain[-1]
+
+    def list_audited_incarnations(self) -> tuple[int, ...]:
+        """Return the incarnations for which this disk has the complete accounts.
+
+        A branch can lose a fork because it has spent nothing, while a copy of it that has spent wins. The incarnations
+        that the two share then belong to that copy.
+        """
+        *past, head = self.chain
+        past = past[self.retired_count :]
+        if self.rollback_count:
+            past = list(dropwhile(lambda entry: entry.sequence < SHARE_INCREMENT, past))
+        return tuple(entry.incarnation for entry in (*past, head))
+
+    def find_depth(self, incarnation: int) -> int | None:
+        depths = reversed(range(len(self.chain)))
+        return next((depth for depth in depths if self.chain[depth].incarnation == incarnation), None)
+
+    def get_account(self, own_incarnation: int, other_incarnation: int) -> Account:
+        return self.accounts.setdefault((own_incarnation, other_incarnation), Account())
+
+    def compute_outflow(self, other_incarnation: int) -> int:
+        """Return the running incarnation's debits to `other_incarnation`, less its credits from it."""
+        account = self.accounts.get((self.head.incarnation, other_incarnation))
+        return account.debited - account.credited if account else 0
+
+    def compute_balance(self) -> int:
+        inflow = sum(account.credited - account.debited for account in self.accounts.values())
+        return self.joined_weight + inflow - self.retired_outflow
+
+    def add_observation(self, observation: PeerObservation) -> None:
+        self.observations.pop(observation.lineage.peer_id, None)
+        self.observations[observation.lineage.peer_id] = observation
+        if len(self.observations) > MAX_OBSERVATION_COUNT:
+            del self.observations[next(iter(self.observations))]
+
+    def retire(self, count: int) -> None:
+        """Compact the accounts of the first `count` incarnations, and stop answering for them."""
+        retired = {entry.incarnation for entry in self.chain[:count]}
+        for key in [key for key in self.accounts if key[0] in retired]:
+            account = self.accounts.pop(key)
+            self.retired_outflow += account.debited - account.credited
+        self.inboxes = {key: each for key, each in self.inboxes.items() if each.holder_incarnation not in retired}
+        self.liabilities = {
+            key: each for key, each in self.liabilities.items() if each.holder_incarnation not in retired
+        }
+        self.retired_count = count
+
+
+def build_lineage(chain: list[Incarnation], length: int = LINEAGE_LENGTH) -> Lineage:
+    recent = chain[-length:]
+    entries = tuple(LineageEntry(entry.incarnation, entry.sequence, entry.started_at) for entry in recent)
+    return Lineage(chain[0].incarnation, len(chain) - len(recent), entries)
+
+
+def list_debts(chain: list[Incarnation], fork_depth: int) -> list[ResumedMass]:
+    """Return what the incarnations from `fork_depth` on took over from those before it."""
+    return [mass for entry in chain[fork_depth:] for mass in entry.resumed if mass.source_depth < fork_depth]
+
+
+def truncate_chain(chain: list[Incarnation], fork_depth: int) -> list[Incarnation]:
+    """Return the chain of the new peer that starts at `fork_depth`, once that fork's debt is paid."""
+    # A deeper fork owes all that its first incarnation resumed, which includes this debt.
+    paid = [replace(mass, sign=-mass.sign) for mass in list_debts(chain, fork_depth)]
+    branch = [replace(entry, resumed=entry.resumed.copy()) for entry in chain[fork_depth:]]
+    branch[-1].resumed += paid
+    branch[0].resumed = []
+    for entry in branch:
+        entry.resumed = [replace(mass, source_depth=max(0, mass.source_depth - fork_depth)) for mass in entry.resumed]
+    return branch

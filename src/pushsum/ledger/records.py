@@ -1,0 +1,230 @@
+"""Log records. Each says what happened; `transitions.apply_record` derives the new state from it."""
+
+import enum
+from dataclasses import dataclass
+
+from pushsum.arrays import Buffer
+from pushsum.ledger.ledger import PeerObservation, ResumedMass
+from pushsum.ledger.shares import ArchivedShares, Block, Channel, Contact, Publish, Share
+from pushsum.ledger.state import CountedMember, SavedClock, SavedContacts
+from pushsum.results import Receipt
+from pushsum.tensors.sparse import SparseVector
+
+
+class Location(enum.Enum):
+    """The part of a holding that a share's mass leaves or enters."""
+
+    PENDING = 0
+    SUM = 1
+    # Only for a publish, which is then installed.
+    ESTIMATE = 2
+
+
+@dataclass(frozen=True, slots=True)
+class Started:
+    incarnation: int
+    started_at: int
+    # The archive blob with the mass on the disk, if there is any.
+    blob_name: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Activated:
+    """The incarnation may move mass from here on, and so wins against a copy of its disk that is still fenced."""
+
+
+@dataclass(frozen=True, slots=True)
+class RestartConfirmed:
+    pass
+
+
+@dataclass(frozen=True, slots=True)
+class Adopted:
+    # False if there was nobody to adopt from, so that the peer contributes its own model.
+    has_estimate: bool
+
+
+@dataclass(frozen=True, slots=True)
+class UpdateSaved:
+    receipt: Receipt
+    delta: SparseVector
+    checkpoint: bytes | None
+
+
+@dataclass(frozen=True, slots=True)
+class PendingMerged:
+    """The only peer of a swarm publishes to itself."""
+
+
+@dataclass(frozen=True, slots=True)
+class PendingSummed:
+    """An owner's upload to itself."""
+
+    stripe_index: int
+    fraction: float
+
+
+@dataclass(frozen=True, slots=True)
+class SumReleased:
+    """What is left of the sum of a stripe that the peer no longer owns becomes its own pending mass."""
+
+    stripe_index: int
+
+
+@dataclass(frozen=True, slots=True)
+class StripeRebased:
+    stripe_index: int
+    # Decoded against the stripe's previous estimate.
+    data: Buffer
+
+
+@dataclass(frozen=True, slots=True)
+class StripePublished:
+    """Commits one share to each counted member, and installs the owner's own."""
+
+    publish: Publish
+
+
+@dataclass(frozen=True, slots=True)
+class MembersCounted:
+    members: tuple[CountedMember, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class ShareCommitted:
+    """The one record that decides who owns a share."""
+
+    receiver: Contact
+    share: Share
+    source: Location
+
+
+@dataclass(frozen=True, slots=True)
+class PendingCommitted:
+    """Commits all pending mass exactly, as one share for each stripe."""
+
+    receiver: Contact
+
+
+@dataclass(frozen=True, slots=True)
+class ShareCredited:
+    """Credits the channel's next share."""
+
+    channel: Channel
+    share: Share
+    destination: Location
+    # The mass of a `StagedShare`, from its blob.
+    staged_blocks: tuple[Block, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class MassResumed:
+    mass: ResumedMass
+
+
+@dataclass(frozen=True, slots=True)
+class SharesAcknowledged:
+    channel: Channel
+    number: int
+    acknowledger_incarnation: int
+
+
+@dataclass(frozen=True, slots=True)
+class OutboxRedirected:
+    channel: Channel
+    receiver: Contact
+
+
+@dataclass(frozen=True, slots=True)
+class OutboxArchived:
+    channel: Channel
+    archived: ArchivedShares
+
+
+@dataclass(frozen=True, slots=True)
+class OutboxRestored:
+    channel: Channel
+    shares: list[Share]
+
+
+@dataclass(frozen=True, slots=True)
+class OutboxExpired:
+    channel: Channel
+
+
+@dataclass(frozen=True, slots=True)
+class RecordsExpired:
+    """Drops the inboxes and liabilities that ended before the local time `cutoff`, and retires their accounts."""
+
+    cutoff: float
+
+
+@dataclass(frozen=True, slots=True)
+class RolledBack:
+    """The incarnations from `fork_depth` on resumed an old disk, and what they took over becomes a debt."""
+
+    # The key of the liability whose chain forked, or None for this peer's own.
+    liability_key: int | None
+    fork_depth: int
+    # The part of the debt that has blobs.
+    owed_blocks: tuple[Block, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class PeerObserved:
+    observation: PeerObservation
+
+
+@dataclass(frozen=True, slots=True)
+class SequenceObserved:
+    peer_id: int
+    sequence: int
+
+
+@dataclass(frozen=True, slots=True)
+class JoinsReplicated:
+    joins: dict[int, int]
+
+
+@dataclass(frozen=True, slots=True)
+class JoinCopied:
+    holder_peer_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class Left:
+    pass
+
+
+# A record's index is its tag on disk, so new ones go at the end.
+Record = (
+    Started
+    | Activated
+    | RestartConfirmed
+    | Adopted
+    | UpdateSaved
+    | PendingMerged
+    | PendingSummed
+    | SumReleased
+    | StripeRebased
+    | StripePublished
+    | MembersCounted
+    | ShareCommitted
+    | PendingCommitted
+    | ShareCredited
+    | MassResumed
+    | SharesAcknowledged
+    | OutboxRedirected
+    | OutboxArchived
+    | OutboxRestored
+    | OutboxExpired
+    | RecordsExpired
+    | RolledBack
+    | PeerObserved
+    | SequenceObserved
+    | JoinsReplicated
+    | JoinCopied
+    | SavedContacts
+    | SavedClock
+    | Left
+)

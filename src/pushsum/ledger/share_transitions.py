@@ -1,0 +1,219 @@
+"""The transitions that move a share: commit, credit and acknowledgment.
+
+    sender:    holding --commit--> outbox --acknowledgment--> forgotten
+    receiver:  number > cursor --credit--> holding
+
+An acknowledgment from another incarnation than the one addressed may come from a clone, so the outbox keeps the share
+until it expires. No transition returns a share to its sender.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from pushsum.arrays import Buffer, Float64Array
+from pushsum.codec.vectors import MAX_MAGNITUDE, decode_vector, encode_exact
+from pushsum.errors import ProtocolError
+from pushsum.ledger import records
+from pushsum.ledger.estate import Estate, decode_estate
+from pushsum.ledger.ledger import Liability
+from pushsum.ledger.lineage import SHARE_INCREMENT
+from pushsum.ledger.records import Location
+from pushsum.ledger.shares import (
+    Channel,
+    Contact,
+    EstateShare,
+    Inbox,
+    MassShare,
+    Outbox,
+    Publish,
+    PublishShare,
+    Purpose,
+    RawBlock,
+    Share,
+    WeightShare,
+    get_stripe,
+    get_weight,
+    read_block,
+)
+from pushsum.ledger.state import PeerState, load_shares
+from pushsum.ledger.weights import to_float
+from pushsum.tensors.stripes import Stripe
+
+
+def commit_share(state: PeerState, record: records.ShareCommitted) -> None:
+    share, holding = record.share, state.holding
+    if isinstance(share, MassShare):
+        stripe, values, scale = read_block(share.block, state.stripes)
+        (holding.add_to_sum if record.source is Location.SUM else holding.add_pending)(stripe, values, -scale)
+    elif isinstance(share, WeightShare):
+        holding.weight -= share.weight
+        account = state.ledger.get_account(state.ledger.head.incarnation, record.receiver.incarnation)
+        account.debited += share.weight
+        account.unacknowledged += share.weight
+    elif isinstance(share, EstateShare):
+        _remove_estate(state, decode_estate(share))
+    _append_share(state, record.receiver, share)
+
+
+def commit_pending(state: PeerState, record: records.PendingCommitted) -> None:
+    for stripe in state.stripes:
+        state.holding.release_sum(stripe)
+        if (values := state.holding.pending.pop(stripe.index, None)) is not None and values.any():
+            _append_share(state, record.receiver, MassShare(Purpose.RETURN, RawBlock(stripe.index, 1.0, values)))
+
+
+def publish_stripe(state: PeerState, record: records.StripePublished) -> None:
+    stripe, change = _read_publish(state, record.publish)
+    state.holding.add_to_sum(stripe, change, -to_float(sum(member.weight for member in state.counted)))
+    for member in state.counted:
+        if member.contact.peer_id == state.ledger.peer_id:
+            preserve_stripe(state, stripe)
+            state.holding.install(stripe, change, record.publish.grid_steps, member.weight)
+        else:
+            _append_share(state, member.contact, PublishShare(record.publish, member.weight))
+
+
+def credit_share(state: PeerState, record: records.ShareCredited) -> None:
+    share, holding, (sender, receiver) = record.share, state.holding, record.channel
+    inbox = state.ledger.inboxes[receiver]
+    if isinstance(share, MassShare):
+        add = holding.add_to_sum if record.destination is Location.SUM else holding.add_pending
+        add(*read_block(share.block, state.stripes))
+    elif isinstance(share, PublishShare):
+        stripe, change = _read_publish(state, share.publish)
+        if record.destination is Location.ESTIMATE:
+            preserve_stripe(state, stripe)
+            holding.install(stripe, change, share.publish.grid_steps, share.counted_weight)
+        else:
+            holding.add_pending(stripe, change, to_float(share.counted_weight))
+    elif isinstance(share, WeightShare):
+        _credit_weight_share(state, record.channel, share)
+    elif isinstance(share, EstateShare):
+        _add_estate(state, decode_estate(share), inbox.holder_incarnation)
+    elif (staged := state.staged.pop((sender, share.number), None)) is not None:
+        for block in record.staged_blocks:
+            holding.add_pending(*read_block(block, state.stripes))
+        for stripe in state.stripes:
+            holding.add_pending(stripe, stripe.select(holding.estimate), -to_float(staged.weight))
+        _credit_weight(state, record.channel, staged.weight)
+    inbox.cursors[sender] = inbox.cursors.get(sender, 0) + 1
+    state.ledger.head.sequence += SHARE_INCREMENT
+
+
+def acknowledge_shares(state: PeerState, record: records.SharesAcknowledged) -> None:
+    outbox = state.outboxes[record.channel]
+    outbox.acknowledged_number, outbox.acknowledger_incarnation = record.number, record.acknowledger_incarnation
+    if record.acknowledger_incarnation != record.channel[1]:
+        return
+    count = record.number - outbox.first_number + 1
+    if (account := state.ledger.accounts.get(record.channel)) is not None:
+        account.unacknowledged -= sum(map(get_weight, outbox.shares[:count]))
+    del outbox.shares[:count]
+    outbox.first_number += count
+    if not outbox.shares:
+        del state.outboxes[record.channel]
+
+
+def preserve_stripe(state: PeerState, stripe: Stripe) -> None:
+    """Copy the stripe's estimate, which is about to change, into the weight shares that refer to it."""
+    for outbox in state.outboxes.values():
+        for index, share in enumerate(outbox.shares):
+            if isinstance(share, WeightShare):
+                outbox.shares[index] = attach_stripes(state, share, [stripe])
+
+
+def detach_shares(state: PeerState, outbox: Outbox, load_blob: Callable[[str], Buffer]) -> list[Share]:
+    """Return all shares of `outbox` in a form that needs nothing else of `state`."""
+    shares = load_shares(outbox, load_blob)
+    return [attach_stripes(state, each, state.stripes) if isinstance(each, WeightShare) else each for each in shares]
+
+
+def attach_stripes(state: PeerState, share: WeightShare, stripes: Sequence[Stripe]) -> WeightShare:
+    """Return `share`, from an outbox, in a form that does not refer to those stripes of the sender's estimate."""
+    copies: dict[int, Buffer] = {
+        stripe.index: encode_exact(stripe.select(state.holding.estimate), stripe.bounds)
+        for stripe in stripes
+        if stripe.index not in share.copies
+    }
+    return replace(share, copies=share.copies | copies)
+
+
+def _append_share(state: PeerState, receiver: Contact, share: Share) -> None:
+    ledger, now = state.ledger, state.clock.local_time
+    number = ledger.committed_counts[receiver.incarnation] = ledger.committed_counts.get(receiver.incarnation, 0) + 1
+    channel = (ledger.head.incarnation, receiver.incarnation)
+    if (outbox := state.outboxes.get(channel)) is None:
+        outbox = state.outboxes[channel] = Outbox(receiver, now, number)
+    outbox.shares.append(share)
+    outbox.committed_at = now
+    ledger.head.sequence += SHARE_INCREMENT
+
+
+def _read_publish(state: PeerState, publish: Publish) -> tuple[Stripe, Float64Array]:
+    stripe, steps = get_stripe(state.stripes, publish.stripe_index), publish.grid_steps
+    is_valid = steps.dtype == np.float64 and len(steps) == len(stripe.bounds) - 1
+    if not (is_valid and all(0 <= step <= MAX_MAGNITUDE for step in steps.tolist())):
+        raise ProtocolError(f"the grid steps of a publish of stripe {stripe.index} are invalid")
+    return stripe, decode_vector(publish.data, stripe.bounds)
+
+
+def _credit_weight_share(state: PeerState, channel: Channel, share: WeightShare) -> None:
+    stripes = [get_stripe(state.stripes, index) for index in share.copies]
+    # The first pass only validates, since keeping the decoded stripes would take a model's worth of memory.
+    for stripe in stripes:
+        decode_vector(share.copies[stripe.index], stripe.bounds)
+    for stripe in stripes:
+        excess = decode_vector(share.copies[stripe.index], stripe.bounds) - stripe.select(state.holding.estimate)
+        state.holding.add_pending(stripe, excess, to_float(share.weight))
+    _credit_weight(state, channel, share.weight)
+
+
+def _credit_weight(state: PeerState, channel: Channel, weight: int) -> None:
+    ledger, (sender, receiver) = state.ledger, channel
+    holder = ledger.inboxes[receiver].holder_incarnation
+    state.holding.weight += weight
+    # In the accounts, weight that was sent to a leaver passes through it.
+    ledger.get_account(holder, sender if holder == receiver else receiver).credited += weight
+
+
+def _remove_estate(state: PeerState, estate: Estate) -> None:
+    ledger = state.ledger
+    for channel in estate.outboxes:
+        del state.outboxes[channel]
+    for incarnation in estate.inboxes:
+        del ledger.inboxes[incarnation]
+    for staged_key in estate.staged:
+        del state.staged[staged_key]
+    for key in estate.liabilities:
+        if ledger.liabilities.pop(key, None) is None:
+            for entry in ledger.chain:
+                entry.resumed = []
+
+
+def _add_estate(state: PeerState, estate: Estate, holder_incarnation: int) -> None:
+    ledger, now = state.ledger, state.clock.local_time
+    ledger.joins.update(estate.joins)
+    for channel, outbox in estate.outboxes.items():
+        known = state.outboxes.get(channel)
+        if known is None or known.last_number < outbox.last_number:
+            state.outboxes[channel] = _join_outboxes(known, replace(outbox, committed_at=now))
+        else:
+            state.outboxes[channel] = _join_outboxes(outbox, known)
+    for incarnation, inbox in estate.inboxes.items():
+        # Two copies of one disk can both leave.
+        cursors = ledger.inboxes.setdefault(incarnation, Inbox(holder_incarnation, now)).cursors
+        for sender, number in inbox.cursors.items():
+            cursors[sender] = max(number, cursors.get(sender, 0))
+    state.staged.update(estate.staged)
+    for key, liability in estate.liabilities.items():
+        ledger.liabilities[key] = Liability(liability.chain, holder_incarnation, now)
+
+
+def _join_outboxes(earlier: Outbox | None, later: Outbox) -> Outbox:
+    """Return `later`, preceded by the shares of another part of the same channel where the two adjoin."""
+    if earlier is None or later.archived or not earlier.first_number < later.first_number <= earlier.last_number + 1:
+        return later
+    shares = earlier.shares + later.list_shares_after(earlier.last_number)
+    return replace(later, first_number=earlier.first_number, shares=shares, archived=earlier.archived)

@@ -1,0 +1,202 @@
+"""Shares, and the channels that move each of them exactly once.
+
+A channel joins one incarnation of a sender to one of a receiver, and numbers its shares from 1. The sender debits a
+share, and keeps it in the channel's outbox, before it sends it. The receiver keeps one cursor for the channel, and
+credits only the next number. Repeating a share is therefore always safe, and anyone may deliver it.
+"""
+
+import enum
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from pushsum.arrays import Array, Buffer, Float64Array
+from pushsum.codec.vectors import check_magnitude, decode_vector
+from pushsum.errors import ProtocolError
+from pushsum.ledger.weights import MAX_UNITS, to_float
+from pushsum.serialization import Serializer
+from pushsum.tensors.stripes import Stripe
+
+# (sender incarnation, receiver incarnation)
+Channel = tuple[int, int]
+
+
+@dataclass(frozen=True, slots=True)
+class Contact:
+    """One run of a peer. `address` is None if it accepts no connections."""
+
+    peer_id: int
+    incarnation: int
+    address: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class CodedBlock:
+    """The mass `scale * decode_vector(data)` on one stripe."""
+
+    stripe_index: int
+    scale: float
+    data: Buffer
+
+
+@dataclass(frozen=True, slots=True)
+class RawBlock:
+    """The mass `scale * values` on one stripe."""
+
+    stripe_index: int
+    scale: float
+    values: Array
+
+
+Block = CodedBlock | RawBlock
+BLOCKS_SERIALIZER: Serializer[tuple[Block, ...]] = Serializer(tuple[Block, ...])
+
+
+class Purpose(enum.Enum):
+    UPLOAD = 0
+    # Uploads with a new update, rounded finely, or coarsely because another is expected.
+    UPDATE = 1
+    COARSE_UPDATE = 2
+    GOSSIP = 3
+    # For the receiver's own pending mass: its part of a sum, a refused upload, or what a leaver had left.
+    RETURN = 4
+
+    @property
+    def has_update(self) -> bool:
+        return self in (Purpose.UPDATE, Purpose.COARSE_UPDATE)
+
+
+@dataclass(frozen=True, slots=True)
+class MassShare:
+    purpose: Purpose
+    block: Block
+
+
+@dataclass(frozen=True, slots=True)
+class Publish:
+    """A change of one stripe of a group's estimate."""
+
+    stripe_index: int
+    data: Buffer
+    # For each segment, the power of two to which the changed estimate is rounded, or 0.
+    grid_steps: Float64Array
+    base_digest: int
+
+
+@dataclass(frozen=True, slots=True)
+class PublishShare:
+    """The mass `counted_weight * change`, which pays for one member's installing of the change."""
+
+    publish: Publish
+    counted_weight: int
+
+
+@dataclass(frozen=True, slots=True)
+class WeightShare:
+    """Weight, with the mass `weight * estimate`. Only the stripes that the receiver lacks need to be sent."""
+
+    weight: int
+    digests: tuple[int, ...]
+    # Coded stripes of that estimate. In an outbox, these are the stripes that the sender has changed since.
+    copies: dict[int, Buffer]
+
+
+@dataclass(frozen=True, slots=True)
+class EstateShare:
+    """A serialized `Estate`: records that a leaver passes to a successor."""
+
+    data: Buffer
+
+
+@dataclass(frozen=True, slots=True)
+class StagedShare:
+    """The commit of a share that was open in disk format 1, in which the receiver keeps the mass."""
+
+    number: int
+    weight: int
+
+
+Share = MassShare | PublishShare | WeightShare | EstateShare | StagedShare
+SHARES_SERIALIZER: Serializer[list[Share]] = Serializer(list[Share])
+
+
+@dataclass(frozen=True, slots=True)
+class ArchivedShares:
+    """The oldest shares of an outbox whose receiver has long been unreachable, moved out of memory."""
+
+    blob_name: str
+    count: int
+    # How many of them are unacknowledged and carry anything.
+    open_count: int
+
+
+@dataclass(slots=True)
+class Outbox:
+    """Committed shares. Those up to `acknowledged_number` stay only while their acknowledger may be a clone."""
+
+    # The receiver, or whoever is last known to answer for it.
+    receiver: Contact
+    # The local clock at the last commit.
+    committed_at: float
+    # The number of the first share, archived or not.
+    first_number: int
+    shares: list[Share] = field(default_factory=list)
+    archived: ArchivedShares | None = None
+    acknowledged_number: int = 0
+    acknowledger_incarnation: int = 0
+
+    @property
+    def last_number(self) -> int:
+        return self.first_number + (self.archived.count if self.archived else 0) + len(self.shares) - 1
+
+    def list_shares_after(self, number: int) -> list[Share]:
+        """Return the shares in memory whose numbers are above `number`."""
+        return self.shares[max(0, len(self.shares) - (self.last_number - number)) :]
+
+    def count_open_shares(self) -> int:
+        count = sum(not is_empty(share) for share in self.list_shares_after(self.acknowledged_number))
+        return count + (self.archived.open_count if self.archived else 0)
+
+
+@dataclass(slots=True)
+class Inbox:
+    """The cursors of all channels to one incarnation, of this peer or of a leaver that it succeeds."""
+
+    # The incarnation of this peer that has answered for the inbox from the start.
+    holder_incarnation: int
+    # The local clock when that stopped being the running incarnation, or when a leaver's inbox arrived.
+    ended_at: float | None = None
+    # Sender incarnation -> the number of the last share credited.
+    cursors: dict[int, int] = field(default_factory=dict)
+
+
+# It carries nothing, but its outbox makes the sender keep trying to reach the receiver.
+EMPTY_SHARE = EstateShare(b"")
+
+
+def is_empty(share: Share) -> bool:
+    if isinstance(share, PublishShare):
+        return share.counted_weight == 0
+    return isinstance(share, EstateShare) and not share.data
+
+
+def get_weight(share: Share) -> int:
+    return share.weight if isinstance(share, WeightShare | StagedShare) else 0
+
+
+def get_stripe(stripes: Sequence[Stripe], index: int) -> Stripe:
+    if not 0 <= index < len(stripes):
+        raise ProtocolError(f"stripe_index must be from 0 to {len(stripes) - 1}, got {index!r:.40}")
+    return stripes[index]
+
+
+def read_block(block: Block, stripes: Sequence[Stripe]) -> tuple[Stripe, Array, float]:
+    """Return the block's stripe, values and scale, or raise ProtocolError."""
+    stripe = get_stripe(stripes, block.stripe_index)
+    if abs(block.scale) > to_float(MAX_UNITS):
+        raise ProtocolError(f"a block's scale of {block.scale:g} is out of range")
+    if isinstance(block, CodedBlock):
+        return stripe, decode_vector(block.data, stripe.bounds), block.scale
+    if len(block.values) != stripe.size or block.values.dtype.kind != "f":
+        raise ProtocolError(f"expected {stripe.size} floats, got {len(block.values)} of {block.values.dtype}")
+    check_magnitude(block.values)
+    return stripe, block.values, block.scale

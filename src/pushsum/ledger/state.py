@@ -1,0 +1,175 @@
+"""Everything that a peer keeps on disk. Only `transitions.apply_record` changes it."""
+
+import math
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import numpy as np
+
+from pushsum.arrays import Array, Buffer, Float64Array
+from pushsum.errors import CorruptDataError
+from pushsum.ledger.holding import Holding
+from pushsum.ledger.ledger import Ledger
+from pushsum.ledger.receipts import Receipts
+from pushsum.ledger.shares import (
+    SHARES_SERIALIZER,
+    Block,
+    Channel,
+    CodedBlock,
+    Contact,
+    MassShare,
+    Outbox,
+    PublishShare,
+    RawBlock,
+    Share,
+    WeightShare,
+    read_block,
+)
+from pushsum.ledger.weights import to_float, to_units
+from pushsum.serialization import Serializer
+from pushsum.tensors.arithmetic import add_scaled, compute_max_magnitude
+from pushsum.tensors.schema import TensorSchema
+from pushsum.tensors.stripes import Stripe, choose_stripe_count, split_stripes
+
+# The estimate that the peer adopted, as raw values of the estimate's dtype.
+ADOPTED_BLOB_NAME = "adopted-estimate"
+
+
+@dataclass(frozen=True, slots=True)
+class SavedClock:
+    swarm_time: float = 0.0
+    local_time: float = 0.0
+    # None before the first start.
+    wall_time: float | None = None
+    # The local time of the last mix, or None if the peer has never mixed.
+    mixed_at: float | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class SavedContacts:
+    view: tuple[Contact, ...] = ()
+    # Addresses that have stopped answering.
+    lost: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class CountedMember:
+    """A peer for which this one keeps its sums, this one included."""
+
+    contact: Contact
+    weight: int
+    # Whether it commits shares to this peer unasked, as an owner or the coordinator.
+    is_sender: bool
+
+
+@dataclass(frozen=True, slots=True)
+class StagedMass:
+    """A share that was staged in disk format 1, and that a `StagedShare` may yet commit."""
+
+    # The archive blob with the mass as blocks.
+    blob_name: str
+    weight: int
+    receiver_incarnation: int
+
+
+@dataclass
+class PeerState:
+    swarm_id: str
+    schema: TensorSchema
+    stripe_count: int
+    # The `weight` argument of the join, which multiplies every update.
+    joined_weight: int
+    holding: Holding
+    ledger: Ledger
+    is_joining: bool
+    has_adopted: bool = False
+    has_left: bool = False
+    outboxes: dict[Channel, Outbox] = field(default_factory=dict)
+    # Keyed by (sender incarnation, `StagedShare.number`).
+    staged: dict[tuple[int, int], StagedMass] = field(default_factory=dict)
+    counted: tuple[CountedMember, ...] = ()
+    # The peers that this one has most recently been in a group with. They check its next restart.
+    recent_partners: tuple[Contact, ...] = ()
+    receipts: Receipts = field(default_factory=Receipts)
+    checkpoint: bytes | None = None
+    contacts: SavedContacts = field(default_factory=SavedContacts)
+    clock: SavedClock = field(default_factory=SavedClock)
+
+    @cached_property
+    def stripes(self) -> tuple[Stripe, ...]:
+        return split_stripes(self.schema.bounds, self.stripe_count)
+
+    def list_blocks(self) -> tuple[Block, ...]:
+        """Return the mass that this disk holds, as views. A committed share counts for nobody until it is credited."""
+        holding, weight = self.holding, to_float(self.holding.weight)
+        return (
+            *(RawBlock(stripe.index, weight, stripe.select(holding.estimate)) for stripe in self.stripes if weight),
+            *(RawBlock(index, 1.0, values) for index, values in (*holding.pending.items(), *holding.sums.items())),
+        )
+
+    def list_share_blocks(self, share: Share) -> tuple[Block, ...]:
+        """Return the mass of a share that is in an outbox or about to be credited. The blocks may be views."""
+        if isinstance(share, MassShare):
+            return (share.block,)
+        if isinstance(share, PublishShare):
+            return (CodedBlock(share.publish.stripe_index, to_float(share.counted_weight), share.publish.data),)
+        if isinstance(share, WeightShare):
+            return tuple(
+                CodedBlock(stripe.index, to_float(share.weight), share.copies[stripe.index])
+                if stripe.index in share.copies
+                else RawBlock(stripe.index, to_float(share.weight), stripe.select(self.holding.estimate))
+                for stripe in self.stripes
+            )
+        return ()
+
+    def sum_blocks(self, blocks: Iterable[Block], total: Float64Array | None = None) -> Float64Array:
+        """Return the mass of `blocks` as one vector. If `total` is given, add it to that in place."""
+        total = np.zeros(self.schema.size) if total is None else total
+        for block in blocks:
+            stripe, values, scale = read_block(block, self.stripes)
+            add_scaled(stripe.select(total), values, scale)
+        return total
+
+    def compute_mass(self) -> Float64Array:
+        return self.sum_blocks(self.list_blocks())
+
+    def list_blob_names(self) -> set[str]:
+        chains = [self.ledger.chain, *(liability.chain for liability in self.ledger.liabilities.values())]
+        return {
+            ADOPTED_BLOB_NAME,
+            *(mass.blob_name for chain in chains for entry in chain for mass in entry.resumed if mass.blob_name),
+            *(outbox.archived.blob_name for outbox in self.outboxes.values() if outbox.archived),
+            *(staged.blob_name for staged in self.staged.values()),
+        }
+
+    def verify(self) -> None:
+        """Raise CorruptDataError unless the ledger explains the weight and the estimate is finite."""
+        balance, weight = self.ledger.compute_balance(), self.holding.weight
+        if balance != weight:
+            raise CorruptDataError(f"the ledger's balance is {balance} units of weight, but the peer holds {weight}")
+        if not math.isfinite(compute_max_magnitude(self.holding.estimate)):
+            raise CorruptDataError("the saved estimate is not finite")
+
+
+STATE_SERIALIZER: Serializer[PeerState] = Serializer(PeerState)
+
+
+def create_state(
+    swarm_id: str, schema: TensorSchema, model: Array, weight: float, adopt: bool, stripe_count: int | None = None
+) -> PeerState:
+    """Return the state of a new peer. One that adopts has no weight until it has fetched an estimate."""
+    units = to_units(weight)
+    initial_weight = 0 if adopt else units
+    holding = Holding(np.zeros(schema.size, schema.estimate_dtype), initial_weight)
+    stripe_count = stripe_count or choose_stripe_count(schema.size)
+    state = PeerState(swarm_id, schema, stripe_count, units, holding, Ledger(initial_weight), adopt)
+    for stripe in state.stripes:
+        holding.rebase(stripe, stripe.select(model), stripe.select(model).astype(np.float64))
+    return state
+
+
+def load_shares(outbox: Outbox, load_blob: Callable[[str], Buffer]) -> list[Share]:
+    """Return all shares of `outbox`, the archived ones included."""
+    archived = SHARES_SERIALIZER.decode(load_blob(outbox.archived.blob_name)) if outbox.archived else []
+    return archived + outbox.shares

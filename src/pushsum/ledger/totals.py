@@ -1,0 +1,66 @@
+"""The total mass and weight of a set of disks, with the shares that are in flight between them."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from pushsum.arrays import Buffer, Float64Array
+from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.share_transitions import detach_shares
+from pushsum.ledger.shares import BLOCKS_SERIALIZER, Channel, EstateShare, Inbox, Share, StagedShare, get_weight
+from pushsum.ledger.state import PeerState, StagedMass
+
+
+class DiskTotals:
+    """Add each disk, and then call `compute_totals` once. It keeps only the first state in memory."""
+
+    def __init__(self, first: PeerState) -> None:
+        self._first = first
+        self._mass, self._weight = np.zeros(first.schema.size), 0
+        self._shares: dict[tuple[Channel, int], Share] = {}
+        self._cursors: dict[int, dict[int, int]] = {}
+        self._staged: dict[tuple[int, int], tuple[Buffer, int]] = {}
+
+    def add_disk(self, state: PeerState, load_blob: Callable[[str], Buffer]) -> None:
+        self._mass += state.compute_mass()
+        self._weight += state.holding.weight
+        for channel, outbox in state.outboxes.items():
+            for number, share in enumerate(detach_shares(state, outbox, load_blob), outbox.first_number):
+                self._shares[channel, number] = share
+        self._add_receivers(state.ledger.inboxes, state.staged, load_blob)
+
+    def compute_totals(self) -> tuple[Float64Array, int]:
+        # An estate in flight holds inboxes and outboxes, which decide what else is in flight.
+        opened: set[tuple[Channel, int]] = set()
+        while estates := {
+            key: share for key, share in self._list_in_flight() if isinstance(share, EstateShare) and key not in opened
+        }:
+            opened.update(estates)
+            for estate in map(decode_estate, estates.values()):
+                self._add_receivers(estate.inboxes, estate.staged, estate.blobs.__getitem__)
+                for channel, outbox in estate.outboxes.items():
+                    for number, share in enumerate(outbox.shares, outbox.first_number):
+                        self._shares[channel, number] = share
+        for ((sender, _), _), share in self._list_in_flight():
+            blocks, weight = self._first.list_share_blocks(share), get_weight(share)
+            if isinstance(share, StagedShare):
+                data, weight = self._staged.get((sender, share.number), (b"", 0))
+                blocks = BLOCKS_SERIALIZER.decode(data) if data else ()
+            self._first.sum_blocks(blocks, self._mass)
+            self._weight += weight
+        return self._mass, self._weight
+
+    def _add_receivers(
+        self, inboxes: dict[int, Inbox], staged: dict[tuple[int, int], StagedMass], load_blob: Callable[[str], Buffer]
+    ) -> None:
+        for receiver, inbox in inboxes.items():
+            cursors = self._cursors.setdefault(receiver, {})
+            cursors.update((sender, max(number, cursors.get(sender, 0))) for sender, number in inbox.cursors.items())
+        self._staged.update((key, (load_blob(each.blob_name), each.weight)) for key, each in staged.items())
+
+    def _list_in_flight(self) -> list[tuple[tuple[Channel, int], Share]]:
+        return [
+            (((sender, receiver), number), share)
+            for ((sender, receiver), number), share in self._shares.items()
+            if receiver in self._cursors and number > self._cursors[receiver].get(sender, 0)
+        ]

@@ -1,0 +1,198 @@
+"""Every change to a peer's saved state, in one table. A running peer and a recovering one apply the same records.
+
+A transition that rejects remote data raises ProtocolError before it changes anything.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from pushsum.codec.vectors import decode_vector
+from pushsum.ledger import records, share_transitions
+from pushsum.ledger.ledger import Incarnation, ResumedMass, list_debts, truncate_chain
+from pushsum.ledger.lineage import SHARE_INCREMENT, UPDATE_INCREMENT
+from pushsum.ledger.shares import Inbox, get_stripe, read_block
+from pushsum.ledger.state import PeerState, SavedClock, SavedContacts
+from pushsum.ledger.weights import to_float
+
+# Each keeps up to 16 bytes a parameter on disk. An older debt is exact in weight, and takes its mass from the estimate.
+ARCHIVED_INCARNATION_COUNT = 4
+_RECENT_PARTNER_COUNT = 32
+
+
+def apply_record(state: PeerState, record: records.Record) -> None:
+    _TRANSITIONS[type(record)](state, record)
+
+
+def estimate_replay_cost(state: PeerState, record: records.Record) -> float:
+    """Return about how many passes over the model it takes to apply `record`."""
+    if isinstance(record, records.UpdateSaved):
+        return len(record.delta.values) / state.schema.size
+    if isinstance(record, records.ShareCommitted | records.ShareCredited | records.StripePublished):
+        return 2.0 / state.stripe_count
+    return 2.0 * isinstance(record, records.PendingMerged)
+
+
+def _start_incarnation(state: PeerState, record: records.Started) -> None:
+    ledger, chain = state.ledger, state.ledger.chain
+    if state.is_joining:
+        # Nothing has joined under the old id, and a copy of this disk must not share the new one.
+        chain.clear()
+        ledger.inboxes.clear()
+    elif len(chain) > 1 and chain[-1].sequence == 0:
+        ledger.inboxes.pop(chain.pop().incarnation, None)
+    resumed = [ResumedMass(record.blob_name, state.holding.weight, len(chain) - 1)] if chain else []
+    for inbox in ledger.inboxes.values():
+        if inbox.ended_at is None:
+            inbox.ended_at = state.clock.local_time
+    chain.append(Incarnation(record.incarnation, record.started_at, resumed=resumed))
+    ledger.inboxes[record.incarnation] = Inbox(record.incarnation)
+    ledger.committed_counts.clear()
+    for entry in chain[-2 * ARCHIVED_INCARNATION_COUNT : -ARCHIVED_INCARNATION_COUNT - 1]:
+        entry.resumed = [replace(mass, blob_name=None) for mass in entry.resumed if mass.weight]
+
+
+def _activate(state: PeerState, _: records.Activated) -> None:
+    state.ledger.head.sequence += SHARE_INCREMENT
+
+
+def _adopt(state: PeerState, record: records.Adopted) -> None:
+    state.holding.weight = state.ledger.joined_weight = state.joined_weight
+    state.is_joining, state.has_adopted = False, record.has_estimate
+
+
+def _save_update(state: PeerState, record: records.UpdateSaved) -> None:
+    scale = to_float(state.joined_weight) * record.receipt.scale
+    for stripe in state.stripes:
+        if (values := record.delta.expand_range(stripe.start, stripe.stop, state.schema.size)) is not None:
+            state.holding.add_pending(stripe, values, scale)
+    state.receipts.add(record.receipt)
+    if record.checkpoint is not None:
+        state.checkpoint = record.checkpoint
+    state.ledger.head.sequence += UPDATE_INCREMENT
+
+
+def _merge_pending(state: PeerState, _: records.PendingMerged) -> None:
+    for stripe in state.stripes:
+        share_transitions.preserve_stripe(state, stripe)
+        state.holding.merge_pending(stripe)
+
+
+def _sum_pending(state: PeerState, record: records.PendingSummed) -> None:
+    holding, stripe = state.holding, state.stripes[record.stripe_index]
+    pending = holding.pending.pop(stripe.index)
+    holding.add_to_sum(stripe, pending, record.fraction)
+    holding.add_pending(stripe, pending, 1 - record.fraction)
+
+
+def _rebase_stripe(state: PeerState, record: records.StripeRebased) -> None:
+    stripe = get_stripe(state.stripes, record.stripe_index)
+    values = decode_vector(record.data, stripe.bounds, stripe.select(state.holding.estimate))
+    share_transitions.preserve_stripe(state, stripe)
+    state.holding.rebase(stripe, values)
+
+
+def _count_members(state: PeerState, record: records.MembersCounted) -> None:
+    state.counted = record.members
+    partners = {member.contact.peer_id: member.contact for member in record.members}
+    partners.pop(state.ledger.peer_id, None)
+    older = [contact for contact in state.recent_partners if contact.peer_id not in partners]
+    state.recent_partners = (*partners.values(), *older[: max(0, _RECENT_PARTNER_COUNT - len(partners))])
+
+
+def _archive_outbox(state: PeerState, record: records.OutboxArchived) -> None:
+    outbox = state.outboxes[record.channel]
+    outbox.archived, outbox.shares = record.archived, []
+
+
+def _restore_outbox(state: PeerState, record: records.OutboxRestored) -> None:
+    outbox = state.outboxes[record.channel]
+    outbox.archived, outbox.shares = None, record.shares.copy()
+
+
+def _expire_records(state: PeerState, record: records.RecordsExpired) -> None:
+    ledger, cutoff = state.ledger, record.cutoff
+    ledger.inboxes = {key: each for key, each in ledger.inboxes.items() if each.ended_at is None or each.ended_at >= cutoff}
+    ledger.liabilities = {key: each for key, each in ledger.liabilities.items() if each.received_at >= cutoff}
+    state.staged = {key: each for key, each in state.staged.items() if each.receiver_incarnation in ledger.inboxes}
+    holders = {each.holder_incarnation for each in ledger.inboxes.values()} | {ledger.head.incarnation}
+    ledger.retire(next(depth for depth, entry in enumerate(ledger.chain) if entry.incarnation in holders))
+
+
+def _roll_back(state: PeerState, record: records.RolledBack) -> None:
+    ledger, holding = state.ledger, state.holding
+    liability = None if record.liability_key is None else ledger.liabilities[record.liability_key]
+    chain = ledger.chain if liability is None else liability.chain
+    debts = list_debts(chain, record.fork_depth)
+    owed_weight = sum(mass.sign * mass.weight for mass in debts)
+    # Removing weight removes mass at the estimate. Where the owed mass is known, that is replaced by it.
+    known_weight = sum(mass.sign * mass.weight for mass in debts if mass.blob_name)
+    holding.weight -= owed_weight
+    for stripe in state.stripes:
+        holding.add_pending(stripe, stripe.select(holding.estimate), to_float(known_weight))
+    for block in record.owed_blocks:
+        stripe, values, scale = read_block(block, state.stripes)
+        holding.add_pending(stripe, values, -scale)
+    if liability is None or record.liability_key is None:
+        _leave_winning_branch(state, record.fork_depth)
+        return
+    ledger.liabilities[record.liability_key] = replace(liability, chain=truncate_chain(chain, record.fork_depth))
+    ledger.retired_outflow += owed_weight
+    # A copy of this disk from before the payment has the same liability, and pays it too.
+    if (depth := ledger.find_depth(liability.holder_incarnation)) is not None and depth < len(ledger.chain) - 1:
+        ledger.head.resumed += [replace(mass, sign=-mass.sign, source_depth=depth) for mass in debts]
+
+
+def _leave_winning_branch(state: PeerState, fork_depth: int) -> None:
+    """Continue as a new peer with no joined weight. Outboxes stay: a commit is history that both branches share."""
+    ledger = state.ledger
+    ledger.retire(fork_depth)
+    if ledger.joined_weight:
+        ledger.joins[ledger.peer_id] = ledger.joined_weight
+    ledger.chain = truncate_chain(ledger.chain, fork_depth)
+    ledger.joined_weight = ledger.retired_count = ledger.retired_outflow = 0
+    # What the remaining accounts do not explain is the debts that this branch has paid for leavers.
+    ledger.retired_outflow = ledger.compute_balance() - state.holding.weight
+    ledger.rollback_count += 1
+    state.counted = ()
+    for stripe in state.stripes:
+        state.holding.release_sum(stripe)
+
+
+def _observe_sequence(state: PeerState, record: records.SequenceObserved) -> None:
+    known = state.ledger.observations[record.peer_id]
+    lineage = known.lineage.advance(record.sequence)
+    state.ledger.add_observation(replace(known, lineage=lineage, seen_at=state.clock.local_time))
+
+
+_TRANSITIONS: dict[type, Callable[[PeerState, Any], object]] = {
+    records.Started: _start_incarnation,
+    records.Activated: _activate,
+    records.RestartConfirmed: lambda state, _: setattr(state.ledger.head, "is_confirmed", True),
+    records.Adopted: _adopt,
+    records.UpdateSaved: _save_update,
+    records.PendingMerged: _merge_pending,
+    records.PendingSummed: _sum_pending,
+    records.SumReleased: lambda state, record: state.holding.release_sum(state.stripes[record.stripe_index]),
+    records.StripeRebased: _rebase_stripe,
+    records.StripePublished: share_transitions.publish_stripe,
+    records.MembersCounted: _count_members,
+    records.ShareCommitted: share_transitions.commit_share,
+    records.PendingCommitted: share_transitions.commit_pending,
+    records.ShareCredited: share_transitions.credit_share,
+    records.MassResumed: lambda state, record: state.ledger.head.resumed.append(record.mass),
+    records.SharesAcknowledged: share_transitions.acknowledge_shares,
+    records.OutboxRedirected: lambda state, record: setattr(state.outboxes[record.channel], "receiver", record.receiver),
+    records.OutboxArchived: _archive_outbox,
+    records.OutboxRestored: _restore_outbox,
+    records.OutboxExpired: lambda state, record: state.outboxes.pop(record.channel),
+    records.RecordsExpired: _expire_records,
+    records.RolledBack: _roll_back,
+    records.PeerObserved: lambda state, record: state.ledger.add_observation(record.observation),
+    records.SequenceObserved: _observe_sequence,
+    records.JoinsReplicated: lambda state, record: state.ledger.joins.update(record.joins),
+    records.JoinCopied: lambda state, record: state.ledger.join_holders.append(record.holder_peer_id),
+    SavedContacts: lambda state, record: setattr(state, "contacts", record),
+    SavedClock: lambda state, record: setattr(state, "clock", record),
+    records.Left: lambda state, _: setattr(state, "has_left", True),
+}

@@ -1,0 +1,93 @@
+"""The Hello that each side of a connection starts with, and the reasons for which connections were refused."""
+
+import json
+import logging
+from collections import Counter, deque
+from collections.abc import Mapping
+
+import xxhash
+
+from pushsum.errors import ProtocolError
+from pushsum.ledger.ledger import build_lineage
+from pushsum.ledger.shares import Contact
+from pushsum.ledger.state import PeerState
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connection
+from pushsum.protocol.messages import Hello, ModelDescription
+from pushsum.tensors.schema import format_names
+
+# A refusal that is among this many recent ones is not logged again.
+_LOGGED_REFUSAL_COUNT = 64
+_WILDCARD_HOSTS = ("0.0.0.0", "[::]")
+_logger = logging.getLogger(__name__)
+
+
+class Handshake:
+    def __init__(
+        self, state: PeerState, clock: Clock, counters: Counter[str], address: str | None, constants: Mapping[str, str] | None
+    ) -> None:
+        self._state = state
+        self._clock = clock
+        self._counters = counters
+        self._address = address
+        self._constants = dict(constants or {})
+        self._constants_fingerprint = None
+        if constants is not None:
+            self._constants_fingerprint = xxhash.xxh3_128_hexdigest(json.dumps(sorted(constants.items())))
+        self._logged_refusals: deque[str] = deque(maxlen=_LOGGED_REFUSAL_COUNT)
+        self.last_refusal: str | None = None
+        # How the model of the last peer that this one dialed and refused differs.
+        self.model_mismatch: str | None = None
+
+    def build_hello(self) -> Hello:
+        state = self._state
+        return Hello(
+            state.swarm_id,
+            state.schema.fingerprint,
+            self._constants_fingerprint,
+            build_lineage(state.ledger.chain),
+            state.ledger.joined_weight,
+            self._address,
+            len(state.ledger.chain) > 1 and not state.ledger.head.is_confirmed,
+            self._clock.swarm_time,
+        )
+
+    def has_same_model(self, hello: Hello) -> bool:
+        """Raise ProtocolError if the sender belongs to another swarm."""
+        if hello.swarm_id != self._state.swarm_id:
+            raise ProtocolError(f"the peer belongs to swarm {hello.swarm_id!r:.80}, not {self._state.swarm_id!r}")
+        fingerprints = {hello.constants_fingerprint, self._constants_fingerprint} - {None}
+        return hello.schema_fingerprint == self._state.schema.fingerprint and len(fingerprints) < 2
+
+    def describe_model(self) -> ModelDescription:
+        return ModelDescription(self._state.schema, self._constants)
+
+    def refuse_model(self, connection: Connection, other: ModelDescription) -> None:
+        """Raise a ProtocolError that names the tensors that differ."""
+        if difference := self._state.schema.describe_difference(other.schema):
+            reason = f"the peer's model has another schema: {difference}"
+        else:
+            names = {name for name, _ in self._constants.items() ^ other.constants.items()}
+            reason = f"the peer's frozen tensors {format_names(names)} have other values, and are not averaged"
+        if connection.dialed_address is not None:
+            self.model_mismatch = f"{connection.dialed_address}: {reason:.2000}"
+        raise ProtocolError(f"{reason:.2000}")
+
+    def record_refusal(self, connection: Connection | None, reason: str) -> None:
+        remote = connection and (connection.dialed_address or connection.remote_host)
+        refusal = f"{remote or 'a peer that dialed'}: {reason}"
+        self._counters["connections_refused"] += 1
+        if refusal not in self._logged_refusals:
+            self._logged_refusals.append(refusal)
+            _logger.warning("Refused the connection with %s", refusal)
+        self.last_refusal = refusal
+
+
+def identify_sender(connection: Connection, hello: Hello) -> Contact:
+    """Return the sender, at the address that was dialed or else the one that it advertises."""
+    address, remote_host = connection.dialed_address or hello.address, connection.remote_host
+    if address is not None and remote_host is not None:
+        host, _, port = address.rpartition(":")
+        if host in _WILDCARD_HOSTS and connection.dialed_address is None:
+            address = f"[{remote_host}]:{port}" if ":" in remote_host else f"{remote_host}:{port}"
+    return Contact(hello.lineage.peer_id, hello.lineage.head.incarnation, address)

@@ -1,0 +1,287 @@
+"""Wires the protocol's components together, and routes messages, timers and rounds to them.
+
+Handlers only record what has arrived. `advance` then lets every component do whatever has become possible, so that no
+step depends on catching one particular event.
+"""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
+from typing import Any
+
+from pushsum.errors import ProtocolError
+from pushsum.groups.mixer import Mixer
+from pushsum.ledger import records
+from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.records import Location
+from pushsum.ledger.shares import Contact, EstateShare, MassShare, PublishShare, Share
+from pushsum.ledger.state import PeerState
+from pushsum.protocol import messages, tuning
+from pushsum.protocol.adoption import Adoption
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connection, Connections
+from pushsum.protocol.effects import Archive, Effects
+from pushsum.protocol.fork_detector import ForkDetector
+from pushsum.protocol.handover import Handover
+from pushsum.protocol.handshake import Handshake, identify_sender
+from pushsum.protocol.join_replication import JoinReplication
+from pushsum.protocol.membership import Membership
+from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.validation import check_message, check_share
+from pushsum.protocol.writer import StateWriter
+from pushsum.settings import SwarmSettings
+
+# Records expire by whole incarnations, so a peer that never restarts starts a new one after this many partners.
+MAX_CHANNEL_COUNT = 20_000
+_EXPIRY_PERIOD_S = 86400.0
+_Handlers = dict[type, Callable[[Connection, Any], object]]
+
+
+class Router:
+    def __init__(
+        self,
+        state: PeerState,
+        settings: SwarmSettings,
+        archive: Archive,
+        address: str | None,
+        seeds: Sequence[str],
+        constants: Mapping[str, str] | None,
+        rng: random.Random,
+        clock: Clock,
+        wall_time: float,
+    ) -> None:
+        self._state = state
+        self._settings = settings
+        self._address = address
+        self._rng = rng
+        self.clock = clock
+        self.effects = Effects()
+        self.counters: Counter[str] = Counter()
+        self.writer = writer = StateWriter(state, archive, self.effects, rng)
+        self._start_incarnation(int(wall_time))
+        self._expire_at = clock.now
+        self.handshake = Handshake(state, clock, self.counters, address, constants)
+        self.connections = connections = Connections(
+            clock, self.effects, self.counters, self.handshake.build_hello, self._handle_closed
+        )
+        other_seeds = [seed for seed in seeds if seed != address]
+        self.membership = membership = Membership(writer, clock, connections, rng, other_seeds, self._complete_shuffle)
+        self.forks = forks = ForkDetector(writer, clock, connections, membership, rng, self.renew_incarnation)
+        self.joins = JoinReplication(writer, connections, membership)
+        self.transfers = transfers = Transfers(
+            writer, clock, connections, self.counters, rng, settings.departure_timeout_s, self._handle_share
+        )
+        self.adoption = Adoption(writer, clock, connections, membership, rng)
+        self.handover = Handover(writer, clock, connections, membership, transfers, rng)
+        # None while the peer is joining or fenced.
+        self.mixer: Mixer | None = None
+        self._group_handlers: _Handlers = {}
+        self._handlers: _Handlers = {
+            messages.Ping: connections.handle_ping,
+            messages.Progress: lambda connection, _: connections.record_progress(connection, is_inbound=False),
+            messages.ForkCheckReply: forks.handle_reply,
+            messages.Activation: lambda connection, _: transfers.resume_with(connection),
+            messages.Goodbye: self._handle_goodbye,
+            messages.Shuffle: self._handle_shuffle,
+            messages.JoinRecord: self.joins.handle_record,
+            messages.Delivery: self._handle_delivery,
+            messages.Acknowledgment: transfers.handle_acknowledgment,
+            messages.LocateRequest: transfers.handle_locate_request,
+            messages.LocateReply: transfers.handle_locate_reply,
+            messages.EstimateRequest: self._handle_estimate_request,
+            messages.EstimateReply: self.adoption.handle_reply,
+        }
+        forks.announce_restart()
+        if state.is_joining or len(state.ledger.chain) > 1:
+            membership.sample(tuning.SAMPLE_COUNT)
+
+    @property
+    def is_current(self) -> bool:
+        if self.mixer is not None:
+            self.mixer.publish_if_alone()
+        return self.mixer is not None and self.mixer.is_current
+
+    def handle_message(self, connection: Connection, message: messages.Message) -> None:
+        self.connections.record_message(connection)
+        try:
+            check_message(message, self._state.stripe_count)
+            if connection.remote is not None:
+                self._dispatch(connection, message)
+            elif isinstance(message, messages.Hello):
+                self._handle_hello(connection, message)
+            elif isinstance(message, messages.ModelDescription):
+                self.handshake.refuse_model(connection, message)
+            else:
+                raise ProtocolError(f"expected a Hello, got {type(message).__name__}")
+        except ProtocolError as error:
+            self.handshake.record_refusal(connection, str(error))
+            self.connections.close(connection, str(error))
+
+    def advance(self) -> None:
+        self.clock.deadline = math.inf
+        self.connections.advance()
+        self.membership.advance()
+        self.adoption.advance()
+        if self.mixer is None and not self._state.is_joining:
+            self._activate_if_possible()
+        self.joins.advance()
+        if self.mixer is not None:
+            self.mixer.advance()
+            self.transfers.advance()
+            self.mixer.publisher.send_reports()
+        self.handover.advance(self.mixer)
+
+    def start_round(self) -> None:
+        clock = self.clock
+        self.writer.write(clock.build_record())
+        self.connections.start_round()
+        self.forks.start_round()
+        self.adoption.start_round()
+        if self.mixer is None:
+            return
+        self.transfers.start_round()
+        self.mixer.start_round()
+        if clock.now >= self._expire_at and self.handover.phase is None:
+            self._expire_at = clock.now + _EXPIRY_PERIOD_S
+            self.writer.write(records.RecordsExpired(clock.local_time - tuning.RETENTION_S))
+        if len(self._state.ledger.committed_counts) > MAX_CHANNEL_COUNT and self.handover.phase is None:
+            self.renew_incarnation()
+        self.writer.archive.retain_blobs(self._state.list_blob_names())
+
+    def renew_incarnation(self) -> None:
+        """Start an incarnation in a running peer, which knows that it has not resumed an old disk."""
+        self._start_incarnation(self._state.ledger.head.started_at)
+        self.writer.write(records.RestartConfirmed())
+        self.connections.close_all()
+        self.handover.restart()
+        self.mixer, self._group_handlers, self.forks.is_fenced = None, {}, True
+        self.clock.schedule(self.clock.now)
+
+    def _start_incarnation(self, started_at: int) -> None:
+        state, writer = self._state, self.writer
+        # The archive defers the deletion until the log, whose saved state may still name those blobs, is synced.
+        writer.archive.retain_blobs(state.list_blob_names())
+        blob_name = writer.save_blocks(state.list_blocks()) if state.ledger.chain else None
+        writer.write(self.clock.build_record())
+        writer.write(records.Started(self._rng.getrandbits(63), started_at, blob_name), sync=True)
+
+    def _activate_if_possible(self) -> None:
+        has_adopted = self._state.has_adopted and len(self._state.ledger.chain) == 1
+        if has_adopted:
+            # The Hello on each open connection said that this peer had no weight.
+            self.connections.close_all()
+        self.forks.advance()
+        if self.forks.is_fenced:
+            return
+        mixer = self.mixer = Mixer(
+            self.writer, self.clock, self.connections, self.membership, self.transfers, self._settings, self.counters,
+            self._rng, self._address,
+        )
+        if has_adopted:
+            mixer.replica.record_mix(range(self._state.stripe_count), self.adoption.adopted_mixed_at)
+        self._group_handlers = {
+            messages.MemberReport: mixer.formation.handle_member_report,
+            messages.CoordinatorReport: mixer.formation.handle_coordinator_report,
+            messages.Redirect: mixer.formation.handle_redirect,
+            messages.OwnerReport: mixer.handle_owner_report,
+            messages.SyncRequest: mixer.publisher.handle_sync_request,
+            messages.GossipOffer: mixer.handle_gossip_offer,
+            messages.GossipDecline: mixer.gossip.handle_decline,
+            messages.GossipMean: mixer.gossip.handle_mean,
+            messages.GossipRefinement: mixer.gossip.handle_refinement,
+        }
+
+    def _dispatch(self, connection: Connection, message: messages.Message) -> None:
+        if (swarm_time := getattr(message, "swarm_time", None)) is not None:
+            self.clock.observe(swarm_time)
+        if (sequence := getattr(message, "sequence", None)) is not None:
+            self.forks.observe_sequence(connection, sequence)
+        if (handler := self._handlers.get(type(message))) is not None:
+            handler(connection, message)
+        elif self.mixer is not None and (handler := self._group_handlers.get(type(message))) is not None:
+            handler(connection, message)
+            self.mixer.apply_configuration()
+
+    def _handle_hello(self, connection: Connection, hello: messages.Hello) -> None:
+        ledger, contact = self._state.ledger, identify_sender(connection, hello)
+        # The answering Hello goes out first, so that a refused dialer learns the reason too.
+        if connection.dialed_address is None:
+            self.connections.send(connection, self.handshake.build_hello())
+        if not self.handshake.has_same_model(hello):
+            self.connections.send(connection, self.handshake.describe_model())
+        elif contact.peer_id == ledger.peer_id:
+            self.connections.close(connection, "it is this peer, or a copy of it")
+            if contact.incarnation == ledger.head.incarnation and connection.dialed_address is not None:
+                self.membership.remove_own_address(connection.dialed_address)
+            self.forks.check_evidence(hello.lineage)
+        elif not self.forks.handle_hello(connection, hello, contact.address):
+            self.connections.close(connection, "it runs on an old copy of a data directory")
+        elif self.connections.register(connection, contact, ledger.peer_id):
+            self.clock.observe(hello.swarm_time)
+            self.membership.add_partner(connection)
+            self.transfers.resume_with(connection)
+
+    def _handle_goodbye(self, connection: Connection, goodbye: messages.Goodbye) -> None:
+        contact = connection.contact
+        if self.mixer is not None:
+            self.mixer.formation.remove_member(contact.peer_id)
+        if goodbye.successor is not None and (observation := self._state.ledger.observations.get(contact.peer_id)):
+            self.writer.write(records.PeerObserved(replace(observation, has_left=True, successor=goodbye.successor)))
+            self.membership.remove_leaver(contact)
+            self.transfers.redirect_to_successor(contact.peer_id, goodbye.successor)
+        self.connections.close(connection, "it has suspended" if goodbye.successor is None else "it has left")
+
+    def _complete_shuffle(self, shuffle: messages.Shuffle, request: messages.Shuffle | None) -> messages.Shuffle:
+        shuffle = replace(shuffle, announcements=self.forks.list_announcements())
+        return shuffle if self.mixer is None else self.mixer.complete_shuffle(shuffle, request)
+
+    def _handle_shuffle(self, connection: Connection, shuffle: messages.Shuffle) -> None:
+        self.membership.handle_shuffle(connection, shuffle)
+        self.transfers.locate_receivers(connection)
+        if self.mixer is not None:
+            self.mixer.handle_shuffle(connection, shuffle)
+        for announcement in shuffle.announcements:
+            self.forks.handle_announcement(connection, announcement)
+
+    def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
+        self.transfers.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
+
+    def _handle_share(
+        self, sender: Contact | None, is_direct: bool, share: Share, credit: Callable[[Location], None]
+    ) -> None:
+        if isinstance(share, MassShare | PublishShare) and self.mixer is not None:
+            self.mixer.handle_share(sender, is_direct, share, credit)
+        elif isinstance(share, EstateShare):
+            self._accept_estate(share)
+            credit(Location.PENDING)
+        else:
+            credit(Location.PENDING)
+            # The audit needs the sender's join for as long as this disk has weight from it.
+            if sender is not None:
+                self.joins.keep_join(sender.peer_id)
+
+    def _accept_estate(self, share: EstateShare) -> None:
+        estate = decode_estate(share)
+        for outbox in estate.outboxes.values():
+            for inherited in outbox.shares:
+                check_share(inherited, self._state.stripe_count)
+        for name, data in estate.blobs.items():
+            self.writer.archive.save_blob(name, [data])
+        for observation in estate.observations:
+            known = self._state.ledger.observations.get(observation.lineage.peer_id)
+            if observation.lineage.peer_id != self._state.ledger.peer_id:
+                self.forks.add_observation(replace(observation, seen_at=known.seen_at if known else 0.0))
+                if observation.has_left:
+                    self.membership.remove_leaver(observation.contact)
+
+    def _handle_estimate_request(self, connection: Connection, request: messages.EstimateRequest) -> None:
+        is_current = self.is_current
+        is_suitable = is_current if request.needs_current else self.mixer is not None
+        self.adoption.handle_request(connection, is_suitable=is_suitable, is_current=is_current)
+
+    def _handle_closed(self, connection: Connection, failed_address: str | None) -> None:
+        self.counters["exchanges_broken"] += sum(isinstance(key, tuple) for key in connection.requests)
+        if failed_address is not None:
+            self.membership.remove_failed(failed_address)

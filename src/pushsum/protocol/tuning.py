@@ -1,0 +1,77 @@
+"""The protocol's tuning constants. None affects conservation; each trades bytes or CPU against time."""
+
+# Timeouts
+
+# Silence after which a peer counts as failed. Under a round, so that its group publishes again within two.
+TIMEOUT_ROUNDS = 0.8
+MIN_TIMEOUT_S = 2.0
+# On a slow link or a loaded machine the timeout grows to this multiple of the slowest recent round trip.
+TIMEOUT_ROUND_TRIP_FACTOR = 4
+MAX_MEASURED_TIMEOUT_S = 120.0
+# The pause before asking again for something that the other end is about to have.
+RETRY_ROUNDS = 1 / 8
+MAX_RETRY_S = 0.25
+# An idle connection costs a descriptor, and a new one 4 kB and 5 ms of CPU.
+IDLE_TIMEOUT_ROUNDS = 4
+MIN_IDLE_TIMEOUT_S = 10.0
+
+# Shares in doubt
+
+# A healed partition settles its shares within this time. After the departure timeout, the interval grows with age.
+MAX_REDELIVERY_ROUNDS = 8
+# An outbox that has been idle for this long moves from memory to disk.
+ARCHIVE_ROUNDS = 32
+# How long a share in doubt can still settle. It bounds the disk space of outboxes, inboxes and liabilities.
+RETENTION_S = 30 * 86400.0
+# A restarted peer waits this long for a majority of its last group to check it.
+FENCE_ROUNDS = 3
+
+# Membership
+
+VIEW_SIZE = 32
+SHUFFLE_SIZE = 8
+# With short rounds, these bound the CPU for shuffles and for their handshakes.
+MIN_SHUFFLE_PERIOD_S = 1.0
+MIN_SHUFFLE_DIAL_PERIOD_S = 4.0
+# With a full view most lost contacts are dead, and one peer's success is enough to heal a partition.
+LOST_RETRY_PROBABILITY = 1 / 16
+# Opening waits for the first number of copies of the join record. Holders keep theirs for good, so copying must end.
+MIN_JOIN_COPY_COUNT = 3
+MAX_JOIN_COPY_COUNT = 8
+
+# Groups
+
+# A small group compares the groups of this many random peers before it merges.
+SAMPLE_COUNT = 4
+# Where members outnumber stripes, one stripe changes owner this often.
+ROTATION_ROUNDS = 64
+# How long an owner that a member could not reach owns nothing.
+DEMOTION_ROUNDS = 64
+# Weight is spread again once a member holds this multiple of its fair part.
+MAX_WEIGHT_RATIO = 1.5
+
+# The phases of a round, which starts with the publish. Uploads after the first would miss that round's gossip.
+UPLOAD_END_PHASE = 0.45
+GOSSIP_START_PHASE = 0.55
+GOSSIP_END_PHASE = 0.97
+# Exchanges that an owner starts in a round; it answers about as many. With one, convergence costs 2.5 times the bytes.
+GOSSIP_EXCHANGE_COUNT = 6
+# Long-lived partners mix nearly as well as fresh ones, and each new one costs a handshake and a saved cursor.
+GOSSIP_PARTNER_COUNT = 8
+PARTNER_REPLACEMENT_PROBABILITY = 1 / 4
+# Mass of a stale member enters at this fraction of the group's weight a round, within the given number of rounds.
+STALE_WEIGHT_FRACTION = 1 / 8
+MAX_STALE_ROUNDS = 8
+
+# Precision
+
+# The step while more change is expected, over the RMS of what is sent. It costs 1.9 bits a value and leaves a third.
+COARSE_STEP_RATIO = 1.2
+# Updates that are at most this many of a peer's own rounds apart are uploaded coarsely.
+STREAMING_ROUNDS = 2
+# The step of a gossip exchange, over the distance between the two owners.
+GOSSIP_STEP_RATIO = 0.5
+# While more change is expected, gossip stops at this fraction of the change to publish.
+GOSSIP_STOP_RATIO = 0.3
+# Nothing is sent for an error below this multiple of the tolerance, so that rounding cannot trigger more rounding.
+THRESHOLD_RATIO = 1.3

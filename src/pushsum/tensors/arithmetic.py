@@ -1,0 +1,48 @@
+"""In-place arithmetic on flat float64 vectors.
+
+The log is replayed through these functions, so they use only element-wise IEEE operations and are bit-exact on
+every machine. They work in cache-sized chunks and allocate nothing of the vector's size.
+"""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
+
+from pushsum.arrays import Array, Bounds, Float32Array, Float64Array
+
+_CHUNK_SIZE = 32_768
+FLOAT32_MAX = float(np.finfo(np.float32).max)
+
+
+def _iterate_chunks(size: int) -> Iterator[tuple[slice, Float64Array]]:
+    """Yield each chunk's range with a scratch buffer of its length."""
+    scratch = np.empty(min(size, _CHUNK_SIZE))
+    for start in range(0, size, _CHUNK_SIZE):
+        yield slice(start, start + _CHUNK_SIZE), scratch[: size - start]
+
+
+def add_scaled(target: Float64Array, values: Array, scale: float) -> None:
+    """target += scale * values"""
+    for chunk, scratch in _iterate_chunks(len(target)):
+        scratch[:] = values[chunk]
+        scratch *= scale
+        target[chunk] += scratch
+
+
+def round_to_float32(values: Array) -> Float32Array:
+    """Round to float32, saturating instead of overflowing."""
+    result = np.empty(len(values), np.float32)
+    np.clip(values, -FLOAT32_MAX, FLOAT32_MAX, out=result, casting="same_kind")
+    return result
+
+
+def compute_rms(values: Array, bounds: Bounds) -> Float64Array:
+    """Return each segment's root mean square. It is not bit-exact across machines, so no replayed record may use it."""
+    segments = (values[start:end].astype(np.float64, copy=False) for start, end in pairwise(bounds))
+    return np.sqrt([np.einsum("i,i", segment, segment) / len(segment) for segment in segments])
+
+
+def compute_max_magnitude(values: Array) -> float:
+    """Return the largest absolute value, or NaN if any value is NaN."""
+    return max(float(values.max()), -float(values.min()))
