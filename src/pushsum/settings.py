@@ -28,10 +28,12 @@ class SwarmSettings:
     )
     max_update_norm: float | None = _declare(None, "Largest L2 norm of one update. Unset, any finite one is accepted.")
     agreement_tolerance: float = _declare(
-        3e-4, "Relative error, in every tensor, below which nothing more is sent. Estimates end within about twice this."
+        3e-4,
+        "Relative error, in every tensor, below which nothing more is sent. Estimates end within about twice this.",
     )
     budget_bytes_per_parameter: float = _declare(
-        1.0, "Bytes per parameter that a peer may upload and gossip each round, on average. float32 shares get 8 times this."
+        1.0,
+        "Mean bytes per parameter that a peer may upload and gossip each round. float32 shares get 8 times this.",
     )
     # "float32" saves the codec's CPU and sends 9 times the bytes. Choose it only where bandwidth is free; see
     # journal/share-codec.md.

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from pushsum.errors import InvalidInputError
-from pushsum.protocol.audit import compute_audit
+from pushsum.ledger.audit import compute_audit
 from pushsum.testing.oracle import accounting, history
 from pushsum.testing.oracle.checker import check_summaries
 from pushsum.testing.oracle.disks import decode_report

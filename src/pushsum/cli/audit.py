@@ -7,10 +7,10 @@ import click
 from pushsum.cli.options import PATH_TYPE, seeds_option
 from pushsum.cli.output import convert_to_json, json_option, print_result
 from pushsum.identity.credentials import load_credentials
+from pushsum.ledger.audit import compute_audit
 from pushsum.network.audit_client import DEFAULT_REQUEST_TIMEOUT_S, audit_swarm
 from pushsum.peer.config import check_timeout
 from pushsum.peer.holdings import check_distinct_directories, count_replay_threads, read_ledger_report
-from pushsum.ledger.audit import compute_audit
 from pushsum.threads import map_in_threads
 
 # 1 is any other error and 2 is a usage error.

@@ -22,13 +22,13 @@ from pushsum.cluster.partition import BlockedPeers, format_peer_name
 from pushsum.cluster.ports import PortAllocator
 from pushsum.cluster.swarm_directory import issue_credentials, open_swarm
 from pushsum.errors import InvalidInputError, PeerStateError, PeerUnavailableError, PushsumError
+from pushsum.ledger.audit import LedgerReport, compute_audit
 from pushsum.network.addresses import format_address, parse_address
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S, Shaping
 from pushsum.peer.client import Client
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.holdings import count_replay_threads
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
-from pushsum.ledger.audit import LedgerReport, compute_audit
 from pushsum.results import AuditReport
 from pushsum.tensors.schema import convert_to_arrays
 from pushsum.threads import map_in_threads

@@ -11,10 +11,10 @@ import xxhash
 from pushsum.cluster.host import PeerHost
 from pushsum.cluster.launcher import HostProcess
 from pushsum.errors import PeerStateError, PushsumError
+from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.holdings import read_ledger_report
-from pushsum.ledger.audit import LedgerReport
 from pushsum.storage.store import MARKER_NAME, STATE_NAME
 
 _START_POLL_PERIOD_S = 0.01

@@ -13,8 +13,8 @@ from typing import Any
 import numpy as np
 
 from pushsum.arrays import Array, Bounds, Float32Array, Float64Array
-from pushsum.errors import ProtocolError
 from pushsum.codec.packing import Reader
+from pushsum.errors import ProtocolError
 from pushsum.tensors.stripes import clip_segments
 
 BLOCK_SIZE = 256

@@ -11,8 +11,8 @@ import zlib
 import numpy as np
 
 from pushsum.arrays import Array
-from pushsum.errors import ProtocolError
 from pushsum.codec.packing import MAX_RADIX, Reader, compress_bytes, pack_digits, unpack_digits
+from pushsum.errors import ProtocolError
 
 MAX_INTEGER = 2**29
 _DIVISOR = struct.Struct("<I")

@@ -18,7 +18,6 @@ import numpy as np
 import xxhash
 
 from pushsum.arrays import Array, Bounds, Buffer, Float32Array, Float64Array
-from pushsum.errors import ProtocolError
 from pushsum.codec import grid, lattice_pass
 from pushsum.codec.grid import BLOCK_SIZE, Grid
 from pushsum.codec.lattice_pass import RAW, CodedPass, Moduli, PassPlan
@@ -26,6 +25,7 @@ from pushsum.codec.lattice_plan import MAX_KNOWN_MODULUS, MAX_REFINEMENT_COUNT, 
 from pushsum.codec.packing import Reader
 from pushsum.codec.random_bits import generate_random_words
 from pushsum.codec.sketch import count_buckets
+from pushsum.errors import ProtocolError
 from pushsum.tensors.stripes import clip_segments
 
 _DITHER = struct.Struct("<H")

@@ -13,9 +13,9 @@ import numpy as np
 import xxhash
 
 from pushsum.arrays import Array, Bounds, Float32Array, Float64Array
+from pushsum.codec.random_bits import generate_random_words
 from pushsum.errors import ProtocolError
 from pushsum.tensors.arithmetic import FLOAT32_MAX
-from pushsum.codec.random_bits import generate_random_words
 
 _MIN_BUCKET_COUNT = 16
 _MAX_BUCKET_COUNT = 512

@@ -105,13 +105,22 @@ class GroupConfiguration:
     def summary(self) -> GroupSummary:
         capability = max(member.capability for member in self.members)
         return GroupSummary(
-            self.group_id, self.coordinator, len(self.members), capability, self.is_current, self.weight, self.joined_weight
+            self.group_id,
+            self.coordinator,
+            len(self.members),
+            capability,
+            self.is_current,
+            self.weight,
+            self.joined_weight,
         )
 
     @cached_property
     def essentials(self) -> object:
         """What members act on. A change of anything else is not worth a broadcast."""
-        members = [(each.contact, each.weight, each.joined_weight, each.target_weight, each.capability) for each in self.members]
+        members = [
+            (each.contact, each.weight, each.joined_weight, each.target_weight, each.capability)
+            for each in self.members
+        ]
         return self.group_id, members, self.owner_ids, self.is_current, self.is_mixed, self.training_weight
 
     def can_take_updates(self, member: Member) -> bool:
@@ -129,7 +138,9 @@ class GroupConfiguration:
             return False
         has_spare_weight = other.weight > other.joined_weight > 0 or own.weight <= 0 < other.weight
         is_as_current = other.is_current >= own.is_current or own.capability <= Capability.LEAVING
-        is_more_capable = (other.capability > own.capability and is_as_current) or other.joined_weight > own.joined_weight == 0
+        is_more_capable = (
+            other.capability > own.capability and is_as_current
+        ) or other.joined_weight > own.joined_weight == 0
         return is_more_capable or (self.is_starved and has_spare_weight)
 
 

@@ -103,7 +103,9 @@ class Coordinator:
         clock.schedule(self._check_at)
         for peer_id, entry in list(self._entries.items()):
             connection = self._connections.find(peer_id)
-            silence_s = clock.now - max(entry.reported_at, connection.progressed_at if connection else entry.reported_at)
+            silence_s = clock.now - max(
+                entry.reported_at, connection.progressed_at if connection else entry.reported_at
+            )
             # A member that answers pings but sends no reports has moved to another group.
             if silence_s > (2 * timeout_s if connection else timeout_s):
                 self.remove_member(peer_id)
@@ -142,7 +144,9 @@ class Coordinator:
         """A group that merged to get weight must not split before the weight has moved."""
         if len(members) <= self._max_size:
             return False
-        lacks_weight = any(each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members))
+        lacks_weight = any(
+            each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
+        )
         return not lacks_weight or len(members) > 2 * self._max_size + tuning.VIEW_SIZE
 
     def _build(self, group_id: int, members: list[Member], is_current: bool) -> GroupConfiguration:

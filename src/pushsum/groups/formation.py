@@ -91,7 +91,9 @@ class Formation:
                 self.observe_group(report.merge_candidate)
             return
         # A fellow member may know sooner than this peer that it is to coordinate, after a split or a failure.
-        is_settled = isinstance(self._leader, Contact) and self._leader.peer_id == self.configuration.coordinator.peer_id
+        is_settled = (
+            isinstance(self._leader, Contact) and self._leader.peer_id == self.configuration.coordinator.peer_id
+        )
         may_be_early = is_settled and connection.contact.peer_id in self.configuration.by_peer_id
         leader = self._leader if isinstance(self._leader, Contact) and not may_be_early else None
         self._connections.send(connection, Redirect(leader))
@@ -142,7 +144,14 @@ class Formation:
 
     def _coordinate(self, others: list[Member], owner_ids: list[int | None]) -> None:
         self._leader = Coordinator(
-            self._writer, self._clock, self._connections, self._weight_sender, self._rng, self._max_size, others, owner_ids
+            self._writer,
+            self._clock,
+            self._connections,
+            self._weight_sender,
+            self._rng,
+            self._max_size,
+            others,
+            owner_ids,
         )
         self._failover_at = self._merge_candidate = None
         self._sample_at, self._sample_interval_s = self._clock.now, 0.0

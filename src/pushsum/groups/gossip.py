@@ -274,7 +274,10 @@ class Gossip:
             exchange = owned.exchange = _Exchange(connection.contact, self._clock.now, offer.exchange_id)
             if coded.indexes:
                 steps = tuning.GOSSIP_STEP_RATIO * distances[coded.indexes]
-                exchange.rounded = lattice.quantize(coded.gather(mean), coded.bounds, steps, offer.exchange_id), coded.bounds
+                exchange.rounded = (
+                    lattice.quantize(coded.gather(mean), coded.bounds, steps, offer.exchange_id),
+                    coded.bounds,
+                )
                 data = lattice.encode_points(*exchange.rounded, distances[coded.indexes])
         message = GossipMean(
             stripe.index,

@@ -74,7 +74,16 @@ class Mixer:
         )
         self.replica = Replica(writer, clock, connections, group, self.uploader.record_rebase)
         self.publisher = Publisher(
-            writer, clock, connections, transfers, precision, self.replica, self.gossip, counters, group, self._record_report
+            writer,
+            clock,
+            connections,
+            transfers,
+            precision,
+            self.replica,
+            self.gossip,
+            counters,
+            group,
+            self._record_report,
         )
         self._reconfigure(group)
 
@@ -106,7 +115,9 @@ class Mixer:
     def advance(self) -> None:
         self._is_synced |= self.replica.is_synced
         if self._is_synced and not self._is_merged and (self.uploader.has_merged or self.is_waiting_for_weight):
-            self._is_merged = not any(self._transfers.count_unacknowledged(each.contact) for each in self._list_owners())
+            self._is_merged = not any(
+                self._transfers.count_unacknowledged(each.contact) for each in self._list_owners()
+            )
         self.formation.advance(self.replica.unreachable_owner_ids)
         self.apply_configuration()
         self.publish_if_alone()
@@ -143,7 +154,9 @@ class Mixer:
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         if shuffle.group is not None:
-            self.formation.observe_group(replace(shuffle.group, coordinator=connection.resolve(shuffle.group.coordinator)))
+            self.formation.observe_group(
+                replace(shuffle.group, coordinator=connection.resolve(shuffle.group.coordinator))
+            )
         may_replace = shuffle.is_reconnect or self._rng.random() < tuning.PARTNER_REPLACEMENT_PROBABILITY
         for index, contact in shuffle.owners:
             self.gossip.add_partner(index, connection.resolve(contact), may_replace=may_replace)
@@ -157,7 +170,11 @@ class Mixer:
             self._record_report(status.stripe_index, report.swarm_weight, report.swarm_size, included_number)
 
     def handle_share(
-        self, sender: Contact | None, is_direct: bool, share: MassShare | PublishShare, credit: Callable[[Location], None]
+        self,
+        sender: Contact | None,
+        is_direct: bool,
+        share: MassShare | PublishShare,
+        credit: Callable[[Location], None],
     ) -> None:
         if isinstance(share, PublishShare):
             is_next = sender is not None and is_direct and self.replica.can_install(sender, share.publish)
@@ -188,7 +205,9 @@ class Mixer:
             self._stale_since = None
         elif self._stale_since is None or not self._connections:
             self._stale_since = clock.now
-        has_waited = self._stale_since is None or clock.now > self._stale_since + tuning.MAX_STALE_ROUNDS * clock.period_s
+        has_waited = (
+            self._stale_since is None or clock.now > self._stale_since + tuning.MAX_STALE_ROUNDS * clock.period_s
+        )
         return self._is_mixing and has_waited
 
     def _list_owners(self) -> list[Member]:

@@ -21,7 +21,10 @@ class Pace:
     def is_slow(self) -> bool:
         period_s = self._clock.period_s
         interval_s = min(self._intervals_s or (), default=self._clock.now - self._round_started_at)
-        return interval_s > _SLOW_INTERVAL_ROUNDS * period_s or min(self._upload_durations_s) > _SLOW_UPLOAD_ROUNDS * period_s
+        return (
+            interval_s > _SLOW_INTERVAL_ROUNDS * period_s
+            or min(self._upload_durations_s) > _SLOW_UPLOAD_ROUNDS * period_s
+        )
 
     def start_round(self) -> None:
         interval_s, self._round_started_at = self._clock.now - self._round_started_at, self._clock.now

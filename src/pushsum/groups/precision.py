@@ -38,7 +38,9 @@ class Precision:
         self._is_float32 = settings.share_encoding == "float32"
         specs = [spec for spec in state.schema.specs if spec.size]
         self._sizes = np.array([spec.size for spec in specs])
-        self._max_tolerances = np.array([math.inf if "float" in each.dtype else _MAX_INTEGER_TOLERANCE for each in specs])
+        self._max_tolerances = np.array(
+            [math.inf if "float" in each.dtype else _MAX_INTEGER_TOLERANCE for each in specs]
+        )
         self._is_small_vector = [max(each.shape, default=1) == each.size <= _MAX_EXACT_VECTOR_SIZE for each in specs]
         # For each stripe: the digest of its estimate, and its segments' sums of squares and exactness.
         self._statistics: dict[int, tuple[int, Float64Array, Array]] = {}
@@ -58,7 +60,9 @@ class Precision:
                 squares[0] += self._get_statistics(other)[0][-1]
             elif other.index > stripe.index and other.tensor_range.start < stop:
                 squares[-1] += self._get_statistics(other)[0][0]
-        ratios = np.maximum(self._relative_tolerance * np.where(is_exact, _EXACT_TOLERANCE_RATIO, 1), _MIN_RELATIVE_TOLERANCE)
+        ratios = np.maximum(
+            self._relative_tolerance * np.where(is_exact, _EXACT_TOLERANCE_RATIO, 1), _MIN_RELATIVE_TOLERANCE
+        )
         tolerances: Float64Array = ratios * np.sqrt(squares / self._sizes[stripe.tensor_range])
         return tolerances.clip(_MIN_TOLERANCE, self._max_tolerances[stripe.tensor_range])
 
@@ -76,7 +80,7 @@ class Precision:
             is_exact = self._sizes[stripe.tensor_range] <= _MAX_EXACT_SIZE
             for index, (start, end) in enumerate(pairwise(stripe.bounds)):
                 is_exact[index] |= is_vector[index] and values[start:end].min() >= 0
-            squares = np.square(compute_rms(values, stripe.bounds)) * np.diff(stripe.bounds)
+            squares: Array = np.square(compute_rms(values, stripe.bounds)) * np.diff(stripe.bounds)
             cached = self._statistics[stripe.index] = digest, squares, is_exact
         return cached[1:]
 

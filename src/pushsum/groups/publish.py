@@ -73,12 +73,15 @@ class Publisher:
         self._configuration = configuration
         sender_ids = {configuration.coordinator.peer_id, *configuration.owner_ids}
         counted = tuple(
-            CountedMember(each.contact, each.weight, each.contact.peer_id in sender_ids) for each in configuration.members
+            CountedMember(each.contact, each.weight, each.contact.peer_id in sender_ids)
+            for each in configuration.members
         )
         if counted == state.counted:
             return
         kept = {member.contact.incarnation for member in counted}
-        removed = [each for each in state.counted if each.contact.incarnation not in kept and each.contact.peer_id != own_id]
+        removed = [
+            each for each in state.counted if each.contact.incarnation not in kept and each.contact.peer_id != own_id
+        ]
         if any(member.weight for member in removed):
             for index in list(state.holding.sums):
                 self._return_parts(state.stripes[index], removed)
@@ -109,7 +112,9 @@ class Publisher:
 
     def handle_sync_request(self, connection: Connection, request: SyncRequest) -> None:
         state, data = self._state, {}
-        indexes = [index for index in request.samples if index in self._owned_stripes and self._can_report(connection.contact)]
+        indexes = [
+            index for index in request.samples if index in self._owned_stripes and self._can_report(connection.contact)
+        ]
         for index in indexes[:MAX_SYNC_STRIPE_COUNT]:
             stripe, samples = state.stripes[index], request.samples[index]
             values = stripe.select(state.holding.estimate)
@@ -129,7 +134,9 @@ class Publisher:
     def _is_congested(self) -> bool:
         """Whether most members lack the previous publish, which means that this peer's own link is full."""
         members = self._configuration.members
-        late_count = sum(self._transfers.count_unacknowledged(each.contact) > len(self._owned_stripes) for each in members)
+        late_count = sum(
+            self._transfers.count_unacknowledged(each.contact) > len(self._owned_stripes) for each in members
+        )
         return 2 * late_count >= len(members)
 
     def _publish_round(self) -> None:
@@ -202,4 +209,6 @@ class Publisher:
             for index in (self._owned_stripes if self._can_report(contact) else ())
         )
         counted_weight = configuration.by_peer_id[contact.peer_id].weight if statuses else 0
-        return OwnerReport(statuses, counted_weight, included_number, *self._gossip.measure_swarm(), self._clock.swarm_time)
+        return OwnerReport(
+            statuses, counted_weight, included_number, *self._gossip.measure_swarm(), self._clock.swarm_time
+        )

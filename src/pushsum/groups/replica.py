@@ -77,7 +77,9 @@ class Replica:
         """Note when the stripes last mixed. None means that their estimate is not a mixed one."""
         clock = self._clock
         for index in indexes:
-            self._mixed_at[index] = None if swarm_time is None else clock.local_time - max(0, clock.swarm_time - swarm_time)
+            self._mixed_at[index] = (
+                None if swarm_time is None else clock.local_time - max(0, clock.swarm_time - swarm_time)
+            )
         times = [time for time in self._mixed_at if time is not None]
         self._has_mixed = len(times) == len(self._mixed_at)
         if self._has_mixed:
@@ -85,7 +87,9 @@ class Replica:
 
     def can_install(self, sender: Contact, publish: Publish) -> bool:
         is_owner = self._configuration.owner_ids[publish.stripe_index] == sender.peer_id
-        return is_owner and publish.base_digest == self._state.holding.get_digest(self._state.stripes[publish.stripe_index])
+        return is_owner and publish.base_digest == self._state.holding.get_digest(
+            self._state.stripes[publish.stripe_index]
+        )
 
     def reconfigure(self, configuration: GroupConfiguration, moved_stripes: list[int]) -> None:
         self._configuration, self._check_at = configuration, self._clock.now
@@ -167,7 +171,9 @@ class Replica:
 
     def _connect_to_owners(self) -> None:
         clock, configuration, own_id = self._clock, self._configuration, self._state.ledger.peer_id
-        missing_ids = [key for key in configuration.stripes_by_owner if key != own_id and not self._connections.find(key)]
+        missing_ids = [
+            key for key in configuration.stripes_by_owner if key != own_id and not self._connections.find(key)
+        ]
         self._disconnected_since = {key: self._disconnected_since.get(key, clock.now) for key in missing_ids}
         for owner_id, since in self._disconnected_since.items():
             # Of two owners, the lower id dials first.

@@ -1,7 +1,6 @@
 """A member's uploads: it rounds its pending mass, and commits each stripe to its owner. The remainder stays pending."""
 
 import math
-
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -104,7 +103,10 @@ class Uploader:
 
     def find_coarse_remainders(self) -> None:
         for stripe, uploads in zip(self._state.stripes, self._stripes, strict=True):
-            if uploads.steps is not None and (uploads.steps > _STEP_HYSTERESIS * self._compute_fine_steps(stripe)).any():
+            if (
+                uploads.steps is not None
+                and (uploads.steps > _STEP_HYSTERESIS * self._compute_fine_steps(stripe)).any()
+            ):
                 self._changed.add(stripe.index)
 
     def record_update(self) -> None:
@@ -157,7 +159,11 @@ class Uploader:
             uploads = self._stripes[index]
             has_update = uploads.uploaded_count < self._state.receipts.count
             is_wanted = has_update or index in self._rebased or not self._is_streaming
-            if is_wanted and is_stripe_synced(index) and (is_in_phase or uploads.swarm_size <= len(configuration.members)):
+            if (
+                is_wanted
+                and is_stripe_synced(index)
+                and (is_in_phase or uploads.swarm_size <= len(configuration.members))
+            ):
                 self._upload(self._state.stripes[index], has_update)
 
     @property
@@ -191,7 +197,9 @@ class Uploader:
         self._rebased.discard(stripe.index)
         if has_update:
             uploads.uploaded_count = state.receipts.count
-            uploads.unpublished.append((state.ledger.committed_counts.get(owner.incarnation, 0), uploads.uploaded_count))
+            uploads.unpublished.append(
+                (state.ledger.committed_counts.get(owner.incarnation, 0), uploads.uploaded_count)
+            )
 
     def _take_installment(self, uploads: _StripeUploads) -> float:
         """Return the fraction of the stripe's pending mass that may go up now."""

@@ -24,7 +24,7 @@ class WeightSender:
 
     def compute_digest(self) -> int:
         """Return a hash of the whole estimate."""
-        return xxhash.xxh3_64_intdigest(repr(self._list_digests()))
+        return xxhash.xxh3_64_intdigest(repr(self._list_digests()).encode())
 
     def send_weight(self, receiver: Member, weight: int, receiver_digest: int) -> bool:
         """Commit a share of `weight`, or return False if it is better to wait."""

@@ -70,7 +70,9 @@ def build_ledger_report(
         owed_weight=max(0, -state.holding.weight),
         retired_outflow=ledger.retired_outflow,
         incarnations=ledger.list_audited_incarnations() if ledger.chain else (),
-        accounts=tuple((*key, each.debited, each.credited, each.unacknowledged) for key, each in ledger.accounts.items()),
+        accounts=tuple(
+            (*key, each.debited, each.credited, each.unacknowledged) for key, each in ledger.accounts.items()
+        ),
         joins={format_peer_id(peer_id): weight for peer_id, weight in joins.items() if weight},
         open_share_counts=dict(+open_share_counts),
     )
@@ -120,7 +122,9 @@ def compute_audit(
         mismatches.append(f"the audited peers hold {to_float(-departed):g} more weight than is known to have joined")
     live = sum(report.held_weight for report in reports) + in_flight
     open_counts = [item for report in reports for item in report.open_share_counts.items()]
-    in_doubt = sum(weight for (_, receiver), weight in totals.unacknowledged.items() if receiver not in totals.incarnations)
+    in_doubt = sum(
+        weight for (_, receiver), weight in totals.unacknowledged.items() if receiver not in totals.incarnations
+    )
     return AuditReport(
         peer_count=len(reports),
         joined_weight=to_float(joined),

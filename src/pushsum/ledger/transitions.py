@@ -112,7 +112,9 @@ def _restore_outbox(state: PeerState, record: records.OutboxRestored) -> None:
 
 def _expire_records(state: PeerState, record: records.RecordsExpired) -> None:
     ledger, cutoff = state.ledger, record.cutoff
-    ledger.inboxes = {key: each for key, each in ledger.inboxes.items() if each.ended_at is None or each.ended_at >= cutoff}
+    ledger.inboxes = {
+        key: each for key, each in ledger.inboxes.items() if each.ended_at is None or each.ended_at >= cutoff
+    }
     ledger.liabilities = {key: each for key, each in ledger.liabilities.items() if each.received_at >= cutoff}
     state.staged = {key: each for key, each in state.staged.items() if each.receiver_incarnation in ledger.inboxes}
     holders = {each.holder_incarnation for each in ledger.inboxes.values()} | {ledger.head.incarnation}
@@ -182,7 +184,9 @@ _TRANSITIONS: dict[type, Callable[[PeerState, Any], object]] = {
     records.ShareCredited: share_transitions.credit_share,
     records.MassResumed: lambda state, record: state.ledger.head.resumed.append(record.mass),
     records.SharesAcknowledged: share_transitions.acknowledge_shares,
-    records.OutboxRedirected: lambda state, record: setattr(state.outboxes[record.channel], "receiver", record.receiver),
+    records.OutboxRedirected: lambda state, record: setattr(
+        state.outboxes[record.channel], "receiver", record.receiver
+    ),
     records.OutboxArchived: _archive_outbox,
     records.OutboxRestored: _restore_outbox,
     records.OutboxExpired: lambda state, record: state.outboxes.pop(record.channel),

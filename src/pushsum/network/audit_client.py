@@ -11,11 +11,11 @@ from collections.abc import Iterable, Sequence
 
 from pushsum.errors import PeerUnavailableError
 from pushsum.identity.credentials import Credentials
+from pushsum.ledger.audit import ContactReport, LedgerReport, compute_audit
 from pushsum.network.addresses import parse_address
 from pushsum.network.events import Disconnected, FrameReceived
 from pushsum.network.transport import Transport
-from pushsum.ledger.audit import ContactReport, LedgerReport, compute_audit
-from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, MESSAGE_SERIALIZER, AuditReply, AuditRequest
+from pushsum.protocol.messages import AUDITOR_SERIALIZER, MAX_SCALAR_MESSAGE_SIZE_BYTES, AuditReply, AuditRequest
 from pushsum.results import AuditReport
 from pushsum.serialization import DecodeError
 
@@ -128,11 +128,11 @@ class _ReportReader:
         connection_id = next(self._connection_ids)
         replies = self._replies[connection_id] = asyncio.Queue()
         self._transport.dial(connection_id, address)
-        self._transport.send_frames([(connection_id, MESSAGE_SERIALIZER.encode(AuditRequest()))])
+        self._transport.send_frames([(connection_id, AUDITOR_SERIALIZER.encode(AuditRequest()))])
         try:
             async with asyncio.timeout(self._timeout_s):
                 while isinstance(event := await replies.get(), FrameReceived):
-                    if isinstance(message := MESSAGE_SERIALIZER.decode(event.frame), AuditReply):
+                    if isinstance(message := AUDITOR_SERIALIZER.decode(event.frame), AuditReply):
                         return message.report
         except TimeoutError:
             raise PeerUnavailableError(f"no answer within {self._timeout_s:g} s") from None

@@ -11,7 +11,7 @@ import numpy as np
 from pushsum.arrays import Buffer
 from pushsum.errors import ProtocolError
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 MAGIC = b"pushsum"
 PREAMBLE = MAGIC + bytes([PROTOCOL_VERSION])
 FRAME_HEADER = struct.Struct("<Q")

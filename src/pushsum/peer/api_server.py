@@ -7,12 +7,12 @@ from typing import Any
 
 from pushsum.errors import InvalidInputError
 from pushsum.identity.revocations import MAX_REVOCATION_LIST_SIZE_BYTES
+from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER
 from pushsum.peer.api_formats import encode_estimate, encode_join_receipt
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes, create_json_response
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.metrics import CONTENT_TYPE, format_metrics
-from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER
 from pushsum.results import Estimate
 from pushsum.tensors.safetensors_io import decode_safetensors, get_max_encoded_size
 

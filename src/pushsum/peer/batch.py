@@ -78,18 +78,20 @@ class BatchProcessor:
         while events:
             # Popping frees each frame as soon as the core is done with it.
             self._handle_event(events.pop(), output.closes, now)
-        if now >= self.core.get_deadline():
-            self.core.handle_timer(now)
-        for call in calls:
-            self._poll_call(call, now)
         if now >= self._get_round_deadline():
             self.core.start_round(now)
             if self._slowdown > 1:
                 self._earliest_round_time = now + self._slow_round_period_s
+        self.core.advance(now)
+        for call in calls:
+            self._poll_call(call, now)
         effects = self.core.take_effects()
         self._store.save(effects, self.core.state)
         output.dials = effects.dials
-        output.frames = [(connection_id, MESSAGE_SERIALIZER.encode(item)) for connection_id, item in effects.sends]
+        # A message that goes to a whole group is encoded once.
+        messages = {id(message): message for _, message in effects.sends}
+        frames = {key: MESSAGE_SERIALIZER.encode(message) for key, message in messages.items()}
+        output.frames = [(connection_id, frames[id(message)]) for connection_id, message in effects.sends]
         output.closes += effects.closes
         if self._slowdown > 1:
             output.stall_s = (self._slowdown - 1) * (time.thread_time() - start_cpu_s)
@@ -116,7 +118,7 @@ class BatchProcessor:
             if event.refused_host is not None:
                 # The core records refusals only for connections that it knows.
                 self.core.handle_connected(connection_id, event.refused_host, now)
-            self.core.handle_disconnected(connection_id, now, event.refusal)
+            self.core.handle_disconnected(connection_id, now, event.refusal, event.failure)
         else:
             self.core.handle_progress(connection_id, now)
 

@@ -14,11 +14,11 @@ from typing import TypeVar
 from pushsum.errors import PeerUnavailableError, PushsumError, StorageError
 from pushsum.network.transport import Transport
 from pushsum.peer.batch import BatchOutput, BatchProcessor, Call, Pending
+from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
-from pushsum.protocol.core import PeerCore
+from pushsum.protocol.core import FINAL_PHASES, PeerCore
 
 T = TypeVar("T")
-FINAL_PHASES = ("suspended", "left")
 _CLOSED_REASON = "the peer is closed"
 
 _logger = logging.getLogger(__name__)
@@ -46,6 +46,7 @@ class BatchLoop:
         self._release_resources = release_resources
         self._calls: list[Call] = []
         self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = math.inf
         self._is_stopping = asyncio.Event()
         self._stop_reason = _CLOSED_REASON
         self._error_type: type[PushsumError] = PeerUnavailableError
@@ -99,9 +100,7 @@ class BatchLoop:
     async def _run_batch(self) -> None:
         self._wakeup.clear()
         processor, calls = self._processor, self._calls.copy()
-        output = await self._worker.run(
-            processor.process_batch, self._transport.take_events(), calls, self._loop.time()
-        )
+        output = await self._worker.run(processor.process_batch, self._transport.take_events(), calls, read_clock())
         if output.stall_s:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(output.stall_s):
@@ -135,13 +134,14 @@ class BatchLoop:
 
     def _schedule_wakeup(self, deadline: float) -> None:
         """Keep a timer that fires earlier: an empty batch costs less than replacing the timer after every batch."""
-        if deadline < (self._timer.when() if self._timer else math.inf):
+        if deadline < self._timer_deadline:
             if self._timer:
                 self._timer.cancel()
-            self._timer = self._loop.call_at(deadline, self._handle_timer)
+            self._timer = self._loop.call_later(deadline - read_clock(), self._handle_timer)
+            self._timer_deadline = deadline
 
     def _handle_timer(self) -> None:
-        self._timer = None
+        self._timer, self._timer_deadline = None, math.inf
         self._wakeup.set()
 
     def _fail(self, error_type: type[PushsumError], reason: str) -> None:

@@ -16,11 +16,11 @@ import numpy as np
 from pushsum import errors
 from pushsum.arrays import Buffer, Tensors
 from pushsum.errors import PeerUnavailableError
+from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport
 from pushsum.peer.api_formats import decode_estimate, decode_join_receipt
 from pushsum.peer.config import check_path, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
 from pushsum.peer.unix_socket import connect_unix_socket
-from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.tensors.safetensors_io import encode_safetensors
 

@@ -2,7 +2,7 @@
 
 import numbers
 import os
-from collections.abc import Container, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -30,6 +30,7 @@ class PeerConfig:
     adopt: bool = False
     join_timeout_s: float = DEFAULT_TIMEOUT_S
     shaping: Shaping | None = None
+    constants: Mapping[str, str] | None = None
     # For fault injection: certificate names that are refused from the first dial on.
     blocked_peers: Container[str] = frozenset()
 
@@ -54,6 +55,10 @@ class PeerConfig:
             raise InvalidInputError("advertise needs listen: a dial-only peer has no address")
         if not isinstance(self.shaping, Shaping | None):
             raise InvalidInputError(f"shaping must be a Shaping or None, got {self.shaping!r:.100}")
+        check_type("constants", self.constants, Mapping, is_optional=True)
+        for name, digest in (self.constants or {}).items():
+            check_type("each key of constants", name, str)
+            check_type(f"constants[{name!r}]", digest, str)
         check_timeout("join_timeout_s", self.join_timeout_s)
 
 

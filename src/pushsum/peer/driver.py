@@ -18,16 +18,17 @@ from pushsum.errors import (
 from pushsum.identity.credentials import Identity, load_credentials
 from pushsum.identity.revocation_gossip import RevocationGossip
 from pushsum.identity.revocations import REVOCATION_FILE_NAME
+from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
 from pushsum.peer import startup
 from pushsum.peer.batch import PENDING, BatchProcessor, Pending
-from pushsum.peer.batch_loop import FINAL_PHASES, BatchLoop
+from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.config import PeerConfig, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
+from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
-from pushsum.ledger.audit import LedgerReport
-from pushsum.protocol.core import PeerCore
+from pushsum.protocol.core import FINAL_PHASES, PeerCore
 from pushsum.protocol.messages import get_max_message_size
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
@@ -196,7 +197,7 @@ class PeerDriver:
             self.address = startup.get_advertised_address(config.advertise, listener)
         state = await run(startup.load_state, config, credentials, schema, store)
         self.settings, self.schema = credentials.settings, state.schema
-        shaping, now = config.shaping or Shaping(), self._loop.time()
+        shaping, now = config.shaping or Shaping(), read_clock()
         core = await run(
             PeerCore,
             state,
@@ -207,6 +208,7 @@ class PeerDriver:
             rng=random.Random(),
             now=now,
             wall_time=time.time(),
+            constants=config.constants,
         )
         processor = BatchProcessor(core, store, self.settings.round_period_s, shaping.slowdown, now)
         wakeup = asyncio.Event()
@@ -236,7 +238,7 @@ class PeerDriver:
         )
         # Others should know of the join, and the peer how long it was away, before the application acts. A peer that
         # reaches nobody opens all the same.
-        deadline = self._loop.time() + _FIRST_CONTACT_TIMEOUT_S
+        deadline = read_clock() + _FIRST_CONTACT_TIMEOUT_S
         await self._batches.submit_call(
             lambda core, now: PENDING if core.is_making_first_contact and now < deadline else None, deadline
         )
@@ -271,7 +273,7 @@ class PeerDriver:
     ) -> T:
         """Poll until there is a result. The timeout is decided inside a batch, so that it cannot race a result."""
         check_timeout(timeout_name, timeout_s)
-        deadline = self._loop.time() + float(timeout_s)
+        deadline = read_clock() + float(timeout_s)
 
         def poll_until_deadline(core: PeerCore, now: float) -> T | Pending:
             result = poll(core, now)
@@ -283,7 +285,7 @@ class PeerDriver:
             return await self._batches.submit_call(poll_until_deadline, deadline)
         finally:
             # If the caller was cancelled, the next batch ends the call.
-            deadline = self._loop.time()
+            deadline = read_clock()
 
     async def _release_resources(self) -> None:
         try:
@@ -295,4 +297,5 @@ class PeerDriver:
 def _describe_connectivity(core: PeerCore, now: float) -> str:
     status = core.get_status(now)
     description = f"phase {status.phase!r}, {status.contact_count} contacts, {status.connection_count} connections"
+    description += "".join(f"; seed {seed}: {failure}" for seed, failure in core.list_seed_failures().items())
     return f"{description}; last refusal: {status.last_refusal}" if status.last_refusal else description

@@ -1,21 +1,20 @@
 """Read-only views of a stopped or paused peer's data directory. They take no lock and write nothing."""
 
 import contextlib
+import functools
 import itertools
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
-import numpy as np
-
 from pushsum.errors import InvalidInputError
 from pushsum.ledger.audit import LedgerReport, build_ledger_report
-from pushsum.ledger.shares import IncomingShare, ShareId
 from pushsum.ledger.state import PeerState
+from pushsum.ledger.totals import DiskTotals
 from pushsum.ledger.weights import to_float
 from pushsum.results import Holdings
 from pushsum.storage.files import LocalDirectory
-from pushsum.storage.store import STATE_NAME, read_state
+from pushsum.storage.store import STATE_NAME, read_blob, read_state
 from pushsum.threads import count_usable_cores, map_in_threads
 
 DirectoryPath = str | os.PathLike[str]
@@ -37,21 +36,13 @@ def read_holdings(data_directory: DirectoryPath, *other_directories: DirectoryPa
     check_distinct_directories(directories)
     states = _iterate_states(directories)
     first = next(states)
-    schema, total_mass, weight_units = first.schema, np.zeros(first.schema.size), 0
-    committed_ids: set[ShareId] = set()
-    incoming: dict[ShareId, IncomingShare] = {}
-    for state in itertools.chain([first], states):
-        if (state.swarm_id, state.schema.fingerprint) != (first.swarm_id, schema.fingerprint):
+    totals = DiskTotals(first)
+    for directory, state in zip(directories, itertools.chain([first], states), strict=True):
+        if (state.swarm_id, state.schema.fingerprint) != (first.swarm_id, first.schema.fingerprint):
             raise InvalidInputError("the data directories belong to different swarms or models")
-        total_mass += state.compute_mass()
-        weight_units += state.compute_weight()
-        committed_ids.update(share_id for share_id, share in state.outgoing.items() if share.is_committed)
-        incoming |= state.incoming
-    for share_id, share in incoming.items():
-        if share_id in committed_ids and share.mass is not None:
-            total_mass += share.mass.expand(schema.size)
-            weight_units += share.weight
-    return Holdings(schema.split(total_mass), to_float(weight_units), weight_units)
+        totals.add_disk(state, functools.partial(read_blob, LocalDirectory(directory)))
+    total_mass, weight_units = totals.compute_totals()
+    return Holdings(first.schema.split(total_mass), to_float(weight_units), weight_units)
 
 
 def read_ledger_report(data_directory: DirectoryPath) -> LedgerReport:

@@ -3,18 +3,18 @@
 import asyncio
 import os
 import threading
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, Self, TypeVar
 
 from pushsum.arrays import Tensors
 from pushsum.errors import PeerUnavailableError
 from pushsum.escaping import escape_library_logs
+from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
-from pushsum.ledger.audit import LedgerReport
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 
 T = TypeVar("T")
@@ -36,6 +36,7 @@ class Peer(PeerInterface):
         adopt: Contribute the swarm's current estimate instead of the values of `model`.
         join_timeout_s: How long an adopting peer waits for that estimate before raising `PeerTimeoutError`.
         shaping: Emulates a slow device or link.
+        constants: A digest for each tensor that is left out of `model`. Peers whose digests differ refuse each other.
     """
 
     def __init__(
@@ -51,9 +52,20 @@ class Peer(PeerInterface):
         adopt: bool = False,
         join_timeout_s: float = DEFAULT_TIMEOUT_S,
         shaping: Shaping | None = None,
+        constants: Mapping[str, str] | None = None,
     ) -> None:
         config = PeerConfig(
-            data_directory, credentials, model, weight, listen, advertise, seeds, adopt, join_timeout_s, shaping
+            data_directory,
+            credentials,
+            model,
+            weight,
+            listen,
+            advertise,
+            seeds,
+            adopt,
+            join_timeout_s,
+            shaping,
+            constants,
         )
         escape_library_logs()
         self._loop_thread = _LoopThread()

@@ -8,10 +8,10 @@ from pathlib import Path
 
 from pushsum.errors import InvalidInputError, PeerStateError
 from pushsum.identity.credentials import AUTHORITY_FILE_NAME, Credentials
-from pushsum.network.addresses import format_address, open_listener, parse_address
-from pushsum.peer.config import PeerConfig
 from pushsum.ledger.state import PeerState, create_state
 from pushsum.ledger.weights import to_float, to_units
+from pushsum.network.addresses import format_address, open_listener, parse_address
+from pushsum.peer.config import PeerConfig
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import Store
 from pushsum.tensors.schema import TensorSchema

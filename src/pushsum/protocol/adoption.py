@@ -75,10 +75,16 @@ class Adoption:
     def handle_request(self, connection: Connection, *, is_suitable: bool, is_current: bool) -> None:
         state, clock = self._state, self._clock
         stripes: tuple[bytes, ...] = ()
-        if is_suitable and self._copy_count < max(_MAX_COPIES_PER_ROUND, _MIN_COPIED_VALUES_PER_ROUND // state.schema.size):
+        if is_suitable and self._copy_count < max(
+            _MAX_COPIES_PER_ROUND, _MIN_COPIED_VALUES_PER_ROUND // state.schema.size
+        ):
             self._copy_count += 1
-            stripes = tuple(encode_exact(stripe.select(state.holding.estimate), stripe.bounds) for stripe in state.stripes)
-        mixed_at = clock.mixed_at + clock.swarm_time - clock.local_time if is_current and clock.mixed_at is not None else None
+            stripes = tuple(
+                encode_exact(stripe.select(state.holding.estimate), stripe.bounds) for stripe in state.stripes
+            )
+        mixed_at = (
+            clock.mixed_at + clock.swarm_time - clock.local_time if is_current and clock.mixed_at is not None else None
+        )
         self._connections.send(connection, EstimateReply(stripes, mixed_at))
 
     def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:

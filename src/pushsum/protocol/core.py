@@ -171,7 +171,9 @@ class PeerCore:
     def has_mixed(self, update_index: int, now: float) -> bool:
         """Return whether the estimate is current and was published after that update; 0 stands for no update."""
         router = self._set_time(now)
-        return router.is_current and router.mixer is not None and router.mixer.uploader.mixed_update_index >= update_index
+        return (
+            router.is_current and router.mixer is not None and router.mixer.uploader.mixed_update_index >= update_index
+        )
 
     def request_partner_estimate(self, now: float) -> None:
         self._set_time(now).adoption.request()
@@ -197,7 +199,9 @@ class PeerCore:
     def get_ledger_report(self, now: float) -> audit.LedgerReport:
         self._set_time(now)
         contacts = tuple(
-            audit.ContactReport(audit.format_peer_id(key), each.address, self._clock.local_time - each.seen_at, each.has_left)
+            audit.ContactReport(
+                audit.format_peer_id(key), each.address, self._clock.local_time - each.seen_at, each.has_left
+            )
             for key, each in self.state.ledger.observations.items()
         )
         return audit.build_ledger_report(self.state, self._address, contacts)

@@ -4,8 +4,8 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from pushsum.arrays import Buffer
-from pushsum.protocol.messages import Message
 from pushsum.ledger.records import Record
+from pushsum.protocol.messages import Message
 
 
 @dataclass(slots=True)

@@ -151,7 +151,9 @@ class ForkDetector:
             if known.lineage.head.sequence < sequence:
                 self._writer.write(records.SequenceObserved(contact.peer_id, sequence))
         elif connection.lineage is not None:
-            observation = PeerObservation(connection.lineage.advance(sequence), 0, contact.address, self._clock.local_time)
+            observation = PeerObservation(
+                connection.lineage.advance(sequence), 0, contact.address, self._clock.local_time
+            )
             if (conflict := self.add_observation(observation)) is not None:
                 self._connections.send(connection, ForkCheckReply(conflict))
 
@@ -159,7 +161,9 @@ class ForkDetector:
         """Roll back each chain that `evidence` proves to have resumed an old disk."""
         for key, chain in self._list_chains():
             # The first incarnation resumed nothing, so evidence against it is malformed.
-            if chain[0].incarnation == evidence.peer_id and (depth := find_fork(build_lineage(chain, len(chain)), evidence)):
+            if chain[0].incarnation == evidence.peer_id and (
+                depth := find_fork(build_lineage(chain, len(chain)), evidence)
+            ):
                 self._roll_back(key, chain, depth)
                 self.add_observation(PeerObservation(evidence, 0, None, self._clock.local_time))
                 self._announce(evidence, None)

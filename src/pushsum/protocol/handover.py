@@ -110,7 +110,11 @@ class Handover:
             mixer.is_leaving = uploader.is_flushing = True
             uploader.find_coarse_remainders()
             self._clock.schedule(self._clock.now)
-        staying = [each for each in configuration.members if each.joined_weight and each.contact.peer_id != state.ledger.peer_id]
+        staying = [
+            each
+            for each in configuration.members
+            if each.joined_weight and each.contact.peer_id != state.ledger.peer_id
+        ]
         if not mixer.is_releasing:
             if len(configuration.members) == 1:
                 return "no reachable peer has taken the mass"
@@ -133,7 +137,9 @@ class Handover:
         if not (uploader.is_idle or mixer.is_waiting_for_weight):
             return "an owner of its group has not taken its pending mass"
         staying.sort(key=lambda each: (each.capability, self._rng.random()))
-        self._successors = [each.contact for each in staying if each.contact.address or self._connections.find(each.contact.peer_id)]
+        self._successors = [
+            each.contact for each in staying if each.contact.address or self._connections.find(each.contact.peer_id)
+        ]
         return None if self._successors else "no reachable peer has taken the ledger records"
 
     def _withdraw(self, mixer: Mixer) -> None:
@@ -167,7 +173,9 @@ class Handover:
             liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
         for key, liability in liabilities.items():
             names = {mass.blob_name for entry in liability.chain for mass in entry.resumed if mass.blob_name}
-            estates.append(Estate(liabilities={key: liability}, blobs={name: load_blob(name) for name in sorted(names)}))
+            estates.append(
+                Estate(liabilities={key: liability}, blobs={name: load_blob(name) for name in sorted(names)})
+            )
         staged_blobs = {each.blob_name: load_blob(each.blob_name) for each in state.staged.values()}
         estates.append(Estate(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
         estates.append(Estate(observations=tuple(ledger.observations.values())))
@@ -186,7 +194,9 @@ class Handover:
     def _finish(self) -> None:
         self._stage = _Stage.FINISHED
         self._writer.write(Left() if self._is_permanent else self._clock.build_record(), sync=True)
-        self._connections.broadcast(Goodbye(self._successors[-1] if self._is_permanent else None, self._writer.sequence))
+        self._connections.broadcast(
+            Goodbye(self._successors[-1] if self._is_permanent else None, self._writer.sequence)
+        )
 
 
 def _drop_confirmed_mass(entry: Incarnation) -> Incarnation:

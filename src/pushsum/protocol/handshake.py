@@ -24,7 +24,12 @@ _logger = logging.getLogger(__name__)
 
 class Handshake:
     def __init__(
-        self, state: PeerState, clock: Clock, counters: Counter[str], address: str | None, constants: Mapping[str, str] | None
+        self,
+        state: PeerState,
+        clock: Clock,
+        counters: Counter[str],
+        address: str | None,
+        constants: Mapping[str, str] | None,
     ) -> None:
         self._state = state
         self._clock = clock
@@ -33,7 +38,7 @@ class Handshake:
         self._constants = dict(constants or {})
         self._constants_fingerprint = None
         if constants is not None:
-            self._constants_fingerprint = xxhash.xxh3_128_hexdigest(json.dumps(sorted(constants.items())))
+            self._constants_fingerprint = xxhash.xxh3_128_hexdigest(json.dumps(sorted(constants.items())).encode())
         self._logged_refusals: deque[str] = deque(maxlen=_LOGGED_REFUSAL_COUNT)
         self.last_refusal: str | None = None
         # How the model of the last peer that this one dialed and refused differs.

@@ -176,8 +176,15 @@ class Router:
         if self.forks.is_fenced:
             return
         mixer = self.mixer = Mixer(
-            self.writer, self.clock, self.connections, self.membership, self.transfers, self._settings, self.counters,
-            self._rng, self._address,
+            self.writer,
+            self.clock,
+            self.connections,
+            self.membership,
+            self.transfers,
+            self._settings,
+            self.counters,
+            self._rng,
+            self._address,
         )
         if has_adopted:
             mixer.replica.record_mix(range(self._state.stripe_count), self.adoption.adopted_mixed_at)

@@ -184,7 +184,9 @@ class Transfers:
         if can_credit and (inbox := self._state.ledger.inboxes.get(channel[1])) is not None:
             missing_stripes = self._credit_shares(connection.contact, channel, delivery.first_number, delivery.shares)
             number = inbox.cursors.get(channel[0], 0)
-        self._connections.send(connection, Acknowledgment(channel, number, tuple(missing_stripes), self._writer.sequence))
+        self._connections.send(
+            connection, Acknowledgment(channel, number, tuple(missing_stripes), self._writer.sequence)
+        )
         # Whoever delivers for an incarnation that has ended may also receive for it.
         reverse = self._state.outboxes.get((channel[1], channel[0]))
         if reverse is not None and reverse.receiver.peer_id != connection.contact.peer_id:
@@ -297,7 +299,9 @@ class Transfers:
         is_direct = deliverer is not None and channel == (deliverer.incarnation, state.ledger.head.incarnation)
         for share in shares[credited_count:] if credited_count >= 0 else ():
             if isinstance(share, WeightShare):
-                differing = (each.index for each in state.stripes if state.holding.get_digest(each) != share.digests[each.index])
+                differing = (
+                    each.index for each in state.stripes if state.holding.get_digest(each) != share.digests[each.index]
+                )
                 if missing_stripes := [index for index in differing if index not in share.copies]:
                     return missing_stripes
             outbox_count = len(state.outboxes)

@@ -15,9 +15,9 @@ import numpy as np
 import xxhash
 
 from pushsum.arrays import Array, Float64Array
-from pushsum.protocol import records
 from pushsum.ledger.shares import ShareId
 from pushsum.ledger.state import STATE_SERIALIZER, PeerState
+from pushsum.protocol import records
 from pushsum.results import Receipt
 
 MASS_TOLERANCE = 1e-12

@@ -9,9 +9,9 @@ from typing import Any
 
 from pushsum.arrays import Array
 from pushsum.errors import CorruptDataError, PeerStateError, StaleUpdateError, StorageError
+from pushsum.ledger.state import PeerState
 from pushsum.protocol.effects import Effects
 from pushsum.protocol.messages import Message
-from pushsum.ledger.state import PeerState
 from pushsum.results import Receipt
 from pushsum.simulation.checker import Checker, History
 from pushsum.simulation.disk import SimulatedDisk

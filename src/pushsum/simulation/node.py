@@ -9,10 +9,10 @@ from typing import Any, Protocol
 
 from pushsum.arrays import Buffer
 from pushsum.errors import PeerStateError
+from pushsum.ledger.state import PeerState
 from pushsum.protocol.core import PeerCore
 from pushsum.protocol.effects import Archive, Effects
 from pushsum.protocol.messages import Message
-from pushsum.ledger.state import PeerState
 from pushsum.settings import SwarmSettings
 from pushsum.simulation.network import Host, Network, Socket
 from pushsum.simulation.scheduler import Scheduler

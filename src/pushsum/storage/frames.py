@@ -22,7 +22,7 @@ from pushsum.arrays import Buffer
 from pushsum.errors import CorruptDataError, StorageError
 from pushsum.storage.files import File
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 _FILE_MAGIC = b"pushsum\n"
 _FRAME_MAGIC = b"\xf7psf"
 # Magic, format version, synced size.

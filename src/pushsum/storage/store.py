@@ -11,10 +11,10 @@ from typing import TypeVar
 
 from pushsum.arrays import Buffer
 from pushsum.errors import CorruptDataError, StorageError
-from pushsum.protocol.effects import Effects
 from pushsum.ledger.records import Record
 from pushsum.ledger.state import STATE_SERIALIZER, PeerState
 from pushsum.ledger.transitions import apply_record, estimate_replay_cost
+from pushsum.protocol.effects import Effects
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.storage.files import FileSystem, OpenMode
 from pushsum.storage.frames import Frame, FrameFile
@@ -205,6 +205,15 @@ def read_state(files: FileSystem) -> PeerState:
         log = _open_frames(files, STATE_NAME, "read")
         with contextlib.closing(log.file):
             return _replay_log(files, log)[0]
+
+
+def read_blob(files: FileSystem, name: str) -> Buffer:
+    """Return an archive blob without locking or writing anything."""
+    with _translate_errors(files):
+        frames = _open_frames(files, _BLOB_PREFIX + name, "read")
+        with contextlib.closing(frames.file):
+            frame = _get_first_frame(files, frames.scan_frames())
+            return frames.file.read(frame.offset, frame.size)
 
 
 @contextlib.contextmanager

@@ -13,7 +13,7 @@ import numpy as np
 
 from pushsum.arrays import Float64Array
 from pushsum.errors import InvalidInputError
-from pushsum.protocol.audit import compute_audit
+from pushsum.ledger.audit import compute_audit
 from pushsum.testing.oracle import accounting, limits, tracking
 from pushsum.testing.oracle.accounting import UNITS_PER_WEIGHT, Reconciliation
 from pushsum.testing.oracle.disks import decode_report

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from pushsum.arrays import Float64Array
 from pushsum.errors import InvalidInputError
-from pushsum.protocol.audit import LEDGER_REPORT_SERIALIZER, LedgerReport, build_ledger_report
+from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport, build_ledger_report
 from pushsum.serialization import DecodeError
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import read_state
