@@ -33,6 +33,8 @@ _MIN_SEGMENT_SAMPLE_COUNT = 16
 _SAMPLE_MARGIN = 2.5
 # With a larger modulus, a failed guess would waste more than a correct one saves.
 _MAX_MODULUS = 128
+# Half-precision values lie on a fine grid too, but are smaller as byte planes.
+_WIDE_INDEX = 1 << 16
 
 
 class _Coding(enum.IntEnum):
@@ -89,8 +91,11 @@ def encode_exact(values: Array, bounds: Bounds, reference_samples: Array | None 
             radix = int(modulus)
             parts += [_CODING.pack(_Coding.RESIDUES), _STEP.pack(step), _MODULUS.pack(radix)]
             parts.append(pack_digits(indexes % radix, radix))
-        else:
+        elif compute_max_magnitude(indexes) < _WIDE_INDEX:
             parts += _encode_indexes(indexes, step)
+        else:
+            candidates = _encode_indexes(indexes, step), _encode_planes(values[start:end])
+            parts.append(min(map(b"".join, candidates), key=len))
     return b"".join(parts)
 
 
