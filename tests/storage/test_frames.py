@@ -7,9 +7,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from pushsum.errors import CorruptDataError, StorageError
-from pushsum.simulation.disk import SECTOR_SIZE, SimulatedDisk
 from pushsum.storage import frames as frames_module
 from pushsum.storage.frames import FrameFile
+from pushsum.testing.simulator.disk import SECTOR_SIZE, SimulatedDisk
 from tests.fuzzing import fuzz_parser
 
 # The last payload has whole sectors of zeros and a sector with one set bit, which resemble a torn write.

@@ -14,17 +14,17 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from pushsum.errors import CorruptDataError, DirectoryInUseError, StorageError
-from pushsum.protocol.effects import Effects
 from pushsum.ledger.records import Started, UpdateSaved
 from pushsum.ledger.state import STATE_SERIALIZER, create_state
 from pushsum.ledger.transitions import apply_record
+from pushsum.protocol.effects import Effects
 from pushsum.results import Receipt
-from pushsum.simulation.disk import SimulatedDisk
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.frames import FrameFile
 from pushsum.storage.store import MARKER_NAME, STATE_NAME, SnapshotPolicy, Store, read_state
 from pushsum.tensors.schema import TensorSchema
 from pushsum.tensors.sparse import SparseVector
+from pushsum.testing.simulator.disk import SimulatedDisk
 
 FREQUENT_SNAPSHOTS = SnapshotPolicy(max_log_ratio=1.0, min_log_bytes=0)
 

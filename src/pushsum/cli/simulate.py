@@ -13,9 +13,9 @@ from rich.progress import track
 
 from pushsum.cli.options import parse_assignments
 from pushsum.cli.output import format_fields, json_option, print_result
-from pushsum.simulation.convergence import ConvergenceConfig, simulate_convergence
-from pushsum.simulation.fault_search import run_seed, run_seeds
-from pushsum.simulation.swarm import FAULTS
+from pushsum.testing.simulator.convergence import ConvergenceConfig, simulate_convergence
+from pushsum.testing.simulator.fault_search import run_seed, run_seeds
+from pushsum.testing.simulator.faults import FAULTS
 from pushsum.testing.workloads import WORKLOAD_NAMES
 from pushsum.threads import count_usable_cores
 from pushsum.toml_files import parse_settings
@@ -38,7 +38,12 @@ def _add_convergence_option(flag: str, name: str, description: str, **options: A
 @click.option("--fault", "fault_names", type=click.Choice(list(FAULTS)), multiple=True, help="Inject only these.")
 @click.option("--trace", "is_traced", is_flag=True, help="With --seed: print every event on standard error.")
 @click.option("--peers", "peer_count", type=click.IntRange(1, 1_000_000), help="Measure convergence at this size.")
-@_add_convergence_option("--parameters", "parameter_count", "the size of the simulated model.")
+@_add_convergence_option(
+    "--parameters",
+    "parameter_count",
+    "the size of the simulated model.  [default: up to 65,536]",
+    type=int,
+)
 @_add_convergence_option("--full-parameters", "full_parameter_count", "the model size that links and bytes assume.")
 @_add_convergence_option("--workload", "workload", "models, weights and updates.", type=click.Choice(WORKLOAD_NAMES))
 @_add_convergence_option("--slow-fraction", "slow_fraction", "the fraction of slow peers.")
@@ -48,6 +53,7 @@ def _add_convergence_option(flag: str, name: str, description: str, **options: A
 @_add_convergence_option("--churn-rounds", "churn_rounds", "how long churn lasts before the updates.")
 @_add_convergence_option("--seeds-per-peer", "seeds_per_peer", "random contacts at the join; 0 means the first peer.")
 @_add_convergence_option("--warmup-rounds", "warmup_rounds", "rounds between the joins and the updates.")
+@_add_convergence_option("--tracking-rounds", "tracking_rounds", "rounds of continuous updates after convergence.")
 @_add_convergence_option("--max-rounds", "max_rounds", "rounds after which the run fails.")
 @_add_convergence_option("--target-error", "target_error", "the error to reach.")
 @_add_convergence_option("--link-bits-per-s", "link_bits_per_s", "a fast peer's bandwidth each way.")
@@ -99,17 +105,21 @@ def _search_seeds(
             results = iter([run_seed(seed, fault_names, _print_progress if is_traced else None)])
     console = Console(stderr=True)
     counters: Counter[str] = Counter()
+    failure_counts: Counter[str] = Counter()
     failed_seeds = []
     for result in track(results, "Seeds", len(seeds), console=console, transient=True, disable=not console.is_terminal):
         counters.update(result.counters)
-        if result.failure is not None:
+        failure_counts.update(result.failures.keys())
+        if result.failures:
             failed_seeds.append(result.seed)
-            console.out(f"seed {result.seed} failed: {result.details}", highlight=False)
+        for details in result.failures.values():
+            console.out(f"seed {result.seed} failed: {details}", highlight=False)
     print_result(
         {
             "seed_count": len(seeds),
             "failure_count": len(failed_seeds),
             "failed_seeds": failed_seeds[:_MAX_LISTED_FAILURE_COUNT],
+            "failures_by_check": dict(failure_counts.most_common()),
             "counters": dict(sorted(counters.items())),
         }
     )

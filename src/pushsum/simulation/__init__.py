@@ -1,1 +1,1 @@
-"""Deterministic simulation of a swarm: the production core and store on a simulated network and disk."""
+"""The import path of `pushsum.testing.simulator.convergence` in version 0.1."""

@@ -16,21 +16,25 @@ class Scheduler:
         self.now = 0.0
         self.event_count = 0
         self.trace = trace
-        self._queue: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
+        self._queue: list[tuple[float, int, Callable[..., object], tuple[Any, ...]]] = []
 
-    def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> None:
+    def call_at(self, time: float, callback: Callable[..., object], *arguments: Any) -> None:
         self.event_count += 1
         heapq.heappush(self._queue, (max(time, self.now), self.event_count, callback, arguments))
 
-    def call_later(self, delay_s: float, callback: Callable[..., None], *arguments: Any) -> None:
+    def call_later(self, delay_s: float, callback: Callable[..., object], *arguments: Any) -> None:
         self.call_at(self.now + delay_s, callback, *arguments)
 
-    def run_for(self, duration_s: float) -> None:
+    def run_for(self, duration_s: float, until: Callable[[], object] | None = None) -> bool:
+        """Return True, at once, if `until()` becomes true."""
         queue, end = self._queue, self.now + duration_s
-        while queue and queue[0][0] <= end:
+        while until is None or not until():
+            if not queue or queue[0][0] > end:
+                self.now = end
+                return False
             self.now, _, callback, arguments = heapq.heappop(queue)
             callback(*arguments)
-        self.now = end
+        return True
 
     def log_event(self, source: str, *details: object) -> None:
         if self.trace is not None:

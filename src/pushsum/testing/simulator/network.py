@@ -1,20 +1,27 @@
 """Simulated connections: latency, shared bandwidth, partitions and message faults.
 
 A connection delivers in order, as TCP does, unless `MessageFaults` says otherwise. A partition stalls traffic
-without telling either end, and healing releases it.
+without telling either end, and healing releases it. `_connect` alone decides whether a dial reaches a listener, and
+`_is_blocked` whether a route carries traffic.
 """
 
 import random
 from collections import Counter, deque
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from pushsum.protocol.messages import MESSAGE_SERIALIZER, Message
-from pushsum.simulation.scheduler import Scheduler
+from pushsum.testing.simulator.scheduler import Scheduler
+from pushsum.testing.simulator.traffic import list_payloads
 
 # TCP and TLS 1.3 take one round trip each.
 _HANDSHAKE_ROUND_TRIP_COUNT = 2
 _SIZE_SAMPLE_PERIOD = 23
+
+
+def format_address(host_name: str) -> str:
+    return f"{host_name}:7400"
 
 
 class Process(Protocol):
@@ -46,9 +53,9 @@ class Host:
 class _Packet:
     # None closes the connection.
     message: Message | None
-    # Bytes that have yet to cross the link, and the unscaled model bytes among all of them.
+    # Scaled bytes that have yet to cross the link.
     remaining_bytes: float = 0.0
-    model_bytes: int = 0
+    has_payload: bool = False
 
 
 @dataclass(eq=False, slots=True)
@@ -79,6 +86,8 @@ class MessageFaults:
 
 @dataclass(frozen=True, slots=True)
 class LinkModel:
+    # Of a fast host, in each direction.
+    bytes_per_s: float
     round_trip_s: float
     # Bandwidth is divided anew, and the receiver is told of progress, at this interval.
     progress_interval_s: float
@@ -90,20 +99,33 @@ class Network:
     def __init__(self, scheduler: Scheduler, rng: random.Random, links: LinkModel) -> None:
         self.hosts: dict[str, Host] = {}
         self.faults: MessageFaults | None = None
+        # Gets the sender's and the receiver's name and each message, and returns what to send instead, if anything.
+        self.intercept: Callable[[str, str, Message], Message | None] | None = None
         self._scheduler = scheduler
         self._rng = rng
         self._links = links
-        self._blocked_routes: set[tuple[str, str]] = set()
+        self._offline_names: set[str] = set()
+        self._side: frozenset[str] = frozenset()
+        self._is_one_way = False
         self._stalled_sockets: list[Socket] = []
         self._message_counts: Counter[type] = Counter()
-        self._message_sizes: dict[type, int] = {}
+        self._control_sizes: dict[type, int] = {}
 
-    def set_blocked_routes(self, routes: set[tuple[str, str]]) -> None:
-        """Stall all traffic on the (source, destination) `routes`, and release it on all others."""
-        self._blocked_routes = routes
-        stalled_sockets, self._stalled_sockets = self._stalled_sockets, []
-        for socket in stalled_sockets:
-            self._send_queued(socket)
+    def set_partition(self, side: Collection[str], *, is_one_way: bool = False) -> None:
+        """Stall the traffic between the hosts in `side` and all others, or only what `side` sends."""
+        self._scheduler.log_event("network", "partition", side, f"is_one_way={is_one_way}")
+        self._side, self._is_one_way = frozenset(side), is_one_way
+        self._release_stalled()
+
+    def set_offline(self, name: str, is_offline: bool) -> None:
+        self._scheduler.log_event(name, f"is_offline={is_offline}")
+        (self._offline_names.add if is_offline else self._offline_names.discard)(name)
+        self._release_stalled()
+
+    def heal(self) -> None:
+        self.faults = self.intercept = None
+        self._offline_names.clear()
+        self.set_partition(())
 
     def dial(self, process: Process, host: Host, connection_id: int, address: str) -> Socket:
         """Start a connection. An unreachable or powered-off host never answers."""
@@ -114,19 +136,24 @@ class Network:
         return socket
 
     def send(self, socket: Socket, message: Message) -> None:
-        model_bytes, message_type = 0, type(message)
+        if self.intercept is not None:
+            if (replacement := self.intercept(socket.host.name, socket.remote_host.name, message)) is None:
+                return
+            message = replacement
+        message_type, payloads, counters = type(message), list_payloads(message), socket.host.counters
         self._message_counts[message_type] += 1
-        is_model_data = _carries_model_data(message)
         # Serializing is a large part of the run time. Control messages are immutable, so a sample gives their size.
-        if is_model_data or self.faults is not None or self._message_counts[message_type] % _SIZE_SAMPLE_PERIOD == 1:
-            parts = MESSAGE_SERIALIZER.encode(message)
-            message = MESSAGE_SERIALIZER.decode(bytearray().join(parts))
-            self._message_sizes[message_type] = sum(map(len, parts))
-            model_bytes = sum(map(len, parts[1:])) if is_model_data else 0
-        size = self._message_sizes[message_type]
-        socket.host.counters["messages"] += 1
-        socket.host.counters["control_bytes"] += size - model_bytes
-        self._enqueue(socket, _Packet(message, size + model_bytes * (self._links.model_scale - 1), model_bytes))
+        if payloads or self._message_counts[message_type] % _SIZE_SAMPLE_PERIOD == 1:
+            data = bytearray().join(MESSAGE_SERIALIZER.encode(message))
+            message = MESSAGE_SERIALIZER.decode(data)
+            self._control_sizes[message_type] = len(data) - sum(size for _, size in payloads)
+        size = control_size = self._control_sizes[message_type]
+        counters["messages"] += 1
+        counters["control_bytes"] += control_size
+        for kind, payload_size in payloads:
+            size += (scaled_size := round(payload_size * self._links.model_scale))
+            counters[f"{kind}_bytes"] += scaled_size
+        self._enqueue(socket, _Packet(message, size, size > control_size))
 
     def close(self, socket: Socket) -> None:
         """Close this end. Small queued messages still arrive; a large one is abandoned with all that follows it."""
@@ -150,10 +177,21 @@ class Network:
                 end.is_sending, end.remote = True, None
                 self._scheduler.call_later(self._rng.uniform(0, 4 * self._links.round_trip_s), self._deliver, end, None)
 
+    def _is_blocked(self, source: Host, destination: Host) -> bool:
+        if source.name in self._offline_names or destination.name in self._offline_names:
+            return True
+        is_inside = source.name in self._side
+        return is_inside != (destination.name in self._side) and (is_inside or not self._is_one_way)
+
+    def _release_stalled(self) -> None:
+        stalled_sockets, self._stalled_sockets = self._stalled_sockets, []
+        for socket in stalled_sockets:
+            self._send_queued(socket)
+
     def _connect(self, socket: Socket) -> None:
         source, destination = socket.host, socket.remote_host
-        routes = {(source.name, destination.name), (destination.name, source.name)}
-        if socket.process is None or not destination.is_powered or routes & self._blocked_routes:
+        is_blocked = self._is_blocked(source, destination) or self._is_blocked(destination, source)
+        if socket.process is None or not destination.is_powered or is_blocked:
             return
         if destination.listener is None:
             self._deliver(socket, None)
@@ -161,10 +199,8 @@ class Network:
         source.counters["handshakes"] += 1
         socket.remote = Socket(destination, source, destination.listener, remote=socket, is_sending=False)
         destination.listener.handle_connected(socket.remote)
-        # A process that dials itself may have crashed while accepting.
-        if socket.process is not None:
-            socket.process.handle_connected(socket)
-            self._send_queued(socket)
+        socket.process.handle_connected(socket)
+        self._send_queued(socket)
 
     def _enqueue(self, socket: Socket, packet: _Packet) -> None:
         socket.queue.append(packet)
@@ -175,10 +211,10 @@ class Network:
         socket.is_sending = True
         while socket.queue and socket.remote is not None:
             packet = socket.queue[0]
-            if (socket.host.name, socket.remote_host.name) in self._blocked_routes:
+            if self._is_blocked(socket.host, socket.remote_host):
                 self._stalled_sockets.append(socket)
                 return
-            if packet.model_bytes:
+            if packet.has_payload:
                 socket.host.upload_count += 1
                 socket.remote_host.download_count += 1
                 # Transfers that start together must all be counted before the first takes its part of the link.
@@ -193,7 +229,7 @@ class Network:
         """Move the next part of a message with model data, or finish it."""
         source, destination, remote = socket.host, socket.remote_host, socket.remote
         is_abandoned = not socket.queue or socket.queue[0] is not packet
-        is_blocked = (source.name, destination.name) in self._blocked_routes
+        is_blocked = self._is_blocked(source, destination)
         if remote is None or is_abandoned or is_blocked or packet.remaining_bytes <= 0:
             source.upload_count -= 1
             destination.download_count -= 1
@@ -206,7 +242,6 @@ class Network:
         rate = min(source.bytes_per_s / source.upload_count, destination.bytes_per_s / destination.download_count)
         moved_bytes = min(packet.remaining_bytes, rate * self._links.progress_interval_s)
         packet.remaining_bytes -= moved_bytes
-        source.counters["scaled_model_bytes"] += round(moved_bytes)
         self._scheduler.call_later(moved_bytes / rate, self._transfer, socket, packet, True)
 
     def _transmit(self, socket: Socket, remote: Socket, message: Message | None, duration_s: float) -> None:
@@ -240,7 +275,3 @@ class Network:
             process.handle_disconnected(socket)
         else:
             process.handle_message(socket, message)
-
-
-def _carries_model_data(message: Message) -> bool:
-    return hasattr(message, "content") or hasattr(message, "values")

@@ -1,0 +1,1 @@
+"""Deterministic simulation of a swarm: the production core and store on a simulated network and disk."""

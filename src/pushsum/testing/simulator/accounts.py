@@ -1,0 +1,222 @@
+"""The oracle's own bookkeeping of one batch of records. It uses the product's decoders, and none of its transitions.
+
+A share's amount is fixed when it is committed, and a credit adds that amount whatever the receiver was sent.
+"""
+
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from pushsum.arrays import Array, Buffer
+from pushsum.codec.vectors import decode_vector
+from pushsum.ledger import records
+from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.shares import EstateShare, MassShare, RawBlock, Share, WeightShare
+from pushsum.ledger.state import PeerState
+from pushsum.testing.simulator.history import (
+    UNITS_PER_WEIGHT,
+    Amount,
+    Chain,
+    CommittedShare,
+    History,
+    Obligations,
+    ShareId,
+    Start,
+    require,
+)
+
+if TYPE_CHECKING:
+    from pushsum.testing.simulator.oracle import Oracle
+
+# A documented limit: for a fork more starts ago than this, a peer owes the exact weight but an estimated mass.
+_EXACT_DEBT_START_COUNT = 4
+_NOTHING = Amount(0, np.zeros(0))
+
+
+class BatchAccountant:
+    """Applies records to `history.current`. `state` is the product's state after the whole batch."""
+
+    def __init__(self, oracle: "Oracle", history: History, state: PeerState) -> None:
+        self._oracle, self._state = oracle, state
+        self._name, self._client, self._version = history.name, history.client, history.current
+        self._obligations = history.current.obligations
+        self.has_estimated_debt = False
+        self.oldest_mass_share_age_s = 0.0
+
+    def apply_record(self, record: records.Record) -> None:
+        version, obligations = self._version, self._obligations
+        match record:
+            case records.ShareCredited():
+                self._credit_share(record)
+            case records.SharesAcknowledged() if record.acknowledger_incarnation == record.channel[1]:
+                obligations.outbox -= {
+                    e for e in obligations.outbox if e[0] == record.channel and e[1] <= record.number
+                }
+            case records.ShareCommitted(receiver=receiver, share=share):
+                if isinstance(share, WeightShare):
+                    share = self._find_next_share(receiver.incarnation) or share
+                estate = self._remove_estate(share) if isinstance(share, EstateShare) and share.data else None
+                self._debit_share(receiver.incarnation, self._measure_share(share), estate)
+            case records.StripePublished(publish=publish):
+                change = self._decode_stripe(publish.stripe_index, publish.data, 1.0)
+                for incarnation, weight in version.counted:
+                    self._debit_share(incarnation, Amount(0, change.mass, change.offset, weight / UNITS_PER_WEIGHT))
+            case records.PendingCommitted(receiver=receiver):
+                while isinstance(raw := self._find_next_share(receiver.incarnation), MassShare):
+                    self._debit_share(receiver.incarnation, self._measure_share(raw))
+            case records.MembersCounted():
+                others = [each for each in record.members if each.contact.peer_id != version.peer_id]
+                version.counted = tuple((each.contact.incarnation, each.weight) for each in others)
+            case records.PeerObserved():
+                version.known_ids |= {record.observation.lineage.peer_id}
+            case records.UpdateSaved(receipt=receipt):
+                require(receipt.update_id not in version.receipts, "saved", f"{self._name} applied {receipt} twice")
+                version.receipts = version.receipts | {receipt.update_id: receipt}
+                version.change_count += 1
+                delta = self._client.updates[receipt.update_id].astype(np.float64) * receipt.scale
+                version.held.add(Amount(0, delta, scale=self._client.weight))
+                self._oracle.raise_marker_limits(delta)
+            case records.Started():
+                self._start_incarnation(record)
+            case records.Activated():
+                version.change_count += 1
+            case records.RestartConfirmed():
+                version.chain = (*version.chain[:-1], version.chain[-1]._replace(is_confirmed=True))
+            case records.Adopted():
+                self._adopt_model(self._state.holding.estimate if record.has_estimate else self._client.model)
+            case records.JoinsReplicated():
+                obligations.join_ids |= frozenset(record.joins)
+            case records.OutboxExpired():
+                obligations.outbox -= {
+                    each for each in obligations.outbox if each[0] == record.channel and self._oracle.has_expired(each)
+                }
+            case records.RolledBack():
+                self._roll_back(record)
+            case records.Left():
+                self._oracle.left_ids.add(version.chain[0].incarnation)
+
+    def _start_incarnation(self, record: records.Started) -> None:
+        version, chain = self._version, self._version.chain if self._version.has_joined else ()
+        # The peer drops a start at which it did nothing.
+        if len(chain) > 1 and chain[-1].change_count == version.change_count:
+            self._obligations.inboxes.pop(chain[-1].incarnation, None)
+            chain = chain[:-1]
+        chain += (
+            Start(self._client, record.incarnation, record.started_at, version.change_count, version.held.copy()),
+        )
+        old = [start._replace(has_exact_mass=False) for start in chain[:-_EXACT_DEBT_START_COUNT]]
+        version.chain = (*old, *chain[-_EXACT_DEBT_START_COUNT:])
+        self._obligations.inboxes[record.incarnation] = record.incarnation
+        if version.has_joined and len(chain) == 1:
+            self._record_join()
+
+    def _adopt_model(self, values: Array) -> None:
+        require(not self._version.has_joined, "weight", f"{self._name} joined twice")
+        self._oracle.check_markers(self._name, values)
+        self._version.held.add(Amount(self._client.units, values.astype(np.float64), scale=self._client.weight))
+        self._version.has_joined = True
+        self._record_join()
+
+    def _record_join(self) -> None:
+        peer_id = self._version.chain[0].incarnation
+        self._oracle.joined_weights[peer_id] = self._client.units
+        self._obligations.join_ids |= {peer_id}
+
+    def _get_next_id(self, receiver: int) -> ShareId:
+        channel = self._version.chain[-1].incarnation, receiver
+        return channel, self._version.committed_counts.get(channel, 0) + 1
+
+    def _find_next_share(self, receiver: int) -> Share | None:
+        """Return the share as its outbox has it, with the values that its record only refers to."""
+        channel, number = self._get_next_id(receiver)
+        outbox = self._state.outboxes.get(channel)
+        return next(iter(outbox.list_shares_after(number - 1)), None) if outbox else None
+
+    def _decode_stripe(self, index: int, data: Buffer, scale: float) -> Amount:
+        stripe = self._state.stripes[index]
+        return Amount(0, decode_vector(data, stripe.bounds), stripe.start, scale)
+
+    def _measure_share(self, share: Share) -> Amount:
+        stripes = self._state.stripes
+        if isinstance(share, MassShare):
+            if isinstance(block := share.block, RawBlock):
+                return Amount(0, block.values.astype(np.float64), stripes[block.stripe_index].start, block.scale)
+            return self._decode_stripe(block.stripe_index, block.data, block.scale)
+        if isinstance(share, WeightShare):
+            values = self._state.holding.estimate.astype(np.float64)
+            for index, data in share.copies.items():
+                stripes[index].select(values)[:] = self._decode_stripe(index, data, 1.0).mass
+            return Amount(share.weight, values, scale=share.weight / UNITS_PER_WEIGHT)
+        return _NOTHING
+
+    def _debit_share(self, receiver: int, amount: Amount, estate: Obligations | None = None) -> None:
+        channel, number = share_id = self._get_next_id(receiver)
+        self._oracle.shares[share_id] = CommittedShare(amount, self._oracle.scheduler.now, estate)
+        self._version.committed_counts[channel] = number
+        self._version.change_count += 1
+        self._version.held.add(amount, -1)
+        if estate is not None or (amount.scale and len(amount.mass)):
+            self._obligations.outbox.add(share_id)
+
+    def _credit_share(self, record: records.ShareCredited) -> None:
+        version, obligations, channel = self._version, self._obligations, record.channel
+        number = obligations.cursors[channel] = obligations.cursors.get(channel, 0) + 1
+        is_due = (channel, number) in self._oracle.shares and channel[1] in obligations.inboxes
+        require(is_due, "exactly-once", f"{self._name} credited share {number} of {channel}, which was not due to it")
+        share, holder = self._oracle.take_share((channel, number)), obligations.inboxes[channel[1]]
+        version.change_count += 1
+        version.held.add(share.amount)
+        self._add_owed(holder, share.amount, 1)
+        if isinstance(record.share, MassShare):
+            age_s = self._oracle.scheduler.now - share.committed_at
+            self.oldest_mass_share_age_s = max(self.oldest_mass_share_age_s, age_s)
+        if (estate := share.estate) is not None:
+            obligations.outbox |= estate.outbox
+            obligations.inboxes = dict.fromkeys(estate.inboxes, holder) | obligations.inboxes
+            obligations.cursors |= {key: max(n, obligations.cursors.get(key, 0)) for key, n in estate.cursors.items()}
+            obligations.liabilities |= {key: (holder, chain) for key, (_, chain) in estate.liabilities.items()}
+            obligations.join_ids |= estate.join_ids
+
+    def _remove_estate(self, share: EstateShare) -> Obligations:
+        """The product chooses which entries move. Their contents are the oracle's."""
+        estate, own, chain = decode_estate(share), self._obligations, self._version.chain
+        outbox = {share_id for share_id in own.outbox if share_id[0] in estate.outboxes}
+        own.outbox -= outbox
+        return Obligations(
+            outbox,
+            {key: own.inboxes.pop(key) for key in estate.inboxes},
+            {channel: number for channel, number in own.cursors.items() if channel[1] in estate.inboxes},
+            {key: own.liabilities.pop(key, (0, chain)) for key in estate.liabilities},
+            own.join_ids.intersection(estate.joins),
+        )
+
+    def _add_owed(self, holder: int, amount: Amount, sign: int) -> None:
+        """A copy of the disk from any start after `holder` makes the same entry, so a rollback must undo it."""
+        chain = self._version.chain
+        count = next((depth + 1 for depth, start in enumerate(chain) if start.incarnation == holder), len(chain))
+        self._version.chain = chain[:count] + _add_to_chain(chain[count:], amount, sign)
+
+    def _roll_back(self, record: records.RolledBack) -> None:
+        version, own, key = self._version, self._obligations, record.liability_key
+        holder, chain = (0, version.chain) if key is None else own.liabilities[key]
+        fork = chain[record.fork_depth]
+        version.rollbacks |= {(fork.client, fork.incarnation)}
+        self._oracle.check_rollback(self._name, fork.client)
+        version.held.add(fork.owed, -1)
+        # What is written off now cannot be owed again for a later fork.
+        branch = _add_to_chain(chain[record.fork_depth :], fork.owed, -1)
+        if not fork.has_exact_mass or (key is not None and any(start.is_confirmed for start in branch)):
+            self.has_estimated_debt = True
+            branch = tuple(start._replace(has_exact_mass=False) for start in branch)
+        if key is None:
+            kept = {start.incarnation for start in branch}
+            version.chain, version.counted = branch, ()
+            own.inboxes = {receiver: each for receiver, each in own.inboxes.items() if each in kept}
+            own.liabilities = {leaver: each for leaver, each in own.liabilities.items() if each[0] in kept}
+        else:
+            own.liabilities[key] = holder, branch
+            self._add_owed(holder, fork.owed, -1)
+
+
+def _add_to_chain(chain: Chain, amount: Amount, sign: int) -> Chain:
+    return tuple(start._replace(owed=start.owed.copy().add(amount, sign)) for start in chain)

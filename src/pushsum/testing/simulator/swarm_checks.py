@@ -1,0 +1,157 @@
+"""The oracle's checks of a whole swarm: the audit, forks, settlement, convergence and handovers."""
+
+import itertools
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from pushsum.arrays import Array
+from pushsum.ledger.audit import build_ledger_report, compute_audit
+from pushsum.results import AuditReport
+from pushsum.testing.simulator.device import Device
+from pushsum.testing.simulator.history import (
+    MASS_TOLERANCE,
+    UNITS_PER_WEIGHT,
+    Amount,
+    PromiseViolationError,
+    ShareId,
+    Version,
+    require,
+)
+from pushsum.testing.simulator.swarm import Swarm
+
+TARGET_ERROR = 1e-3
+MAX_CONVERGENCE_ROUNDS = 60
+MAX_HANDOVER_ROUNDS = 6
+# The checks must pass at the end of this many consecutive rounds.
+_STABLE_ROUND_COUNT = 3
+
+
+def wait_for_convergence(
+    swarm: Swarm, names: Sequence[str] | None = None, before_round: Callable[[], None] = lambda: None
+) -> int:
+    """Return the rounds until the connected peers `names` converge for good, or by default the whole healed swarm."""
+    oracle, round_count, passed_count, max_rounds = swarm.oracle, 0, 0, float(MAX_CONVERGENCE_ROUNDS)
+    due_ids = set(oracle.list_in_flight(oracle.list_live()))
+    while passed_count < _STABLE_ROUND_COUNT:
+        before_round()
+        swarm.run_rounds(1)
+        round_count += 1
+        devices = [swarm.devices[name] for name in names or swarm.devices]
+        try:
+            _check_convergence(swarm, devices)
+            if names is None:
+                _check_settlement(swarm, due_ids)
+                _check_forks(swarm)
+                check_audit(swarm)
+            passed_count += 1
+        except PromiseViolationError:
+            passed_count = 0
+            if round_count >= MAX_CONVERGENCE_ROUNDS / 2 and _lacks_weight(devices):
+                max_rounds = MAX_CONVERGENCE_ROUNDS + swarm.config.settings.departure_timeout_s / swarm.period_s
+            if round_count >= max_rounds:
+                for device in devices:
+                    swarm.scheduler.log_event(device.history.name, "final state", device.get_status(), device.state)
+                raise
+    return round_count - _STABLE_ROUND_COUNT + 1
+
+
+def complete_handover(swarm: Swarm, name: str, *, is_permanent: bool) -> None:
+    """Suspend or leave, which must finish in a few of the slowest peer's rounds. A staying peer must be reachable."""
+    device = swarm.devices[name]
+    node, round_count = device.node, MAX_HANDOVER_ROUNDS * max(each.config.slowdown for each in swarm.devices.values())
+    device.hand_over((round_count + 1) * swarm.period_s, is_permanent=is_permanent)
+    if node is not None and not swarm.run_rounds(round_count, lambda: not node.is_running):
+        details = f"{name} is {node.core.phase} after {round_count:g} rounds: {node.core.describe_handover_blocker()}"
+        raise PromiseViolationError("handover progress", details)
+
+
+def check_audit(swarm: Swarm) -> AuditReport:
+    """Return the audit of all live disks, which must report exactly the weight that is live and that was lost."""
+    oracle, versions = swarm.oracle, [history.current for history in swarm.oracle.list_live()]
+    reports = [build_ledger_report(device.state) for device in swarm.devices.values() if device.state]
+    # A join whose every record was destroyed counts neither as joined nor as departed.
+    join_ids = {int(peer_id, 16) for report in reports for peer_id in report.joins}
+    join_ids.update(*(version.obligations.join_ids for version in versions))
+    joined = sum(oracle.joined_weights.get(peer_id, 0) for peer_id in join_ids)
+    joined += sum(version.held.weight for version in versions if not version.chain)
+    live, audit = oracle.compute_total(oracle.list_live()).weight, compute_audit(reports)
+    expected = (live / UNITS_PER_WEIGHT, (joined - live) / UNITS_PER_WEIGHT, live <= joined)
+    is_correct = (audit.live_weight, audit.departed_weight, audit.is_balanced) == expected
+    require(is_correct, "audit", f"expected (live_weight, departed_weight, is_balanced) of {expected}, got {audit}")
+    return audit
+
+
+def measure_errors(swarm: Swarm, estimate: Array, total: Amount) -> tuple[float, float]:
+    """Return the relative distance of `estimate` from the average of `total`: for the model, and its worst tensor."""
+    weight, starts = total.weight / UNITS_PER_WEIGHT, swarm.schema.bounds[:-1]
+    target = total.mass / weight
+    # The target of a tensor that is zero is known only to the precision to which mass is conserved.
+    floor = MASS_TOLERANCE * swarm.oracle.magnitude / weight / TARGET_ERROR + 1e-100
+    distances, norms = np.add.reduceat((estimate - target) ** 2, starts), np.add.reduceat(target**2 + floor**2, starts)
+    return float(np.sqrt(distances.sum() / norms.sum())), float(np.sqrt((distances / norms).max()))
+
+
+def _lacks_weight(devices: list[Device]) -> bool:
+    """Return whether weight is really missing, and a peer says that its updates wait for it."""
+    is_missing = sum(device.history.current.held.weight - device.history.client.units for device in devices) < 0
+    return is_missing and any((status := each.get_status()) and status.is_waiting_for_weight for each in devices)
+
+
+def _check_convergence(swarm: Swarm, devices: list[Device]) -> None:
+    total = swarm.oracle.compute_total([device.history for device in devices])
+    # If all the weight was on lost disks, there is no target.
+    for device in devices if total.weight > 0 else ():
+        name, served = device.history.name, device.get_estimate()
+        if served is None or device.node is None or device.node.core.phase != "active":
+            raise PromiseViolationError("progress", f"{name} is not active")
+        # A lone peer cannot tell a partition from being the last, so it is not current and keeps its updates pending.
+        if (
+            len(devices) > 1
+            or served.is_current
+            or device.config.seeds == () == tuple(device.history.current.known_ids)
+        ):
+            require(served.is_current, "progress", f"{name} is not current")
+            error, tensor_error = measure_errors(swarm, swarm.schema.flatten(served.tensors), total)
+            details = f"{name} has an error of {error:.3g}, and of {tensor_error:.3g} in its worst tensor"
+            require(tensor_error <= TARGET_ERROR, "convergence", details)
+
+
+def _check_settlement(swarm: Swarm, due_ids: set[ShareId]) -> None:
+    open_ids = due_ids.intersection(swarm.oracle.list_in_flight(swarm.oracle.list_live()))
+    require(not open_ids, "settlement", f"the shares {sorted(open_ids)[:4]} between live disks were never credited")
+
+
+def _check_forks(swarm: Swarm) -> None:
+    """Of two copies of a disk one must roll back, if the other committed a share that a surviving peer credited."""
+    live = swarm.oracle.list_live()
+    peer_ids = {history: history.current.peer_id for history in live}
+    require(len(set(peer_ids.values())) == len(live), "old disk", "two live disks have the same peer id")
+    # A leaver's successor rolls back in its place.
+    chains = {key: chain for each in live for key, (_, chain) in each.current.obligations.liabilities.items()}
+    for history in swarm.oracle.histories:
+        if history.current.chain and (chain := chains.get(history.current.chain[-1].incarnation)):
+            peer_ids.setdefault(history, chain[0].incarnation)
+    for copy, original in itertools.product(peer_ids, swarm.oracle.histories):
+        if copy is original or peer_ids[copy] != peer_ids.get(original, original.current.peer_id):
+            continue
+        counts = copy.current.committed_counts
+        spent = [
+            channel for channel, count in original.current.committed_counts.items() if count > counts.get(channel, 0)
+        ]
+        if original in peer_ids or _is_provably_older(copy.current, original.current, {each[0] for each in spent}):
+            for observer, channel in itertools.product(live, spent):
+                has_evidence = observer.current.obligations.cursors.get(channel, 0) > counts.get(channel, 0)
+                details = f"{copy.name} has not rolled back, although {observer.name} has a share from {original.name}"
+                require(observer is copy or not has_evidence, "old disk", details)
+
+
+def _is_provably_older(copy: Version, original: Version, spender_incarnations: set[int]) -> bool:
+    """Return whether `copy` must lose the fork. If the loser is a disk that is gone, its debt is gone with it."""
+    if any(start.incarnation in spender_incarnations for start in copy.chain):
+        return True
+    for own, other in zip(copy.chain, original.chain, strict=False):
+        if own.incarnation != other.incarnation:
+            # A copy is ahead of its source if it has unsynced records that the source then lost with the power.
+            return own.change_count <= other.change_count and own.wall_time > other.wall_time
+    return False

@@ -1,0 +1,31 @@
+"""Which part of a message is model data, and what that data is for."""
+
+from pushsum.ledger.shares import CodedBlock, MassShare, PublishShare, Purpose, Share, WeightShare
+from pushsum.protocol import messages
+
+TRAFFIC_KINDS = ("upload", "gossip", "publish", "sync", "handover", "control")
+
+
+def list_payloads(message: messages.Message) -> list[tuple[str, int]]:
+    """Return the kind and the size in bytes of each part of `message` that grows with the model."""
+    match message:
+        case messages.Delivery():
+            return [_measure_share(share) for share in message.shares]
+        case messages.OwnerReport():
+            return [("sync", len(status.data)) for status in message.stripes if status.data]
+        case messages.GossipMean():
+            return [("gossip", len(message.lattice_data) + message.exact_values.nbytes)]
+        case messages.GossipRefinement():
+            return [("gossip", len(message.data))]
+        case messages.EstimateReply():
+            return [("sync", len(data)) for data in message.stripes]
+    return []
+
+
+def _measure_share(share: Share) -> tuple[str, int]:
+    if isinstance(share, PublishShare):
+        return "publish", len(share.publish.data)
+    if isinstance(share, MassShare):
+        kind = {Purpose.GOSSIP: "gossip", Purpose.RETURN: "handover"}.get(share.purpose, "upload")
+        return kind, len(share.block.data) if isinstance(share.block, CodedBlock) else share.block.values.nbytes
+    return "handover", sum(map(len, share.copies.values())) if isinstance(share, WeightShare) else 0
