@@ -71,6 +71,9 @@ class Socket:
     is_sending: bool = True
     last_arrival: float = 0.0
 
+    def __str__(self) -> str:
+        return f"[{self.connection_id} {self.remote_host.name}]"
+
 
 @dataclass(frozen=True, slots=True)
 class MessageFaults:
