@@ -97,6 +97,8 @@ class BatchAccountant:
 
     def _start_incarnation(self, record: records.Started) -> None:
         version, chain = self._version, self._version.chain if self._version.has_joined else ()
+        if not chain:
+            self._obligations.inboxes.clear()
         # The peer drops a start at which it did nothing.
         if len(chain) > 1 and chain[-1].change_count == version.change_count:
             self._obligations.inboxes.pop(chain[-1].incarnation, None)
@@ -182,6 +184,9 @@ class BatchAccountant:
         estate, own, chain = decode_estate(share), self._obligations, self._version.chain
         outbox = {share_id for share_id in own.outbox if share_id[0] in estate.outboxes}
         own.outbox -= outbox
+        if estate.liabilities.keys() - own.liabilities.keys():
+            nothing = Amount(0, np.zeros(self._state.schema.size))
+            self._version.chain = tuple(start._replace(owed=nothing) for start in chain)
         return Obligations(
             outbox,
             {key: own.inboxes.pop(key) for key in estate.inboxes},

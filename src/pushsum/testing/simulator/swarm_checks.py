@@ -23,6 +23,8 @@ from pushsum.testing.simulator.swarm import Swarm
 TARGET_ERROR = 1e-3
 MAX_CONVERGENCE_ROUNDS = 60
 MAX_HANDOVER_ROUNDS = 6
+# Two of the shortest timeouts, which matter only if rounds are shorter still.
+_FAILOVER_S = 4.0
 # The checks must pass at the end of this many consecutive rounds.
 _STABLE_ROUND_COUNT = 3
 
@@ -39,11 +41,11 @@ def wait_for_convergence(
         round_count += 1
         devices = [swarm.devices[name] for name in names or swarm.devices]
         try:
-            _check_convergence(swarm, devices)
             if names is None:
                 _check_settlement(swarm, due_ids)
                 _check_forks(swarm)
                 check_audit(swarm)
+            _check_convergence(swarm, devices)
             passed_count += 1
         except PromiseViolationError:
             passed_count = 0
@@ -59,7 +61,8 @@ def wait_for_convergence(
 def complete_handover(swarm: Swarm, name: str, *, is_permanent: bool) -> None:
     """Suspend or leave, which must finish in a few of the slowest peer's rounds. A staying peer must be reachable."""
     device = swarm.devices[name]
-    node, round_count = device.node, MAX_HANDOVER_ROUNDS * max(each.config.slowdown for each in swarm.devices.values())
+    node, slowdown = device.node, max(each.config.slowdown for each in swarm.devices.values())
+    round_count = MAX_HANDOVER_ROUNDS * slowdown + _FAILOVER_S // swarm.period_s
     device.hand_over((round_count + 1) * swarm.period_s, is_permanent=is_permanent)
     if node is not None and not swarm.run_rounds(round_count, lambda: not node.is_running):
         details = f"{name} is {node.core.phase} after {round_count:g} rounds: {node.core.describe_handover_blocker()}"
