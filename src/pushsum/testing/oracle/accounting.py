@@ -26,22 +26,30 @@ class DiskTotals(Model):
     """The sum of some disks, and their open shares."""
 
     holdings: Amount
-    staged: dict[str, Amount]
-    committed: set[str]
+    committed: dict[str, Amount]
+    cursors: dict[str, int]
 
     def __add__(self, other: "DiskTotals") -> "DiskTotals":
         return DiskTotals(
             holdings=self.holdings + other.holdings,
-            staged=self.staged | other.staged,
             committed=self.committed | other.committed,
+            cursors=_merge_cursors([self.cursors, other.cursors]),
         )
 
     def list_in_flight_ids(self) -> set[str]:
-        """Return the shares that one of these disks debited and another has yet to credit."""
-        return self.committed & self.staged.keys()
+        """Return the shares that one of these disks debited and none has credited."""
+        parts = {share_id: share_id.rpartition(":") for share_id in self.committed}
+        return {key for key, (channel, _, number) in parts.items() if int(number) > self.cursors.get(channel, 0)}
 
     def compute_total(self) -> Amount:
-        return sum((self.staged[share_id] for share_id in sorted(self.list_in_flight_ids())), self.holdings)
+        """Return the holdings, with the shares that are in flight to one of these disks."""
+        receivers = {channel.partition(":")[2] for channel in self.cursors}
+        share_ids = [share_id for share_id in sorted(self.list_in_flight_ids()) if share_id.split(":")[1] in receivers]
+        return sum((self.committed[share_id] for share_id in share_ids), self.holdings)
+
+
+def _merge_cursors(parts: list[dict[str, int]]) -> dict[str, int]:
+    return dict(sorted((item for cursors in parts for item in cursors.items()), key=lambda item: item[1]))
 
 
 class Balance(Model):
@@ -118,8 +126,8 @@ def create_zero_amount(bounds: Bounds) -> Amount:
 def sum_disks(disks: Collection[Disk], bounds: Bounds) -> DiskTotals:
     return DiskTotals(
         holdings=sum((disk.holdings for disk in disks), create_zero_amount(bounds)),
-        staged={share_id: share for disk in disks for share_id, share in disk.staged.items()},
-        committed={share_id for disk in disks for share_id in disk.committed},
+        committed={share_id: share for disk in disks for share_id, share in disk.committed.items()},
+        cursors=_merge_cursors([disk.cursors for disk in disks]),
     )
 
 
@@ -223,7 +231,7 @@ class ReceiptBook:
         if record.disk.peer == record.source_peer:
             overwritten = self._last_lost_disks[record.source_peer]
             copy.must_be_detected = overwritten.holdings.weight_units != record.disk.holdings.weight_units
-            self._ambiguous |= overwritten.staged
+            self._ambiguous |= overwritten.committed
 
     def build_balance(self, disks: Sequence[Disk]) -> Balance:
         """Check `disks` against their receipts, and return the balance for them as the only live disks."""
@@ -231,7 +239,7 @@ class ReceiptBook:
             self._check_disk(disk)
         live = sum_disks(disks, self._bounds)
         if self._undetected_copies:
-            self._ambiguous |= {key: share for key, share in live.staged.items() if key in self.lost.committed}
+            self._ambiguous |= {key: share for key, share in live.committed.items() if key in self.lost.committed}
         lost = self.lost.model_copy()
         for copy in self._undetected_copies:
             if not copy.must_be_detected:

@@ -54,9 +54,10 @@ class Disk(Model):
 
     peer: int
     holdings: Amount
-    # Shares by id: received but not credited, and debited but not acknowledged.
-    staged: dict[str, Amount]
-    committed: list[str]
+    # Shares that are debited but not acknowledged, by "sender:receiver:number".
+    committed: dict[str, Amount]
+    # By "sender:receiver", the number of the last share credited.
+    cursors: dict[str, int]
     last_receipt: Receipt | None
     rollback_count: int
     has_left: bool = False
