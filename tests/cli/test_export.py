@@ -1,0 +1,61 @@
+"""Exported files load in the tools that made the checkpoint."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+CHECKPOINT_NAME = "sentence-transformers/all-MiniLM-L6-v2"
+
+
+@pytest.fixture
+def serve_checkpoint(start_command, credentials_path, tmp_path):
+    """Return a function that starts a peer with a safetensors file, and returns the path of its socket."""
+
+    def start_peer(path):
+        options = ("--credentials", credentials_path, "--dial-only", "--model", path)
+        return json.loads(start_command("peer", tmp_path / "peer", *options).stdout.readline())["socket_path"]
+
+    return start_peer
+
+
+def read_metadata(path):
+    with safetensors.safe_open(path, "np") as file:
+        return file.metadata()
+
+
+def test_an_export_has_a_format_and_can_keep_the_checkpoints_metadata(serve_checkpoint, run_command, tmp_path):
+    path, metadata = tmp_path / "model", {"format": "flax", "license": "MIT"}
+    safetensors.numpy.save_file({"w": np.ones(3)}, path, metadata | {"round_index": "-1"})
+    socket_path = serve_checkpoint(path)
+    run_command("export", socket_path, tmp_path / "default")
+    assert read_metadata(tmp_path / "default")["format"] == "pt"
+    result = run_command("export", socket_path, path, "--wait", "--overwrite", "--metadata-from", path)
+    assert read_metadata(path) == metadata | {"round_index": str(result["round_index"]), "is_current": "true"}
+
+
+@pytest.mark.parametrize("content", [None, b"", b"not a safetensors file"])
+def test_an_unreadable_metadata_source_is_refused(run_command, tmp_path, content):
+    if content is not None:
+        (tmp_path / "source").write_bytes(content)
+    arguments = (tmp_path / "absent.sock", tmp_path / "output", "--metadata-from", tmp_path / "source")
+    assert "cannot read --metadata-from" in run_command("export", *arguments, exit_code=1)["message"]
+
+
+def test_a_public_checkpoint_round_trips_through_transformers(serve_checkpoint, run_command, tmp_path):
+    transformers = pytest.importorskip("transformers")
+    import accelerate.utils
+    from huggingface_hub import hf_hub_download
+
+    from tests.training.torch_support import torch
+
+    socket_path = serve_checkpoint(hf_hub_download(CHECKPOINT_NAME, "model.safetensors"))
+    shutil.copy(hf_hub_download(CHECKPOINT_NAME, "config.json"), tmp_path)
+    run_command("export", socket_path, tmp_path / "model.safetensors")
+    expected_state = transformers.AutoModel.from_pretrained(CHECKPOINT_NAME).state_dict()
+    actual_state = transformers.AutoModel.from_pretrained(tmp_path).state_dict()
+    torch.testing.assert_close(actual_state, expected_state)
+    # Unlike transformers 5, accelerate checks the format.
+    assert accelerate.utils.load_state_dict(str(tmp_path / "model.safetensors")).keys() >= expected_state.keys()
