@@ -16,6 +16,10 @@ choice. Entries describe the commits that they name. The current figures are in 
 | | [Slow peers](slow-peers.md) | How do stragglers keep up? |
 | | [Liveness](liveness.md) | Which states kept a swarm from converging? |
 | | [Trainer](trainer.md) | How does exact averaging train well? |
+| Models | [Frozen tensors](frozen-tensors.md) | What happens when a tensor that the swarm lacks is trained? |
+| | [Module adapter](module-adapter.md) | How does any module join, with no side effects? |
+| | [Framework front ends](framework-front-ends.md) | Where do JAX, transformers and Lightning call the trainer? |
+| | [Export metadata](export-metadata.md) | What does a loader need in an exported file? |
 | Cost | [Share codec](share-codec.md) | How few bits does a share need? |
 | | [Group mixing](group-mixing.md) | Do groups beat pairs? |
 | | [Exchange roofline](exchange-roofline.md) | Where do CPU and memory go? |

@@ -32,9 +32,20 @@ if TYPE_CHECKING:
     from pushsum.results import JoinReceipt as JoinReceipt
     from pushsum.results import Receipt as Receipt
     from pushsum.results import Status as Status
+    from pushsum.training.jax import JaxTrainer as JaxTrainer
+    from pushsum.training.lightning import LightningCallback as LightningCallback
     from pushsum.training.settings import TrainerSettings as TrainerSettings
     from pushsum.training.torch import TorchTrainer as TorchTrainer
     from pushsum.training.trainer import Trainer as Trainer
+    from pushsum.training.transformers import TransformersCallback as TransformersCallback
+
+# Each needs an extra, and `from pushsum import *` must work without them.
+_OPTIONAL_MODULES = {
+    "JaxTrainer": "pushsum.training.jax",
+    "LightningCallback": "pushsum.training.lightning",
+    "TorchTrainer": "pushsum.training.torch",
+    "TransformersCallback": "pushsum.training.transformers",
+}
 
 # Imported on first use, so that `pushsum --help` loads no NumPy and a peer loads no HTTP client.
 _LAZY_MODULES = {
@@ -42,7 +53,6 @@ _LAZY_MODULES = {
     "Peer": "pushsum.peer.peer",
     "PeerInterface": "pushsum.peer.interface",
     "Shaping": "pushsum.network.shaping",
-    "TorchTrainer": "pushsum.training.torch",
     "Trainer": "pushsum.training.trainer",
     "TrainerSettings": "pushsum.training.settings",
     "create_certificate_request": "pushsum.identity.certificate_requests",
@@ -50,6 +60,7 @@ _LAZY_MODULES = {
     "read_holdings": "pushsum.peer.holdings",
     "sign_certificate_request": "pushsum.identity.authority",
     **dict.fromkeys(("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Receipt", "Status"), "pushsum.results"),
+    **_OPTIONAL_MODULES,
 }
 
 __all__ = [
@@ -65,8 +76,7 @@ __all__ = [
     "StorageError",
     "UpdateConflictError",
 ]
-# `from pushsum import *` must work without the torch extra.
-__all__ += [name for name in _LAZY_MODULES if name != "TorchTrainer"]
+__all__ += [name for name in _LAZY_MODULES if name not in _OPTIONAL_MODULES]
 
 
 def __getattr__(name: str) -> Any:

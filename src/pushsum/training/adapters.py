@@ -96,7 +96,7 @@ class NumpyAdapter(ModelAdapter):
         if not isinstance(tensors, MutableMapping):
             raise InvalidInputError(
                 f"model must be a dict of NumPy arrays, got {type(tensors).__name__}; "
-                "use pushsum.TorchTrainer for a torch.nn.Module"
+                "use pushsum.TorchTrainer for a torch.nn.Module, and pushsum.JaxTrainer for a pytree"
             )
         if invalid_names := [name for name in tensors if not isinstance(name, str)]:
             raise InvalidInputError(f"tensor names must be strings, got {invalid_names!r:.100}")

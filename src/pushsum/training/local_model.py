@@ -24,8 +24,8 @@ class LocalModel:
         self._adapter = adapter
         roles = adapter.get_roles()
         # The averaged tensors. A parameter that is frozen later stays among them.
-        self.roles = {name: roles[name] for name in estimate if roles[name] is not TensorRole.LOCAL}
-        self._local_shapes = {name: values.shape for name, values in estimate.items() if name not in self.roles}
+        self._roles = {name: roles[name] for name in estimate if roles[name] is not TensorRole.LOCAL}
+        self._local_shapes = {name: values.shape for name, values in estimate.items() if name not in self._roles}
         self._origin: Tensors = {}
         # The estimate that the peer would hold had it not mixed since the last load.
         self._unmixed: Tensors = {}
@@ -40,7 +40,7 @@ class LocalModel:
         """
         self._guard.check_structure()
         progress = self._compute_progress() if keep_progress else {}
-        for name, role in self.roles.items():
+        for name, role in self._roles.items():
             current = self._adapter.read_tensor(name)
             self._unmixed[name] = np.asarray(estimate[name], dtype=current.dtype)
             values = self._unmixed[name] + progress[name] if keep_progress else self._unmixed[name]
@@ -49,13 +49,22 @@ class LocalModel:
             if role is TensorRole.VARIANCE:
                 # Quantization noise can push a small variance below zero. Keep the local value there, and count
                 # the difference as progress, so that the next step repairs the estimate.
-                valid_values = np.where(values > 0, values, np.where(current >= 0, current, 1))
+                valid_values = _repair_variance(values, current)
                 progress[name] = valid_values - self._unmixed[name]
                 values = valid_values
             self._adapter.write_tensor(name, np.asarray(values))
         # Read back only after every write, because tied names share storage.
-        for name in self.roles:
+        for name in self._roles:
             self._origin[name] = self._adapter.read_tensor(name) - progress.get(name, 0)
+
+    def select_valid_values(self, estimate: Tensors) -> Tensors:
+        """Return the averaged tensors of `estimate`, with the local value where a variance is not positive."""
+        return {
+            name: _repair_variance(estimate[name], self._adapter.read_tensor(name))
+            if role is TensorRole.VARIANCE
+            else estimate[name]
+            for name, role in self._roles.items()
+        }
 
     def check_model(self) -> None:
         """Raise InvalidInputError if a tensor that is not averaged is being trained. Call it before each update."""
@@ -78,7 +87,7 @@ class LocalModel:
     def measure_progress(self) -> float:
         """Return the L2 norm of the parameters' progress since the last step."""
         progress = self._compute_progress()
-        vectors = [progress[name].ravel() for name, role in self.roles.items() if role is TensorRole.PARAMETER]
+        vectors = [progress[name].ravel() for name, role in self._roles.items() if role is TensorRole.PARAMETER]
         return math.sqrt(sum(np.einsum("i,i", vector, vector, dtype=np.float64) for vector in vectors))
 
     def take_step(self, scale: float, drift_decay: float) -> Tensors:
@@ -90,7 +99,7 @@ class LocalModel:
         for name, values in step.items():
             if not np.isfinite(values).all():
                 raise InvalidInputError(f"tensor {name!r} contains NaN or infinity after training")
-        for name, role in self.roles.items():
+        for name, role in self._roles.items():
             step[name] *= scale if role is TensorRole.PARAMETER else min(scale, 1.0)
             if name in self._drift:
                 step[name] -= self._drift[name]
@@ -104,7 +113,7 @@ class LocalModel:
         return self._add_local_zeros(
             {
                 name: np.asarray(scale * np.subtract(target[name], estimate[name], dtype=self._origin[name].dtype))
-                for name in self.roles
+                for name in self._roles
             }
         )
 
@@ -112,12 +121,12 @@ class LocalModel:
         """Return `start` with its shared tensors moved `fraction` of the way to `end`, in the dtypes of `start`."""
         return start | {
             name: np.asarray((1 - fraction) * start[name] + fraction * end[name], start[name].dtype)
-            for name in self.roles
+            for name in self._roles
         }
 
     def update_drift(self, estimate: Tensors, gain: float) -> None:
         """Account for the mixing between the last load and `estimate`. Call it before loading `estimate`."""
-        for name, role in self.roles.items():
+        for name, role in self._roles.items():
             if role is TensorRole.PARAMETER:
                 change = self._unmixed[name] - estimate[name]
                 change *= gain
@@ -134,3 +143,7 @@ class LocalModel:
     def _add_local_zeros(self, delta: Tensors) -> Tensors:
         zeros: dict[str, Array] = {name: np.zeros(shape, np.float32) for name, shape in self._local_shapes.items()}
         return delta | zeros
+
+
+def _repair_variance(values: Array, local_values: Array) -> Array:
+    return np.where(values > 0, values, np.where(local_values >= 0, local_values, 1))

@@ -2,11 +2,9 @@
 
 from typing import Any
 
-import numpy as np
 import torch
 
 from pushsum.errors import InvalidInputError
-from pushsum.training.adapters import TensorRole
 from pushsum.training.selection import TensorSelection, format_names
 from pushsum.training.torch_adapter import TorchAdapter, check_module
 from pushsum.training.torch_names import map_plain_names
@@ -47,16 +45,13 @@ class TorchTrainer(BaseTrainer[torch.nn.Module]):
 
     def _convert_mixed_estimate(self, destination: dict[str, Any]) -> dict[str, torch.Tensor]:
         """Return the averaged tensors under each of their plain names, in the dtypes of `destination`."""
-        adapter, roles = self._adapter, self._local_model.roles
-        shared_names = {adapter.get_storage_key(name): name for name in roles}
+        adapter, estimate = self._adapter, self._local_model.select_valid_values(self.mixed_estimate.tensors)
+        values_by_key = {adapter.get_storage_key(name): values for name, values in estimate.items()}
         tensors = {}
         for name, plain_name in adapter.plain_names.items():
-            if shared_name := shared_names.get(adapter.get_storage_key(name)):
+            if (values := values_by_key.get(adapter.get_storage_key(name))) is not None:
                 if reason := describe_unsupported(destination[plain_name]):
                     raise InvalidInputError(f"cannot load tensor {plain_name!r} of module: {reason}")
-                values = self.mixed_estimate.tensors[shared_name]
-                if roles[shared_name] is TensorRole.VARIANCE:
-                    values = np.where(values > 0, values, adapter.read_tensor(name))
                 tensors[plain_name] = torch.empty(values.shape, dtype=destination[plain_name].dtype, device="cpu")
                 write_values(tensors[plain_name], values)
         return tensors
