@@ -27,5 +27,5 @@ A new leaf is committed to its devices only if the old one was, so `jax.jit` see
 Several ranks behind one peer would need a broadcast after each of the peer's writes, which happen at times that only one
 rank knows. That is not built, so the callbacks refuse such a run.
 
-transformers 4.46.3 took steps of twice the expected size under gradient accumulation in the tests, so the lowest
-supported version is 4.57.1.
+transformers 4.46.3 took steps of twice the expected size under gradient accumulation in the tests, and Lightning 2.4.0
+ended half a step short after resuming within an epoch. The lowest supported versions are 4.57.1 and 2.6.

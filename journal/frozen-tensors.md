@@ -3,7 +3,7 @@
 ## Problem
 
 Version 0.1 chose the averaged tensors once, at the join. Two peers that then unfroze a layer and trained it for 100 steps
-ended 0.70 apart in that layer, with no error. Adding a layer and untying a weight had the same effect. Peers with
+ended 0.71 apart in that layer, with no error. Adding a layer and untying a weight had the same effect. Peers with
 different frozen values also averaged the rest of their models.
 
 ## Options
