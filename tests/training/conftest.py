@@ -7,6 +7,12 @@ import pushsum
 
 
 @pytest.fixture
+def swarm(request, swarm_factory):
+    # The default limit is 2 s at the tests' round period, and a framework's lazy imports can take longer than that.
+    return swarm_factory(staleness_limit_rounds=10_000) if "join_trainer" in request.fixturenames else swarm_factory()
+
+
+@pytest.fixture
 def join_trainer(tmp_path, swarm):
     """Return a function that joins a model to one swarm, and returns its trainer, which is closed after the test."""
     indexes = itertools.count()
