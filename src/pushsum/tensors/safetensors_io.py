@@ -95,7 +95,9 @@ def write_safetensors(
 def _translate_errors() -> Iterator[None]:
     try:
         yield
-    except (ValueError, OverflowError, RecursionError) as error:
+    except RecursionError as error:
+        raise InvalidInputError("invalid safetensors data: the header's nesting exceeds the recursion limit") from error
+    except (ValueError, OverflowError) as error:
         raise InvalidInputError(f"invalid safetensors data: {error!s:.300}") from error
 
 
