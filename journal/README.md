@@ -27,6 +27,10 @@ choice. Entries describe the commits that they name. The current figures are in 
 | Runtime | [Transport](transport.md) | How do TLS and the driver stay small and responsive? |
 | | [Local API](local-api.md) | How do other programs call a peer? |
 | | [Credentials](credentials.md) | How are devices enrolled and revoked? |
+| | [Device-held keys](device-held-keys.md) | How does a device enroll without revealing its key? |
+| | [A plus sign in a query](plus-in-queries.md) | How is an update id decoded over HTTP? |
+| | [File descriptors](descriptors.md) | How does a peer survive its process's limit? |
+| | [Running on phones](phone-platforms.md) | What do Android and iOS lack? |
 | Evidence | [Simulator](simulator.md) | What did seeded faults find? |
 | | [Promise checker](promise-checker.md) | How are real runs judged? |
 | | [Process launcher](process-launcher.md) | How are 1,000 processes started and observed? |
