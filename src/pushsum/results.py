@@ -84,6 +84,8 @@ class Status:
     last_refusal: str | None
     # Event totals since this process opened the peer. A counter that is absent is zero.
     counters: dict[str, int] = field(default_factory=dict)
+    # Equal on all connected peers, however late they joined. It never decreases.
+    swarm_round_index: int = 0
     group_id: str | None = None
     group_size: int = 0
     owned_stripe_count: int = 0

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from pushsum.tensors.delta_codec import decode_deltas, encode_deltas
 
 from pushsum.errors import ProtocolError
-from pushsum.tensors.delta_codec import decode_deltas, encode_deltas
 from tests.codec.codec_inputs import SCALES, SIZES, corrupt_bytes
 
 pytestmark = pytest.mark.filterwarnings("error")

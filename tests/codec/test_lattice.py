@@ -8,8 +8,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from pushsum.errors import ProtocolError
-from pushsum.serialization import Serializer
 from pushsum.codec import parity_code, repair_table
 from pushsum.codec.lattice import (
     MAX_REFINEMENT_COUNT,
@@ -23,6 +21,8 @@ from pushsum.codec.lattice import (
 )
 from pushsum.codec.packing import compute_packed_size
 from pushsum.codec.random_bits import generate_random_words
+from pushsum.errors import ProtocolError
+from pushsum.serialization import Serializer
 from tests.codec.codec_inputs import SCALES, SIZES, corrupt_bytes
 
 pytestmark = pytest.mark.filterwarnings("error")

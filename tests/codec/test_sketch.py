@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from pushsum.errors import ProtocolError
 from pushsum.codec.sketch import compute_sketch, estimate_rms
+from pushsum.errors import ProtocolError
 
 SIZE = 1 << 18
 

@@ -6,11 +6,11 @@ from collections import deque
 import numpy as np
 
 from pushsum.ledger.audit import build_ledger_report, compute_audit
-from pushsum.protocol.core import PeerCore
-from pushsum.protocol.messages import MESSAGE_SERIALIZER
 from pushsum.ledger.records import Record
 from pushsum.ledger.state import STATE_SERIALIZER, create_state
 from pushsum.ledger.transitions import apply_record
+from pushsum.protocol.core import PeerCore
+from pushsum.protocol.messages import MESSAGE_SERIALIZER
 from pushsum.serialization import Serializer
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import TensorSchema

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from pushsum.ledger.audit import build_ledger_report, compute_audit
-from pushsum.protocol.messages import Payload
 from pushsum.ledger.shares import RawContent
+from pushsum.protocol.messages import Payload
 from tests.protocol.harness import create_swarm, stop_at
 
 STEPS = ["Offer", "Accept", "Payload", "Staged", "Commit", "Ack", "Forgotten"]

@@ -2,11 +2,11 @@
 
 import pytest
 
+from pushsum.ledger.records import JoinsDeposited
+from pushsum.ledger.state import STATE_SERIALIZER
 from pushsum.protocol import receipts
 from pushsum.protocol.handover import JOIN_BATCH_SIZE
 from pushsum.protocol.messages import Deposit, Deposited
-from pushsum.ledger.records import JoinsDeposited
-from pushsum.ledger.state import STATE_SERIALIZER
 from tests.protocol.harness import RECORD_SERIALIZER, create_swarm, join_parts
 
 

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from pushsum.protocol.messages import Accept, Deposited, Progress, Query, Staged
 from pushsum.ledger.shares import HeldMass
 from pushsum.ledger.weights import UNITS_PER_WEIGHT
+from pushsum.protocol.messages import Accept, Deposited, Progress, Query, Staged
 from tests.protocol.harness import Swarm, create_swarm
 
 

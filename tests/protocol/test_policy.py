@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from pushsum.protocol.policy import choose_credit_mode
 
 from pushsum.ledger.holding import Holding, ShareMass
-from pushsum.protocol.policy import choose_credit_mode
 from pushsum.ledger.shares import Counterparty, IncomingShare
 from pushsum.ledger.weights import to_units
 

@@ -8,9 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from pushsum.errors import UpdateConflictError
-from pushsum.protocol import node, receipts
 from pushsum.ledger.ledger import LINEAGE_LENGTH
 from pushsum.ledger.lineage import Lineage, Link, find_fork
+from pushsum.protocol import node, receipts
 from pushsum.protocol.messages import Staged
 from tests.protocol.harness import Swarm, create_swarm, stop_at
 

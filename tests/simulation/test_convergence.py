@@ -5,11 +5,11 @@ import random
 
 import numpy as np
 import pytest
+from pushsum.simulation.network import Host, LinkModel, Network
+from pushsum.simulation.scheduler import Scheduler
 
 from pushsum.protocol.messages import EstimateReply
 from pushsum.simulation.convergence import ConvergenceConfig, ConvergenceSimulation, simulate_convergence
-from pushsum.simulation.network import Host, LinkModel, Network
-from pushsum.simulation.scheduler import Scheduler
 from pushsum.testing.workloads import create_workload
 
 

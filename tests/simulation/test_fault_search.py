@@ -8,12 +8,12 @@ from collections import Counter
 
 import pytest
 from click.testing import CliRunner
-
-from pushsum.cli.main import main
 from pushsum.protocol.witness import Witness
-from pushsum.simulation import fault_search
 from pushsum.simulation.fault_search import run_seed
 from pushsum.simulation.swarm import FAULTS
+
+from pushsum.cli.main import main
+from pushsum.simulation import fault_search
 
 
 @pytest.mark.parametrize("first_seed", [0, 20])

@@ -4,14 +4,14 @@ import dataclasses
 
 import numpy as np
 import pytest
-
-from pushsum.protocol import records, transitions, updates
 from pushsum.protocol.context import Context
+from pushsum.protocol.settlement import Settlement
+from pushsum.protocol.witness import Witness
+
 from pushsum.ledger.holding import Holding
 from pushsum.ledger.ledger import Ledger
-from pushsum.protocol.settlement import Settlement
+from pushsum.protocol import records, transitions, updates
 from pushsum.protocol.transfers import Transfers
-from pushsum.protocol.witness import Witness
 from pushsum.simulation import fault_search, final_checks
 from pushsum.storage.store import Store
 

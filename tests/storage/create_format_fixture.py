@@ -9,8 +9,8 @@ import json
 import sys
 from pathlib import Path
 
-from pushsum.protocol.effects import Effects
 from pushsum.ledger.transitions import apply_record
+from pushsum.protocol.effects import Effects
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import Store
 from tests.protocol.harness import RECORD_SERIALIZER, Disk, create_swarm, stop_at

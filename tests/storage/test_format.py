@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from pushsum.protocol.core import PeerCore
 from pushsum.ledger.records import ShareReceived, ShareReserved, UpdateSaved
 from pushsum.ledger.shares import LatticeContent, LatticePlan, StripeContent
 from pushsum.ledger.transitions import apply_record
+from pushsum.protocol.core import PeerCore
 from pushsum.settings import SwarmSettings
 from pushsum.storage import store as store_module
 from pushsum.storage.files import LocalDirectory

@@ -99,6 +99,17 @@ def encode_exact(values: Array, bounds: Bounds, reference_samples: Array | None 
     return b"".join(parts)
 
 
+def is_coarsely_rounded(values: Array, bounds: Bounds) -> bool:
+    """Return whether a sample of the largest segment suggests that `encode_exact` would need few bits a value."""
+    start, end = max(pairwise(bounds), key=lambda pair: pair[1] - pair[0])
+    segment = values[start:end]
+    samples = take_samples(segment)
+    if np.count_nonzero(samples) < _MIN_SEGMENT_SAMPLE_COUNT:
+        samples = take_samples(segment[segment != 0])
+    on_grid = _find_grid(samples) if len(samples) else (np.zeros(1), 1.0)
+    return on_grid is not None and compute_max_magnitude(on_grid[0]) < _WIDE_INDEX
+
+
 def take_samples(values: Array) -> Array:
     return values[:: _get_sample_stride(len(values))].copy()
 

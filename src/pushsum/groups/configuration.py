@@ -32,7 +32,9 @@ class Member:
     # Whether it has installed the group's estimate, and whether it has then uploaded how its own differed.
     is_synced: bool
     is_merged: bool
+    # Whether it has recently saved a step, and the weight of its steps in their mean.
     is_training: bool
+    step_weight: int
     # What the member should hold. It sends any excess to the coordinator.
     target_weight: int = 0
 
@@ -89,7 +91,7 @@ class GroupConfiguration:
 
     @cached_property
     def training_weight(self) -> int:
-        return sum(member.joined_weight for member in self.members if member.is_training)
+        return sum(member.step_weight for member in self.members if member.is_training)
 
     @cached_property
     def is_mixed(self) -> bool:

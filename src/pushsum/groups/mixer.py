@@ -57,7 +57,7 @@ class Mixer:
         # A peer that is handing over gives up its stripes first, and its weight once its updates are published.
         self.is_leaving = self.is_releasing = False
         self._is_synced = self._is_merged = True
-        self._stepped_at = clock.now
+        self._stepped_at, self._step_weight = clock.now, state.joined_weight
         self._stale_since: float | None = None
         # Since when the group has had too little weight to take this peer's updates.
         self._starved_since: float | None = None
@@ -98,13 +98,18 @@ class Mixer:
         has_timed_out = since is not None and self._clock.now - since > self._settings.departure_timeout_s
         return since is not None and not (has_timed_out and self.configuration.weight > 0)
 
-    def take_step_scale(self) -> float:
-        """Return the factor by which one step of every training member moves the group's estimate by their mean."""
+    def take_step_scale(self, step_weight: int) -> float:
+        """Return the factor by which one step of every training member moves the estimate by their weighted mean."""
         configuration, joined_weight = self.configuration, self._state.joined_weight
-        own, self._stepped_at = configuration.by_peer_id[self._contact.peer_id], self._clock.now
-        # Other idle members may be starting at this moment too.
-        divisor = configuration.training_weight if own.is_training else configuration.joined_weight
-        return max(configuration.weight, joined_weight) / max(divisor, joined_weight)
+        self._stepped_at = self._clock.now
+        # Each change costs a broadcast of the configuration.
+        if abs(step_weight - self._step_weight) > self._step_weight / 8:
+            self._step_weight = step_weight
+        own = configuration.by_peer_id[self._contact.peer_id]
+        # If this peer was idle, the other idle members may be starting at this moment too.
+        others = [each for each in configuration.members if each is not own and each.is_training >= own.is_training]
+        fraction = step_weight / (step_weight + sum(each.step_weight for each in others))
+        return fraction * max(configuration.weight, joined_weight) / joined_weight
 
     def start_round(self) -> None:
         self.pace.start_round()
@@ -225,6 +230,7 @@ class Mixer:
             self._is_synced,
             self._is_merged,
             is_training=self._clock.now - self._stepped_at <= self._clock.staleness_limit_s,
+            step_weight=0 if self.is_leaving else self._step_weight,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:

@@ -4,11 +4,11 @@ import enum
 from dataclasses import dataclass
 
 from pushsum.arrays import Buffer
+from pushsum.codec.updates import LoggedUpdate
 from pushsum.ledger.ledger import PeerObservation, ResumedMass
 from pushsum.ledger.shares import ArchivedShares, Block, Channel, Contact, Publish, Share
 from pushsum.ledger.state import CountedMember, SavedClock, SavedContacts
 from pushsum.results import Receipt
-from pushsum.tensors.sparse import SparseVector
 
 
 class Location(enum.Enum):
@@ -47,7 +47,7 @@ class Adopted:
 @dataclass(frozen=True, slots=True)
 class UpdateSaved:
     receipt: Receipt
-    delta: SparseVector
+    delta: LoggedUpdate
     checkpoint: bytes | None
 
 

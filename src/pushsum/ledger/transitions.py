@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
+from pushsum.codec.updates import decode_update
 from pushsum.codec.vectors import decode_vector
 from pushsum.ledger import records, share_transitions
 from pushsum.ledger.ledger import Incarnation, ResumedMass, list_debts, truncate_chain
@@ -64,7 +65,7 @@ def _adopt(state: PeerState, record: records.Adopted) -> None:
 def _save_update(state: PeerState, record: records.UpdateSaved) -> None:
     scale = to_float(state.joined_weight) * record.receipt.scale
     for stripe in state.stripes:
-        if (values := record.delta.expand_range(stripe.start, stripe.stop, state.schema.size)) is not None:
+        if (values := decode_update(record.delta, stripe, state.schema.size)) is not None:
             state.holding.add_pending(stripe, values, scale)
     state.receipts.add(record.receipt)
     if record.checkpoint is not None:

@@ -62,7 +62,9 @@ class BatchProcessor:
         self._store = store
         self._slowdown = slowdown
         self._slow_round_period_s = slowdown * round_period_s
-        self._earliest_round_time = now + random.uniform(0, self._slow_round_period_s) if slowdown > 1 else -math.inf
+        self._earliest_round_time = (
+            now + random.Random().uniform(0, self._slow_round_period_s) if slowdown > 1 else -math.inf
+        )
 
     def get_deadline(self) -> float:
         return min(self.core.get_deadline(), self._get_round_deadline())

@@ -14,7 +14,7 @@ from pushsum.arrays import Array
 from pushsum.errors import PeerStateError
 from pushsum.ledger import audit
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState
-from pushsum.ledger.weights import to_float
+from pushsum.ledger.weights import to_float, to_units
 from pushsum.protocol import tuning, updates
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.effects import Archive, Effects
@@ -145,10 +145,14 @@ class PeerCore:
         base_round_index: int | None = None,
         as_step: bool = False,
         checkpoint: bytes | None = None,
+        step_weight: float | None = None,
     ) -> Receipt:
         """Save `delta`, a validated flat vector that the caller must not modify afterwards."""
         router = self._set_time(now)
-        return updates.save_update(router, self._settings, delta, update_id, base_round_index, as_step, checkpoint)
+        units = None if step_weight is None else to_units(step_weight)
+        return updates.save_update(
+            router, self._settings, delta, update_id, base_round_index, as_step, checkpoint, units
+        )
 
     def get_receipt(self, update_id: str) -> Receipt | None:
         return updates.get_receipt(self.state.receipts, update_id)
@@ -242,6 +246,7 @@ class PeerCore:
             connection_count=len(router.connections),
             last_refusal=router.handshake.last_refusal,
             counters=counters,
+            swarm_round_index=clock.swarm_round,
             group_id=audit.format_peer_id(group.group_id) if group else None,
             group_size=len(group.members) if group else 0,
             owned_stripe_count=group.owner_ids.count(state.ledger.peer_id) if group else 0,

@@ -6,13 +6,13 @@ import numpy as np
 import xxhash
 
 from pushsum.arrays import Array
+from pushsum.codec.updates import encode_update
 from pushsum.errors import InvalidInputError, PeerStateError, StaleUpdateError, UpdateConflictError
 from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.records import UpdateSaved
 from pushsum.protocol.router import Router
 from pushsum.results import Receipt
 from pushsum.settings import SwarmSettings
-from pushsum.tensors.sparse import SparseVector
 
 MAX_UPDATE_ID_LENGTH = 256
 _DIGEST_CHUNK_SIZE = 32_768
@@ -26,6 +26,7 @@ def save_update(
     base_round_index: int | None,
     as_step: bool,
     checkpoint: bytes | None,
+    step_weight: int | None,
 ) -> Receipt:
     state, clock, mixer = router.writer.state, router.clock, router.mixer
     digest = _compute_digest(delta, as_step)
@@ -43,10 +44,10 @@ def save_update(
             f"base last mixed {age_rounds} rounds ago; staleness_limit_rounds is {settings.staleness_limit_rounds}"
         )
     _check_norm(delta, settings.max_update_norm)
-    scale = mixer.take_step_scale() if as_step and mixer is not None else 1.0
+    scale = mixer.take_step_scale(step_weight or state.joined_weight) if as_step and mixer is not None else 1.0
     receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest)
     router.writer.write(clock.build_record())
-    router.writer.write(UpdateSaved(receipt, SparseVector.from_dense(delta), checkpoint), sync=True)
+    router.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint), sync=True)
     if mixer is not None:
         mixer.uploader.record_update()
     clock.schedule(clock.now)
