@@ -27,11 +27,9 @@ def apply_record(state: PeerState, record: records.Record) -> None:
 
 def estimate_replay_cost(state: PeerState, record: records.Record) -> float:
     """Return about how many passes over the model it takes to apply `record`."""
-    if isinstance(record, records.UpdateSaved):
-        return len(record.delta.values) / state.schema.size
     if isinstance(record, records.ShareCommitted | records.ShareCredited | records.StripePublished):
-        return 2.0 / state.stripe_count
-    return 2.0 * isinstance(record, records.PendingMerged)
+        return 1.0 / state.stripe_count
+    return float(isinstance(record, records.UpdateSaved | records.PendingMerged))
 
 
 def _start_incarnation(state: PeerState, record: records.Started) -> None:
