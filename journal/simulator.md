@@ -123,3 +123,24 @@ and [the ledger](ledger-and-old-disks.md) those of the other 7.
   rules it out, so those seeds use 40.
 - 400 rounds is not a test for being stuck when the only listener is slow: four dial-only peers behind one, at 5 rounds
   a transfer, converged in 1,257. The limit now counts that listener's rounds.
+
+## One simulator for persistent groups
+
+The protocol tests had a simulator of their own, and convergence runs had no oracle. All three now drive one `Swarm`,
+so every scripted story is also checked after every batch.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| The oracle fixes a share's amount at its commit, and credits that. | Replay the records on a second `PeerState`. | A replay would share every bug of the transitions. |
+| Each update adds 1 to a marker coordinate, in tensors that are never rounded. | Bound estimates by the range of the contributions. | Coding error would need a wide margin. With markers, a factor of 1.115 was caught. |
+| A version is identified by a hash of its mass, estimate and chain. The whole state is compared when a peer stops between batches. | Serialize the state after every batch. | That was 37% of the first version's time. |
+| States are compared field by field. | Compare their encodings. | The serializer writes a shared buffer once, so equal states encode differently. That failed 4 of 48 seeds. |
+| A failed check of an estimate does not end the seed. | Stop at the first failure. | A frequent failure, such as `stale share`, would hide rarer ones. |
+| Long partitions and timed handovers follow the first convergence. | Check them among the other faults. | Only then does the oracle know which peers can reach each other. |
+
+Wrong guesses in the oracle: a peer that is alone mixes with itself, so it is current when its first partner arrives; a
+joining peer drops its inboxes at a restart; and a leaver no longer owes what it has passed to its successor.
+
+**Limits that no protocol could meet.** A handover limit of 6 rounds is shorter than two timeouts when a round is 0.5 s,
+so it has 4 s more. Scaling a model of exact float64 tensors to half a round made one publish take 45 rounds for a slow
+owner with one stripe and nine members. The faults keep that scale, and healing caps it at a slow phone's 8 rounds.

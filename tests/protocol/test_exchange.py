@@ -1,102 +1,111 @@
-"""One exchange, broken at each of its steps."""
+"""A committed share is credited exactly once, whatever happens to its messages and its two ends."""
 
-import dataclasses
-
-import numpy as np
 import pytest
 
-from pushsum.ledger.audit import build_ledger_report, compute_audit
-from pushsum.ledger.shares import RawContent
-from pushsum.protocol.messages import Payload
-from tests.protocol.harness import create_swarm, stop_at
+from pushsum.protocol.messages import Acknowledgment, Delivery
+from pushsum.testing.simulator.network import MessageFaults
+from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
+from tests.protocol.support import (
+    assert_converges_to,
+    create_swarm,
+    find_non_owner,
+    restart_peer,
+    submit_update,
+    wait_for_delivery,
+    wait_until,
+)
 
-STEPS = ["Offer", "Accept", "Payload", "Staged", "Commit", "Ack", "Forgotten"]
+DAY_S = 86400.0
 
 
-def test_an_exchange_takes_these_steps():
-    swarm = create_swarm("ab", share_encoding="float32")
-    swarm.run_rounds(3, until=lambda: swarm.get_total("shares_received"))
-    assert [name for _, _, name in swarm.transcript if name in STEPS] == STEPS
+def create_lost_upload():
+    """Return a swarm of four in which an update of 8 is committed to its owner but not delivered, and the two ends."""
+    swarm = create_swarm("abcd", stripe_count=1)
+    submit_update(swarm, find_non_owner(swarm), 8.0)
+    return swarm, *wait_for_delivery(swarm, "upload", is_lost=True)
 
 
-@pytest.mark.parametrize("step", STEPS)
-@pytest.mark.parametrize("restarted", ["", "a", "b", "ab"])
-def test_a_lost_message_and_power_loss_cost_only_time(step, restarted):
+@pytest.mark.parametrize("kind", ["upload", "gossip", "publish"])
+@pytest.mark.parametrize("restarted_ends", [(), (0,), (1,), (0, 1)])
+def test_a_lost_delivery_and_power_loss_cost_only_time(kind, restarted_ends):
+    swarm = create_swarm("abcd", group_size=3)
+    submit_update(swarm, "a", 8.0)
+    ends = wait_for_delivery(swarm, kind, is_lost=True)
+    for index in restarted_ends:
+        restart_peer(swarm, ends[index])
+    assert_converges_to(swarm, 3.0)
+
+
+def test_a_share_whose_acknowledgment_is_lost_is_delivered_again_and_credited_once():
+    swarm, sender, receiver = create_lost_upload()
+    delivered_numbers = []
+
+    def drop_acknowledgments(source, destination, message):
+        if isinstance(message, Delivery) and (source, destination) == (sender, receiver):
+            delivered_numbers.append(message.first_number)
+        return None if isinstance(message, Acknowledgment) and source == receiver else message
+
+    swarm.network.intercept = drop_acknowledgments
+    wait_until(swarm, lambda: len(delivered_numbers) == 3)
+    assert len(set(delivered_numbers)) == 1
+    restart_peer(swarm, receiver)
+    swarm.network.heal()
+    assert_converges_to(swarm, 3.0)
+
+
+def test_duplicated_and_reordered_messages_move_no_mass_twice():
+    swarm = create_swarm("abcd", group_size=3)
+    swarm.network.faults = MessageFaults(max_delay_s=20.0, duplication=0.3, reordering=0.1)
+    for name in "abcd":
+        submit_update(swarm, name, 2.0)
+        swarm.run_rounds(2)
+    swarm.network.heal()
+    assert_converges_to(swarm, 3.0)
+
+
+def test_no_timeout_refunds_a_committed_share():
+    swarm, _, receiver = create_lost_upload()
+    swarm.devices[receiver].stop()
+    swarm.run_rounds(50)
+    assert_converges_to(swarm, 1.0, sorted(swarm.devices.keys() - {receiver}))
+    swarm.devices[receiver].start()
+    assert_converges_to(swarm, 3.0)
+
+
+def test_weight_sent_to_a_destroyed_peer_is_departed_and_in_doubt():
     swarm = create_swarm("ab")
-    stop_at(swarm, step)
-    for name in restarted:
-        swarm.cut_power(name)
-        swarm.start(name)
+    swarm.devices["a"].hand_over(0.9 * swarm.period_s, is_permanent=False)
+    assert wait_for_delivery(swarm, "handover", is_lost=True) == ["a", "b"]
+    swarm.destroy_disk("b")
+    audit = check_audit(swarm)
+    assert (audit.live_weight, audit.departed_weight, audit.in_doubt_weight) == (0, 2, 1)
+
+
+@pytest.mark.parametrize("leaver_index", [0, 1], ids=["sender leaves", "receiver leaves"])
+def test_a_share_in_doubt_passes_to_a_successor_and_settles_when_the_other_end_returns(leaver_index):
+    swarm, *ends = create_lost_upload()
+    absent = ends[1 - leaver_index]
+    swarm.devices[absent].stop(is_power_lost=True)
+    complete_handover(swarm, ends[leaver_index], is_permanent=True)
+    assert_converges_to(swarm, 1.0, sorted(swarm.devices.keys() - {absent}))
+    swarm.devices[absent].start()
+    assert_converges_to(swarm, 3.0)
+    assert check_audit(swarm).live_weight == 4
+
+
+@pytest.mark.parametrize(("absence_days", "expected_value"), [(29, 3.0), (31, 1.0)])
+def test_a_share_in_doubt_settles_only_within_its_retention(absence_days, expected_value):
+    swarm, sender, receiver = create_lost_upload()
+    swarm.devices[receiver].stop(is_power_lost=True)
+    swarm.run_rounds(40)
+    assert any("outbox" in name for name in swarm.devices[sender].disk.list_names())
+    nodes = [device.node for device in swarm.devices.values() if device.node]
+    for node in nodes:
+        node.is_paused = True
+    swarm.scheduler.run_for(absence_days * DAY_S)
+    for node in nodes:
+        node.resume()
     swarm.run_rounds(5)
-    assert swarm.audit().is_balanced
-    swarm.isolated = set()
-    swarm.run_rounds(30)
-    assert swarm.compute_error() < 1e-4
-    assert swarm.compute_drift() < 1e-12
-    assert (swarm.audit().live_weight, swarm.audit().in_flight_weight) == (3.0, 0.0)
-    assert all(
-        status.staged_share_count == status.unacknowledged_share_count == 0 for status in map(swarm.get_status, "ab")
-    )
-    # A share that a restarted peer settled stays dormant until the departure timeout, in case that peer is a clone.
-    swarm.run_rounds(swarm.settings.departure_timeout_s / swarm.settings.round_period_s if restarted else 0)
-    assert all(not core.state.incoming and not core.state.outgoing for core in swarm.cores.values())
-
-
-def test_no_timeout_refunds_a_committed_share_or_drops_a_staged_one():
-    swarm = create_swarm("ab", departure_timeout_s=50.0)
-    sender, receiver = stop_at(swarm, "Commit")
-    swarm.run_rounds(400)
-    assert swarm.get_status(sender).unacknowledged_share_count == 1
-    assert swarm.get_status(receiver).staged_share_count == 1
-    assert swarm.audit().in_flight_weight == swarm.contributions[sender][0] / 2
-
-
-def test_a_share_staged_from_a_destroyed_sender_is_departed_and_in_doubt():
-    swarm = create_swarm("ab")
-    sender, _ = stop_at(swarm, "Commit")
-    swarm.cut_power(sender)
-    del swarm.disks[sender]
-    report, sender_weight = swarm.audit(), swarm.contributions[sender][0]
-    assert report.is_balanced
-    assert (report.departed_weight, report.in_doubt_weight) == (sender_weight, sender_weight / 2)
-
-
-@pytest.mark.parametrize(("is_permanent", "expected_phase"), [(True, "leaving"), (False, "suspended")])
-def test_doubt_with_a_departed_peer_blocks_leave_but_not_suspend(is_permanent, expected_phase):
-    swarm = create_swarm("abc", departure_timeout_s=50.0)
-    sender, receiver = stop_at(swarm, "Commit")
-    swarm.cut_power(sender)
-    swarm.isolated = set()
-    swarm.run_rounds(10)
-    swarm.hand_over(receiver, is_permanent=is_permanent)
-    swarm.run_rounds(3)
-    assert swarm.cores[receiver].phase == expected_phase
-    assert swarm.get_status(receiver).staged_share_count == 1
-
-
-@pytest.mark.parametrize("values", [np.full(64, np.nan), np.full(64, np.inf), np.ones(63)])
-def test_an_invalid_payload_is_refused_before_it_is_saved(values):
-    swarm = create_swarm("ab")
-
-    def replace_content(sender, receiver, message):
-        if isinstance(message, Payload):
-            object.__setattr__(message, "content", RawContent(values, 1.0))
-
-    swarm.intercept = replace_content
-    swarm.run_rounds(3)
-    assert swarm.get_total("connections_refused") > 0
-    assert swarm.get_total("shares_received") == 0
-    assert swarm.compute_drift() == 0
-
-
-def test_the_audit_finds_a_credit_without_a_debit():
-    swarm = create_swarm("ab")
-    swarm.run_rounds(3)
-    first, second = (build_ledger_report(disk.read_state()) for disk in swarm.disks.values())
-    own, other, debited, credited = first.accounts[0]
-    first = dataclasses.replace(
-        first, held_weight=first.held_weight + 1, accounts=((own, other, debited, credited + 1),)
-    )
-    report = compute_audit([first, second])
-    assert report.weight_error == 2.0**-64
-    assert len(report.mismatches) == 1
+    assert bool(swarm.devices[sender].get_status().unacknowledged_share_count) == (absence_days < 30)
+    swarm.devices[receiver].start()
+    assert_converges_to(swarm, expected_value)

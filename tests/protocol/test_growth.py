@@ -2,52 +2,51 @@
 
 import pytest
 
-from pushsum.ledger.records import JoinsDeposited
-from pushsum.ledger.state import STATE_SERIALIZER
-from pushsum.protocol import receipts
-from pushsum.protocol.handover import JOIN_BATCH_SIZE
-from pushsum.protocol.messages import Deposit, Deposited
-from tests.protocol.harness import RECORD_SERIALIZER, create_swarm, join_parts
+from pushsum.errors import UpdateConflictError
+from pushsum.ledger import receipts
+from pushsum.protocol import handover, router
+from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update
 
 
-@pytest.mark.parametrize("cut_message_type", [None, Deposit, Deposited])
-def test_a_leaver_spreads_its_join_records_and_loses_none(cut_message_type):
-    swarm = create_swarm("abcdef")
-    swarm.run_rounds(3)
-    joins = dict.fromkeys(range(1, 5 * JOIN_BATCH_SIZE), 2**64)
-    swarm.cut_power("a")
-    swarm.disks["a"].records.append(join_parts(RECORD_SERIALIZER.encode(JoinsDeposited(joins))))
-    swarm.start("a")
+def test_a_leaver_spreads_its_join_records_and_loses_none(monkeypatch):
+    monkeypatch.setattr(handover, "JOIN_BATCH_SIZE", 2)
+    swarm = create_swarm("a")
+    for _ in range(12):
+        add_peer(swarm, "z")
+        swarm.run_rounds(2)
+        swarm.destroy_disk("z")
+    departed_ids = set(swarm.devices["a"].state.ledger.joins)
+    successors = [add_peer(swarm, name) for name in "bcd"]
     swarm.run_rounds(5)
-    joined_weight = swarm.audit().joined_weight
-    batch_sizes = []
-
-    def cut_second_batch(sender, receiver, message):
-        if isinstance(message, Deposit) and message.is_leaving:
-            batch_sizes.append(len(message.joins))
-        return type(message) is cut_message_type and message.is_leaving and len(batch_sizes) == 2
-
-    swarm.intercept = cut_second_batch
-    swarm.hand_over("a", is_permanent=True)
-    swarm.run_rounds(5, until=lambda: swarm.cores["a"].phase == "left")
-    assert swarm.cores["a"].phase == "left"
-    del swarm.disks["a"]
-    report = swarm.audit()
-    assert report.is_balanced
-    assert report.joined_weight == joined_weight
-    assert max(batch_sizes) <= JOIN_BATCH_SIZE + 1
-    assert max(len(disk.read_state().ledger.joins) for disk in swarm.disks.values()) < len(joins)
+    complete_handover(swarm, "a", is_permanent=True)
+    counts = [len(departed_ids & device.state.ledger.joins.keys()) for device in successors]
+    assert max(counts) < sum(counts) == 12
+    assert check_audit(swarm).joined_weight == 16
 
 
-def test_past_the_receipt_limit_an_update_adds_only_its_hash(monkeypatch):
-    monkeypatch.setattr(receipts, "MAX_RECEIPT_COUNT", 20)
-    monkeypatch.setattr(receipts, "_EXPIRY_BATCH_SIZE", 1)
-    swarm = create_swarm("abc")
-    period_round_count, sizes = 100, []
-    for period_index in range(2):
-        for round_index in range(period_round_count):
-            swarm.submit_update("a", f"update-{period_index}-{round_index}")
+def test_an_update_whose_receipt_has_expired_does_not_apply_again(monkeypatch):
+    monkeypatch.setattr(receipts, "MAX_RECEIPT_COUNT", 4)
+    monkeypatch.setattr(receipts, "_EXPIRY_BATCH_SIZE", 2)
+    swarm = create_swarm("ab")
+    first, *_, last = (submit_update(swarm, "a", 1.0) for _ in range(10))
+    restart_peer(swarm, "a")
+    device = swarm.devices["a"]
+    updates = device.history.client.updates
+    assert len(device.state.receipts.recent) < 6
+    with pytest.raises(UpdateConflictError, match="expired"):
+        device.submit_update(updates[first.update_id], first.update_id)
+    assert device.submit_update(updates[last.update_id], last.update_id) == last
+    assert_converges_to(swarm, 6.0)
+
+
+def test_a_peer_with_many_channels_starts_an_incarnation_without_a_rollback(monkeypatch):
+    swarm = create_swarm("abcde")
+    with monkeypatch.context() as patch:
+        patch.setattr(router, "MAX_CHANNEL_COUNT", 3)
+        for name in "abcde" * 2:
+            submit_update(swarm, name, 1.0)
             swarm.run_rounds(1)
-        sizes.append(sum(map(len, STATE_SERIALIZER.encode(swarm.cores["a"].state))))
-    # 8 bytes are the hash. The margin is for counters that gain a digit.
-    assert 0 < sizes[1] - sizes[0] <= 10 * period_round_count
+            check_audit(swarm)
+    assert max(len(device.state.ledger.chain) for device in swarm.devices.values()) > 1
+    assert_converges_to(swarm, 3.0)

@@ -6,8 +6,11 @@ import random
 import numpy as np
 import pytest
 
-from pushsum.protocol.messages import EstimateReply, Hello
-from tests.protocol.harness import create_swarm
+from pushsum.ledger.shares import CodedBlock, MassShare, Purpose, RawBlock
+from pushsum.protocol.messages import Delivery, Hello
+from pushsum.storage.store import read_state
+from pushsum.testing.simulator.oracle import Oracle
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, sum_counter
 
 EXTREME_VALUES = {int: [-1, 0, 10**400, -(10**400)], float: [-1.0, 0.0, 1e308, -1e308]}
 
@@ -23,61 +26,66 @@ def generate_variants(value):
     elif isinstance(value, tuple) and value:
         yield from ((*value[:-1], variant) for variant in generate_variants(value[-1]))
     elif isinstance(value, dict):
-        yield from (dict.fromkeys(value, variant) for variant in EXTREME_VALUES[int])
+        yield from map(dict, generate_variants(tuple(value.items())))
+        yield from ({key: item} for item in value.values() for key in EXTREME_VALUES[int])
     else:
         yield from EXTREME_VALUES.get(type(value), [])
-
-
-def overwrite_message(message, replacement):
-    for field in dataclasses.fields(message):
-        object.__setattr__(message, field.name, getattr(replacement, field.name))
 
 
 @pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize("mixing", ["pairs", "groups"])
 @pytest.mark.parametrize("seed", range(6))
-def test_extreme_fields_neither_stop_a_peer_nor_damage_its_disk(mixing, seed):
-    swarm, rng = create_swarm("abcd", mixing=mixing), random.Random(seed)
+def test_extreme_fields_neither_stop_a_peer_nor_damage_its_disk(mixing, seed, monkeypatch):
+    # A field that is wrong but in range can move mass, so the accounts do not apply.
+    monkeypatch.setattr(Oracle, "check_batch", lambda *arguments: 0.0)
+    monkeypatch.setattr(Oracle, "check_acknowledgment", lambda *arguments: None)
+    swarm, rng = create_swarm("", size=300, mixing=mixing, group_size=3), random.Random(seed)
+    swarm.oracle.violations = {}
 
     def corrupt_message(sender, receiver, message):
-        if rng.random() < 0.1 and (variants := list(generate_variants(message))):
-            overwrite_message(message, rng.choice(variants))
+        return rng.choice(list(generate_variants(message)) or [message]) if rng.random() < 0.1 else message
 
-    swarm.intercept = corrupt_message
-    for index, name in enumerate("abcd"):
-        swarm.run_rounds(5)
-        swarm.submit_update(name, f"update {index}")
-        swarm.cut_power(name)
-        swarm.start(name)
-    assert swarm.get_total("connections_refused") > 0
-    for name, disk in swarm.disks.items():
-        assert np.isfinite(disk.read_state().compute_mass()).all()
-        assert swarm.get_status(name).round_index < 100
+    swarm.network.intercept = corrupt_message
+    for name in "abcde":
+        add_peer(swarm, name, None, adopt=name == "e")
+        swarm.run_rounds(4)
+    assert sum_counter(swarm, "connections_refused") > 0
+    assert sum_counter(swarm, "shares_received") > 0
+    for device in swarm.devices.values():
+        assert np.isfinite(read_state(device.disk).compute_mass()).all()
+        assert device.get_status().round_index < 100
 
 
 def test_an_overflowing_clock_is_refused_before_it_is_saved():
-    swarm = create_swarm("ab")
-
-    def replace_clock(sender, receiver, message):
-        if isinstance(message, Hello):
-            object.__setattr__(message.profile, "clock", 1e308)
-
-    swarm.intercept = replace_clock
+    swarm = create_swarm("a")
+    swarm.network.intercept = lambda sender, receiver, message: (
+        dataclasses.replace(message, swarm_time=1e308) if isinstance(message, Hello) else message
+    )
+    add_peer(swarm, "b")
     swarm.run_rounds(3)
-    assert "clock" in swarm.get_status("a").last_refusal
-    assert swarm.disks["a"].read_state().profile.clock <= swarm.now
+    assert "swarm_time" in swarm.devices["a"].get_status().last_refusal
+    assert read_state(swarm.devices["a"].disk).clock.swarm_time <= swarm.scheduler.now
 
 
-def test_an_estimate_that_overflows_float32_is_refused():
+@pytest.mark.parametrize(
+    "block",
+    [
+        RawBlock(0, 1.0, np.full(68, np.nan)),
+        RawBlock(0, 1.0, np.full(68, 1e200)),
+        RawBlock(0, 1.0, np.ones(67)),
+        RawBlock(2, 1.0, np.ones(68)),
+        CodedBlock(0, 1.0, b"\xff"),
+    ],
+)
+def test_an_invalid_payload_is_refused_before_it_is_saved(block):
     swarm = create_swarm("ab")
-    swarm.run_rounds(5)
-
-    def replace_values(sender, receiver, message):
-        if isinstance(message, EstimateReply):
-            object.__setattr__(message, "values", np.full(64, 1e99))
-
-    swarm.intercept = replace_values
-    swarm.cores["a"].request_partner_estimate(swarm.now)
-    swarm.run_rounds(2)
-    assert swarm.cores["a"].take_partner_estimate() is None
-    assert "float32" in swarm.get_status("a").last_refusal
+    assert swarm.devices["a"].state.stripes[0].size == 68
+    shares = (MassShare(Purpose.UPLOAD, block),)
+    swarm.network.intercept = lambda sender, receiver, message: (
+        dataclasses.replace(message, shares=shares) if isinstance(message, Delivery) else message
+    )
+    submit_update(swarm, "a", 4.0)
+    swarm.run_rounds(1)
+    assert sum_counter(swarm, "connections_refused") > 0
+    swarm.network.heal()
+    assert_converges_to(swarm, 3.0)

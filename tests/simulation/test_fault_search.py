@@ -8,12 +8,11 @@ from collections import Counter
 
 import pytest
 from click.testing import CliRunner
-from pushsum.protocol.witness import Witness
-from pushsum.simulation.fault_search import run_seed
-from pushsum.simulation.swarm import FAULTS
 
 from pushsum.cli.main import main
-from pushsum.simulation import fault_search
+from pushsum.protocol.fork_detector import ForkDetector
+from pushsum.testing.simulator.fault_search import run_seed
+from pushsum.testing.simulator.swarm import FAULTS
 
 
 @pytest.mark.parametrize("first_seed", [0, 20])
@@ -21,9 +20,9 @@ def test_fixed_seeds_pass_and_cover_every_fault(first_seed):
     counters = Counter()
     for seed in range(first_seed, first_seed + 20):
         result = run_seed(seed)
-        assert result.failure is None, f"pushsum simulate --seed {seed} --trace: {result.details}"
+        assert not result.failures, f"pushsum simulate --seed {seed} --trace: {result.failures}"
         counters.update(result.counters)
-    assert {*FAULTS, "RolledBack", "Left", "Adopted", "ShareAborted", "ShareCredited"} <= counters.keys()
+    assert {*FAULTS, "RolledBack", "Left", "Adopted", "StripePublished", "ShareCredited"} <= counters.keys()
 
 
 def test_trace_is_identical_in_other_processes():
@@ -48,8 +47,7 @@ def test_command_sums_the_seeds_of_all_jobs():
 
 
 def test_command_reports_a_failing_seed(monkeypatch):
-    monkeypatch.setattr(Witness, "handle_hello", lambda *_: 1 / 0)
-    monkeypatch.setattr(fault_search, "MAX_HEALING_ROUND_COUNT", 3)
+    monkeypatch.setattr(ForkDetector, "handle_hello", lambda *_: 1 / 0)
     result = CliRunner().invoke(main, ["simulate", "--seed", "1", "--json"])
     assert (result.exit_code, json.loads(result.stdout)["failed_seeds"]) == (1, [1])
     assert "ZeroDivisionError" in result.stderr

@@ -4,144 +4,144 @@ import dataclasses
 
 import numpy as np
 import pytest
-from pushsum.protocol.context import Context
-from pushsum.protocol.settlement import Settlement
-from pushsum.protocol.witness import Witness
 
+from pushsum.groups.configuration import GroupConfiguration
+from pushsum.groups.gossip import Gossip
+from pushsum.groups.mixer import Mixer
+from pushsum.groups.publish import Publisher
+from pushsum.groups.upload import Uploader
+from pushsum.ledger import records
 from pushsum.ledger.holding import Holding
-from pushsum.ledger.ledger import Ledger
-from pushsum.protocol import records, transitions, updates
+from pushsum.ledger.shares import get_weight
+from pushsum.protocol import handshake, updates
+from pushsum.protocol.fork_detector import ForkDetector
 from pushsum.protocol.transfers import Transfers
-from pushsum.simulation import fault_search, final_checks
+from pushsum.protocol.writer import StateWriter
 from pushsum.storage.store import Store
+from pushsum.testing.simulator import swarm_checks
+from pushsum.testing.simulator.fault_search import run_seed
 
 CRASHES = ("crash", "power_loss", "update")
 MAX_SEED_COUNT = 150
 
 
-def wrap_function(patch, owner, name, wrapper):
-    """Replace `owner.name` by a function that calls `wrapper(original, *arguments)`."""
+def wrap_function(owner, name, wrapper):
+    """Return a bug that replaces `owner.name` by a function that calls `wrapper(original, *arguments)`."""
     original = getattr(owner, name)
-    patch.setattr(owner, name, lambda *arguments, **options: wrapper(original, *arguments, **options))
+    return owner, name, lambda *arguments, **options: wrapper(original, *arguments, **options)
+
+
+def skip_function(owner, name, result=None):
+    return owner, name, lambda *arguments: result
 
 
 def skip_sync(record_type):
-    def write(original, context, record, sync=False):
-        original(context, record, sync=sync and not isinstance(record, record_type))
+    def write(original, writer, record, sync=False):
+        original(writer, record, sync=sync and not isinstance(record, record_type))
 
-    return lambda patch: wrap_function(patch, Context, "write", write)
-
-
-def refund_on_timeout(patch):
-    def handle_closed(original, transfers, connection):
-        state = transfers._context.state
-        for share_id, share in state.outgoing.items():
-            if share.is_committed and share_id in connection.waits:
-                state.holding.weight += share.weight
-                state.ledger.get_account(share_id[0], share.receiver.incarnation).debited -= share.weight
-        original(transfers, connection)
-
-    wrap_function(patch, Transfers, "handle_closed", handle_closed)
+    return wrap_function(StateWriter, "write", write)
 
 
-def credit_duplicate_commit(patch):
-    def credit_share(original, state, record):
-        mass = state.incoming[record.share_id].mass
-        original(state, record)
-        state.incoming[record.share_id].mass = mass
-
-    wrap_function(patch, transitions, "_credit_share", credit_share)
+def refund_weight(original, transfers, channel, outbox):
+    if transfers._get_attempts(channel).failing_since is not None:
+        transfers._state.holding.weight += sum(map(get_weight, outbox.shares))
+    original(transfers, channel, outbox)
 
 
-def credit_without_commit(patch):
-    def retry(original, settlement, **options):
-        for share_id, share in list(settlement._context.state.incoming.items()):
-            if share.mass is not None and settlement._context.can_move_mass:
-                settlement._credit(share_id)
-        original(settlement, **options)
-
-    wrap_function(patch, Settlement, "retry", retry)
+def ignore_share_numbers(original, transfers, deliverer, channel, first_number, shares):
+    cursor = transfers._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0)
+    return original(transfers, deliverer, channel, cursor + 1, shares)
 
 
-def drop_staged_shares_at_restart(patch):
-    def start_incarnation(original, state, record):
-        original(state, record)
-        state.incoming.clear()
-
-    wrap_function(patch, transitions, "_start_incarnation", start_incarnation)
+def skip_earlier_outboxes(original, transfers, channel, outbox):
+    if channel[0] == transfers._state.ledger.head.incarnation:
+        original(transfers, channel, outbox)
 
 
-def skip_rollback_check(patch):
-    patch.setattr(Witness, "check_evidence", lambda witness, evidence: None)
+def announce_unsaved_sequence(original, chain):
+    return original(chain).advance(chain[-1].sequence + 1)
 
 
-def announce_unsaved_sequence(patch):
-    wrap_function(patch, Ledger, "build_lineage", lambda original, *arguments: advance_head(original(*arguments)))
+def drop_rounding_error(original, holding, stripe, values, scale):
+    original(holding, stripe, values.astype(np.float32), scale)
 
 
-def advance_head(lineage):
-    return lineage.advance(lineage.head.sequence + 1)
+def skip_acknowledgment_record(original, writer, record, **options):
+    original(writer, record, **options)
+    if isinstance(record, records.SharesAcknowledged):
+        writer._effects.records.pop()
 
 
-def apply_retried_update(patch):
-    patch.setattr(updates, "get_receipt", lambda context, update_id: None)
+def keep_pending_mass(original, writer, record, **options):
+    if not isinstance(record, records.PendingCommitted):
+        original(writer, record, **options)
 
 
-def round_estimate_to_float32(patch):
-    def add(original, holding, *arguments, **options):
-        original(holding, *arguments, **options)
-        holding.estimate[:] = holding.estimate.astype(np.float32)
-
-    wrap_function(patch, Holding, "add", add)
+def omit_joins(original, reports):
+    return original([dataclasses.replace(report, joins={}) for report in reports])
 
 
-def change_state_without_record(patch):
-    def write(original, context, record, **options):
-        original(context, record, **options)
-        if isinstance(record, records.ShareAborted | records.ShareClosed):
-            context.effects.records.pop()
-
-    wrap_function(patch, Context, "write", write)
+def ignore_base(original, router, settings, delta, update_id, base_round_index, *arguments):
+    return original(router, settings, delta, update_id, None, *arguments)
 
 
-def skip_directory_sync(patch):
-    patch.setattr(Store, "_sync_directory", lambda store: None)
-
-
-def omit_departed_joins(patch):
-    def compute_audit(original, reports):
-        return original([dataclasses.replace(report, joins={}) for report in reports])
-
-    wrap_function(patch, final_checks, "compute_audit", compute_audit)
-
-
+# Name -> (the attribute to replace and its new value, the faults to inject, the check that must fail)
 BUGS = {
-    "refund on timeout": (refund_on_timeout, ("message_faults",), {"weight"}),
-    "double credit": (credit_duplicate_commit, ("message_faults",), {"exactly-once"}),
-    "credit on timeout": (credit_without_commit, ("message_faults",), {"exactly-once"}),
-    "credit acknowledged before sync": (skip_sync(records.ShareCredited), CRASHES, {"audit", "honest restart"}),
-    "commit announced before sync": (skip_sync(records.ShareCommitted), CRASHES, {"saved", "exactly-once"}),
-    "receipt returned before sync": (skip_sync(records.UpdateSaved), CRASHES, {"saved"}),
-    "staged share dropped at restart": (drop_staged_shares_at_restart, CRASHES, {"audit", "settlement"}),
-    "skipped rollback check": (skip_rollback_check, ("old_disk",), {"old disk"}),
-    "honest restart condemned": (announce_unsaved_sequence, CRASHES, {"honest restart"}),
-    "retried update applied twice": (apply_retried_update, ("update",), {"saved"}),
-    "mass rounded to float32": (round_estimate_to_float32, ("update",), {"mass"}),
-    "state changed without a record": (change_state_without_record, CRASHES, {"recovery"}),
-    "snapshot without directory sync": (skip_directory_sync, CRASHES, {"recovery"}),
-    "audit omits departed joins": (omit_departed_joins, ("lost_disk",), {"audit"}),
+    "refund on timeout": (wrap_function(Transfers, "_deliver", refund_weight), ("suspend", "message_faults"), "weight"),
+    "double credit": (wrap_function(Transfers, "_credit_shares", ignore_share_numbers), CRASHES, "exactly-once"),
+    "credit acknowledged before sync": (skip_sync(records.ShareCredited), CRASHES, "saved"),
+    "share sent before sync": (skip_sync(records.ShareCommitted), CRASHES, "saved"),
+    "receipt returned before sync": (skip_sync(records.UpdateSaved), CRASHES, "saved"),
+    "outbox ignored after restart": (
+        wrap_function(Transfers, "_deliver", skip_earlier_outboxes),
+        CRASHES,
+        "settlement",
+    ),
+    "skipped rollback check": (skip_function(ForkDetector, "check_evidence"), ("old_disk",), "old disk"),
+    "honest restart rolled back": (
+        wrap_function(handshake, "build_lineage", announce_unsaved_sequence),
+        CRASHES,
+        "honest restart",
+    ),
+    "retried update applied twice": (skip_function(updates, "get_receipt"), ("update",), "saved"),
+    "mass rounded to float32": (wrap_function(Holding, "add_to_sum", drop_rounding_error), ("update",), "mass"),
+    "state changed without a record": (
+        wrap_function(StateWriter, "write", skip_acknowledgment_record),
+        CRASHES,
+        "recovery",
+    ),
+    "snapshot without directory sync": (skip_function(Store, "_sync_directory"), CRASHES, "recovery"),
+    "audit omits departed joins": (wrap_function(swarm_checks, "compute_audit", omit_joins), ("lost_disk",), "audit"),
+    "leaver keeps pending mass": (wrap_function(StateWriter, "write", keep_pending_mass), ("leave",), "handover"),
+    "handover waits for a failed peer": (
+        skip_function(Transfers, "_is_stalled", False),
+        ("lost_disk", "update"),
+        "handover progress",
+    ),
+    "no part returned to an uncounted member": (skip_function(Publisher, "_return_parts"), CRASHES, "same model"),
+    "skipped can_take_updates": (
+        skip_function(GroupConfiguration, "can_take_updates", True),
+        ("mass_suspend", "update"),
+        "same model",
+    ),
+    "current for ever": (
+        (Mixer, "is_current", property(lambda mixer: mixer._clock.mixed_at is not None)),
+        ("sleep",),
+        "current",
+    ),
+    "stale base accepted": (wrap_function(updates, "save_update", ignore_base), ("sleep",), "stale update"),
+    "stale mass not limited": (skip_function(Uploader, "record_rebase"), ("offline_training", "update"), "stale peer"),
+    "no gossip between groups": (skip_function(Gossip, "advance"), ("update",), "convergence"),
 }
 
 
 @pytest.mark.parametrize("name", BUGS)
 def test_planted_bug_is_caught(name, monkeypatch):
-    plant_bug, fault_names, expected_failures = BUGS[name]
-    # A bug that blocks progress would otherwise cost the whole healing limit on every seed.
-    monkeypatch.setattr(fault_search, "MAX_HEALING_ROUND_COUNT", 45)
+    replacement, fault_names, expected_failure = BUGS[name]
     for seed in range(MAX_SEED_COUNT):
         with monkeypatch.context() as patch:
-            plant_bug(patch)
-            failure = fault_search.run_seed(seed, fault_names).failure
-        if failure in expected_failures and fault_search.run_seed(seed, fault_names).failure is None:
+            patch.setattr(*replacement)
+            failures = run_seed(seed, fault_names).failures
+        if expected_failure in failures and not run_seed(seed, fault_names).failures:
             return
-    pytest.fail(f"no seed below {MAX_SEED_COUNT} failed with one of {expected_failures}")
+    pytest.fail(f"no seed below {MAX_SEED_COUNT} failed the check {expected_failure!r}")

@@ -84,7 +84,7 @@ class Device:
         node, self.node, self._crash_countdown = self.node, None, 0
         if node is not None:
             node.stop(is_power_lost=is_power_lost)
-        if self._store is not None:
+        if self._snapshot_policy is not None:
             if node is not None and not is_mid_batch:
                 is_equal = _unpack_value(read_state(self.disk)) == _unpack_value(node.core.state)
                 require(is_equal, "recovery", f"the log of {self.history.name} does not replay to its state")

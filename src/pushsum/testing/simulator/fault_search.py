@@ -7,7 +7,7 @@ import random
 import traceback
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import SnapshotPolicy
@@ -28,6 +28,8 @@ _LINK_BYTES_PER_ROUND = 25e6
 _LARGE_PEER_COUNT, _LARGE_SWARM_PROBABILITY = 38, 0.005
 # Longer than the faults last, so that weight counts as departed only if it is.
 _DEPARTURE_TIMEOUT_ROUNDS = 60
+# What a slow phone needs to send one uncompressed stripe of 5M parameters to a group of 32.
+_MAX_BROADCAST_ROUNDS = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +55,7 @@ def run_seed(
         _add_peers(swarm)
         _inject_faults(swarm, schedule, fault_names)
         schedule.heal_swarm()
+        _limit_model_scale(swarm)
         _check_healed_swarm(swarm, schedule.counts)
     except PromiseViolationError as violation:
         swarm.oracle.report_violation(violation)
@@ -134,6 +137,14 @@ def _inject_faults(swarm: Swarm, schedule: FaultSchedule, fault_names: Collectio
                 check_audit(swarm)
         except PromiseViolationError as violation:
             swarm.oracle.report_violation(PromiseViolationError("audit during faults", str(violation)))
+
+
+def _limit_model_scale(swarm: Swarm) -> None:
+    """With few stripes and only slow owners, one publish could otherwise take most of the convergence limit."""
+    slowdown = min((each.config.slowdown for each in swarm.devices.values() if not each.config.is_dial_only), default=1)
+    broadcast_bytes = 8 * swarm.schema.size / swarm.config.stripe_count * max(1, len(swarm.devices) - 1)
+    max_scale, links = _MAX_BROADCAST_ROUNDS * _LINK_BYTES_PER_ROUND / slowdown / broadcast_bytes, swarm.network.links
+    swarm.network.links = replace(links, model_scale=min(links.model_scale, max_scale))
 
 
 def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:

@@ -106,7 +106,7 @@ class Network:
         self.intercept: Callable[[str, str, Message], Message | None] | None = None
         self._scheduler = scheduler
         self._rng = rng
-        self._links = links
+        self.links = links
         self._offline_names: set[str] = set()
         self._side: frozenset[str] = frozenset()
         self._is_one_way = False
@@ -135,7 +135,7 @@ class Network:
         socket = Socket(host, self.hosts[address.rpartition(":")[0]], process, connection_id)
         host.counters["dials"] += 1
         host.counters["dead_dials"] += socket.remote_host.listener is None
-        self._scheduler.call_later(_HANDSHAKE_ROUND_TRIP_COUNT * self._links.round_trip_s, self._connect, socket)
+        self._scheduler.call_later(_HANDSHAKE_ROUND_TRIP_COUNT * self.links.round_trip_s, self._connect, socket)
         return socket
 
     def send(self, socket: Socket, message: Message) -> None:
@@ -154,14 +154,14 @@ class Network:
         counters["messages"] += 1
         counters["control_bytes"] += control_size
         for kind, payload_size in payloads:
-            size += (scaled_size := round(payload_size * self._links.model_scale))
+            size += (scaled_size := round(payload_size * self.links.model_scale))
             counters[f"{kind}_bytes"] += scaled_size
         self._enqueue(socket, _Packet(message, size, size > control_size))
 
     def close(self, socket: Socket) -> None:
         """Close this end. Small queued messages still arrive; a large one is abandoned with all that follows it."""
         socket.process = None
-        max_bytes = socket.host.bytes_per_s * self._links.progress_interval_s
+        max_bytes = socket.host.bytes_per_s * self.links.progress_interval_s
         if any(packet.remaining_bytes > max_bytes for packet in socket.queue):
             while socket.queue.pop().remaining_bytes <= max_bytes:
                 pass
@@ -178,7 +178,7 @@ class Network:
             if end is not None:
                 end.queue.clear()
                 end.is_sending, end.remote = True, None
-                self._scheduler.call_later(self._rng.uniform(0, 4 * self._links.round_trip_s), self._deliver, end, None)
+                self._scheduler.call_later(self._rng.uniform(0, 4 * self.links.round_trip_s), self._deliver, end, None)
 
     def _is_blocked(self, source: Host, destination: Host) -> bool:
         if source.name in self._offline_names or destination.name in self._offline_names:
@@ -243,12 +243,12 @@ class Network:
         if has_progressed and remote.process is not None:
             remote.process.handle_progress(remote)
         rate = min(source.bytes_per_s / source.upload_count, destination.bytes_per_s / destination.download_count)
-        moved_bytes = min(packet.remaining_bytes, rate * self._links.progress_interval_s)
+        moved_bytes = min(packet.remaining_bytes, rate * self.links.progress_interval_s)
         packet.remaining_bytes -= moved_bytes
         self._scheduler.call_later(moved_bytes / rate, self._transfer, socket, packet, True)
 
     def _transmit(self, socket: Socket, remote: Socket, message: Message | None, duration_s: float) -> None:
-        delay_s = duration_s + self._links.round_trip_s / 2
+        delay_s = duration_s + self.links.round_trip_s / 2
         faults, draw = self.faults, self._rng.random
         if faults is not None and message is not None:
             if draw() < faults.cut:
