@@ -84,6 +84,11 @@ class Status:
     last_refusal: str | None
     # Event totals since this process opened the peer. A counter that is absent is zero.
     counters: dict[str, int] = field(default_factory=dict)
+    # "public" if it can be dialed, "punchable" if hole punching works, and "outbound" otherwise.
+    reachability: str = "outbound"
+    # Its connections that go through a relay, and other peers' connections that it relays.
+    relayed_connection_count: int = 0
+    relay_count: int = 0
     # Equal on all connected peers, however late they joined. It never decreases.
     swarm_round_index: int = 0
     group_id: str | None = None

@@ -42,6 +42,9 @@ class SwarmSettings:
         "auto", "Mix in groups, as auto does too, or in pairs of whole models.", ("auto", "pairs", "groups")
     )
     group_size: int = _declare(48, "Most members of a group. Larger groups send fewer bytes over more connections.")
+    relay_bytes_per_parameter: float = _declare(
+        16.0, "Mean bytes per parameter that a peer may relay each round, for peers that cannot connect directly."
+    )
 
     def __post_init__(self) -> None:
         for setting in fields(self):

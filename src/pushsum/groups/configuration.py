@@ -132,7 +132,7 @@ class GroupConfiguration:
 
     def should_merge_into(self, other: GroupSummary, max_size: int) -> bool:
         own, min_size = self.summary, get_min_size(max_size)
-        if other.coordinator.address is None or other.coordinator.peer_id in self.by_peer_id:
+        if not other.capability or other.coordinator.peer_id in self.by_peer_id:
             return False
         if min(own.size, other.size) < min_size and own.rank < other.rank:
             return True
@@ -198,7 +198,7 @@ def split_members(members: Sequence[Member]) -> tuple[list[Member], list[Member]
     eligible_ids = {member.contact.peer_id for member in list_eligible(members)}
     if len(eligible_ids) < 2 or coordinator.contact.peer_id not in eligible_ids:
         return None
-    others.sort(key=lambda each: (each.contact.peer_id in eligible_ids, each.capability, each.weight), reverse=True)
+    others.sort(key=lambda each: (each.contact.peer_id in eligible_ids, each.capability, bool(each.contact.address), each.weight), reverse=True)
     return [coordinator, *others[1::2]], others[::2]
 
 

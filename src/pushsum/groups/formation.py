@@ -61,10 +61,11 @@ class Formation:
         """Become a group of one."""
         self._coordinate([], [None] * self._writer.state.stripe_count)
 
-    def observe_group(self, summary: GroupSummary) -> None:
+    def observe_group(self, connection: Connection, summary: GroupSummary) -> None:
         """Remember the best group to merge into: the one that gives a size nearest two thirds of the maximum."""
         if not self.configuration.should_merge_into(summary, self._max_size):
             return
+        summary = replace(summary, coordinator=connection.resolve(summary.coordinator))
         if self._merge_candidate is None:
             self._merge_at = self._clock.now + 2 * self._clock.retry_s
         room = 2 * self._max_size / 3 - len(self.configuration.members)
@@ -88,7 +89,7 @@ class Formation:
         if isinstance(self._leader, Coordinator) and self.may_merge:
             self._leader.handle_report(connection, report)
             if report.merge_candidate is not None:
-                self.observe_group(report.merge_candidate)
+                self.observe_group(connection, report.merge_candidate)
             return
         # A fellow member may know sooner than this peer that it is to coordinate, after a split or a failure.
         is_settled = (
@@ -127,7 +128,7 @@ class Formation:
         else:
             # The time left does not start again, so a cycle of redirects ends.
             answered_at = self._answered_at
-            self._follow(redirect.coordinator)
+            self._follow(connection.resolve(redirect.coordinator))
             self._answered_at, self._report_at = answered_at, self._clock.now + self._clock.retry_s / 4
 
     @property
@@ -164,7 +165,7 @@ class Formation:
             each
             for each in self.configuration.members
             if each.contact.peer_id != self._own_id
-            and not (each.contact.address and self._connections.has_failed(each.contact, since))
+            and not self._connections.has_failed(each.contact, since)
         ]
         self._coordinate(others, list(self.configuration.owner_ids))
 

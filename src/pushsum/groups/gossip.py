@@ -128,7 +128,7 @@ class Gossip:
 
     def add_partner(self, index: int, contact: Contact, *, may_replace: bool) -> None:
         owned = self._owned.get(index)
-        if owned is None or contact.address is None or contact.peer_id in self._configuration.by_peer_id:
+        if owned is None or contact.peer_id in self._configuration.by_peer_id:
             return
         if may_replace or len(owned.partners) < tuning.GOSSIP_PARTNER_COUNT:
             owned.partners[contact.peer_id] = contact
@@ -170,6 +170,8 @@ class Gossip:
         if owned is None or owned.exchange is None:
             return
         check_segment_values("distances", message.distances, stripe)
+        if message.referral is not None:
+            self.add_partner(stripe.index, connection.resolve(message.referral), may_replace=False)
         if self._record_distances(owned, message.distances):
             mean = self._compute_mean(stripe)
             owned.exchange.partner_mean = PartnerMean(stripe, message, mean)
@@ -287,6 +289,7 @@ class Gossip:
             tuple(exact.indexes),
             exact.gather(mean),
             data,
+            self._rng.choice(list(owned.partners.values())) if len(offer.census) and owned.partners else None,
             self._census.build_table(self._configuration) if len(offer.census) else _EMPTY,
             self._busy_until,
             self._clock.swarm_time,

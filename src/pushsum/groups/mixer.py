@@ -40,7 +40,7 @@ class Mixer:
         settings: SwarmSettings,
         counters: Counter[str],
         rng: random.Random,
-        address: str | None,
+        is_reachable: bool,
     ) -> None:
         self._writer = writer
         self._state = state = writer.state
@@ -51,7 +51,9 @@ class Mixer:
         self._settings = settings
         self._counters = counters
         self._rng = rng
-        self._contact = Contact(state.ledger.peer_id, state.ledger.head.incarnation, address)
+        # Whoever is told of it substitutes the address that it knows.
+        self._contact = Contact(state.ledger.peer_id, state.ledger.head.incarnation, None)
+        self.is_reachable = is_reachable
         self._max_size = 1 if settings.mixing == "pairs" else settings.group_size
         self.pace = Pace(clock)
         # A peer that is handing over gives up its stripes first, and its weight once its updates are published.
@@ -159,9 +161,7 @@ class Mixer:
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         if shuffle.group is not None:
-            self.formation.observe_group(
-                replace(shuffle.group, coordinator=connection.resolve(shuffle.group.coordinator))
-            )
+            self.formation.observe_group(connection, shuffle.group)
         may_replace = shuffle.is_reconnect or self._rng.random() < tuning.PARTNER_REPLACEMENT_PROBABILITY
         for index, contact in shuffle.owners:
             self.gossip.add_partner(index, connection.resolve(contact), may_replace=may_replace)
@@ -220,8 +220,8 @@ class Mixer:
 
     def _describe_self(self) -> Member:
         capability = Capability.SLOW if self.pace.is_slow else Capability.FAST
-        if self._contact.address is None or self.is_leaving:
-            capability = Capability.LEAVING if self._contact.address else Capability.UNREACHABLE
+        if not self.is_reachable or self.is_leaving:
+            capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE
         return Member(
             self._contact,
             self._state.holding.weight,

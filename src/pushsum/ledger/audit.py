@@ -24,6 +24,7 @@ class ContactReport:
     address: str | None
     silence_s: float
     has_left: bool = False
+    is_connected: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -22,11 +22,12 @@ Channel = tuple[int, int]
 
 @dataclass(frozen=True, slots=True)
 class Contact:
-    """One run of a peer. `address` is None if it accepts no connections."""
+    """One run of a peer. `address` is None if it cannot be dialed; it then stays connected to `rendezvous`."""
 
     peer_id: int
     incarnation: int
     address: str | None
+    rendezvous: str | None = None
 
 
 @dataclass(frozen=True, slots=True)

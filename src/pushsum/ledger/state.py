@@ -51,6 +51,7 @@ class SavedContacts:
     view: tuple[Contact, ...] = ()
     # Addresses that have stopped answering.
     lost: tuple[str, ...] = ()
+    rendezvous: str | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,27 +1,33 @@
 """The weight audit of a running swarm, over the network.
 
-An auditor needs any enrolled credentials. It finds peers through the contacts in their reports, and reads each one
-twice, because the weight that moves while it reads can only be bounded by a second pass.
+An auditor needs any enrolled credentials. It finds peers through the contacts in their reports, and reaches those
+behind NAT through their neighbors. It reads each one twice,
+because the weight that moves while it reads can only be bounded by a second pass.
 """
 
 import asyncio
 import itertools
 import math
+import random
+from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from pushsum.errors import PeerUnavailableError
 from pushsum.identity.credentials import Credentials
-from pushsum.ledger.audit import ContactReport, LedgerReport, compute_audit
+from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, ContactReport, LedgerReport, compute_audit
 from pushsum.network.addresses import parse_address
 from pushsum.network.events import Disconnected, FrameReceived
 from pushsum.network.transport import Transport
-from pushsum.protocol.messages import AUDITOR_SERIALIZER, MAX_SCALAR_MESSAGE_SIZE_BYTES, AuditReply, AuditRequest
+from pushsum.protocol.messages import MESSAGE_SERIALIZER, MAX_SCALAR_MESSAGE_SIZE_BYTES, AuditReply, AuditRequest
 from pushsum.results import AuditReport
 from pushsum.serialization import DecodeError
 
 DEFAULT_REQUEST_TIMEOUT_S = 10.0
 _MAX_CONCURRENT_REQUEST_COUNT = 64
+_MAX_ROUTE_COUNT = 3
 _MAX_PEER_COUNT = 1_000_000
+# An address to dial, and the ids of the peers along which a request goes from there.
+_Route = tuple[str, tuple[int, ...]]
 
 
 def audit_swarm(
@@ -46,10 +52,10 @@ async def _audit_swarm(
 ) -> AuditReport:
     reader = _ReportReader(credentials, timeout_s)
     try:
-        first_pass = await reader.read_reports(seeds, follow_contacts=True)
+        first_pass = await reader.discover_reports(seeds)
         # One peer may answer at several addresses. Clones share a peer id but not an incarnation, so both are kept.
         addresses = {(report.peer_id, report.incarnations): address for address, report in first_pass.items()}
-        second_pass = await reader.read_reports(addresses.values(), follow_contacts=False)
+        second_pass = await reader.read_reports(addresses.values())
     finally:
         await reader.close()
     # A peer that stopped between the passes is left out, since nothing bounds what it moved after the first.
@@ -60,7 +66,7 @@ async def _audit_swarm(
     running_ids = {first_pass[address].peer_id for address in stable}
     stopped = [report for report in stopped_reports if report.peer_id not in running_ids]
     absent = _find_absent_contacts(first_pass, running_ids | {report.peer_id for report in stopped})
-    unreachable = {contact.address or f"{contact.peer_id} (dial-only)" for contact in absent}
+    unreachable = {contact.address or f"{contact.peer_id} (not public)" for contact in absent}
     return compute_audit(
         [first_pass[address] for address in stable] + stopped,
         [second_pass[address] for address in stable] + stopped,
@@ -69,10 +75,10 @@ async def _audit_swarm(
     )
 
 
-def _find_absent_contacts(reports: dict[str, LedgerReport], audited_ids: set[str]) -> list[ContactReport]:
+def _find_absent_contacts(reports: dict[_Route, LedgerReport], audited_ids: set[str]) -> list[ContactReport]:
     """Return the most recent record of each known peer that is not part of the audit and has not left."""
     contacts = [contact for report in reports.values() for contact in report.contacts]
-    contacts += [ContactReport(report.peer_id, address, 0.0) for address, report in reports.items()]
+    contacts += [ContactReport(report.peer_id, None if hops else address, 0.0) for (address, hops), report in reports.items()]
     contacts.sort(key=lambda contact: -contact.silence_s)
     # Only a leaver's heir knows that it has left; everyone else still lists it.
     excluded_ids = audited_ids | {contact.peer_id for contact in contacts if contact.has_left}
@@ -97,43 +103,57 @@ class _ReportReader:
         self._replies: dict[int, asyncio.Queue[FrameReceived | Disconnected]] = {}
         self._slots = asyncio.Semaphore(_MAX_CONCURRENT_REQUEST_COUNT)
 
-    async def read_reports(self, addresses: Iterable[str], *, follow_contacts: bool) -> dict[str, LedgerReport]:
-        reports: dict[str, LedgerReport] = {}
-        visited: set[str] = set()
+    async def discover_reports(self, seeds: Sequence[str]) -> dict[_Route, LedgerReport]:
+        """Read every public peer, and then the others, each through a random neighbor that has been read."""
+        reports: dict[_Route, LedgerReport] = {}
+        tried: set[_Route] = set()
+        routes: list[_Route] = [(seed, ()) for seed in dict.fromkeys(seeds)]
+        while routes and len(tried) < _MAX_PEER_COUNT:
+            tried.update(routes)
+            reports |= await self.read_reports(routes)
+            read_ids = {report.peer_id for report in reports.values()}
+            contacts = [(route, each) for route, report in reports.items() for each in report.contacts if not each.has_left]
+            random.Random().shuffle(contacts)
+            attempt_counts = Counter(hops[-1] for _, hops in tried if hops)
+            indirect = {
+                each.peer_id: route
+                for (address, hops), each in contacts
+                if each.is_connected
+                and each.peer_id not in read_ids
+                and attempt_counts[peer_id := int(each.peer_id, 16)] < _MAX_ROUTE_COUNT
+                and (route := (address, (*hops, peer_id))) not in tried
+            }
+            direct: set[_Route] = {(each.address, ()) for _, each in contacts if each.address}
+            routes = list(direct - tried or indirect.values())
+        return reports
 
-        def visit(new_addresses: Iterable[str | None]) -> None:
-            for address in new_addresses:
-                if address is not None and address not in visited and len(visited) < _MAX_PEER_COUNT:
-                    visited.add(address)
-                    tasks.create_task(read(address))
+    async def read_reports(self, routes: Iterable[_Route]) -> dict[_Route, LedgerReport]:
+        reports: dict[_Route, LedgerReport] = {}
 
-        async def read(address: str) -> None:
+        async def read_report(address: str, hops: tuple[int, ...]) -> None:
             try:
                 async with self._slots:
-                    reports[address] = await self._request_report(address)
+                    reports[address, hops] = await self._request_report(address, hops)
             except PeerUnavailableError as error:
-                self.failures[address] = str(error)
-                return
-            if follow_contacts:
-                visit(contact.address for contact in reports[address].contacts if not contact.has_left)
+                if not hops:
+                    self.failures[address] = str(error)
 
-        async with asyncio.TaskGroup() as tasks:
-            visit(addresses)
+        await asyncio.gather(*itertools.starmap(read_report, routes))
         return reports
 
     async def close(self) -> None:
         await self._transport.close()
 
-    async def _request_report(self, address: str) -> LedgerReport:
+    async def _request_report(self, address: str, hops: tuple[int, ...]) -> LedgerReport:
         connection_id = next(self._connection_ids)
         replies = self._replies[connection_id] = asyncio.Queue()
         self._transport.dial(connection_id, address)
-        self._transport.send_frames([(connection_id, AUDITOR_SERIALIZER.encode(AuditRequest()))])
+        self._transport.send_frames([(connection_id, MESSAGE_SERIALIZER.encode(AuditRequest(hops)))])
         try:
             async with asyncio.timeout(self._timeout_s):
                 while isinstance(event := await replies.get(), FrameReceived):
-                    if isinstance(message := AUDITOR_SERIALIZER.decode(event.frame), AuditReply):
-                        return message.report
+                    if isinstance(message := MESSAGE_SERIALIZER.decode(event.frame), AuditReply):
+                        return LEDGER_REPORT_SERIALIZER.decode(message.report)
         except TimeoutError:
             raise PeerUnavailableError(f"no answer within {self._timeout_s:g} s") from None
         except DecodeError as error:

@@ -15,6 +15,7 @@ from pushsum.arrays import Buffer
 from pushsum.errors import PushsumError, StorageError
 from pushsum.network.events import Connected, Disconnected, FrameReceived, NetworkEvent
 from pushsum.protocol.core import PeerCore
+from pushsum.protocol.effects import Opening
 from pushsum.protocol.messages import MESSAGE_SERIALIZER
 from pushsum.serialization import DecodeError
 from pushsum.storage.store import Store
@@ -49,7 +50,7 @@ class BatchOutput:
 
     # Emulated compute time of a slow device.
     stall_s: float = 0.0
-    dials: list[tuple[int, str]] = field(default_factory=list)
+    openings: list[Opening] = field(default_factory=list)
     frames: list[tuple[int, list[Buffer]]] = field(default_factory=list)
     closes: list[int] = field(default_factory=list)
 
@@ -89,7 +90,7 @@ class BatchProcessor:
             self._poll_call(call, now)
         effects = self.core.take_effects()
         self._store.save(effects, self.core.state)
-        output.dials = effects.dials
+        output.openings = effects.openings
         # A message that goes to a whole group is encoded once.
         messages = {id(message): message for _, message in effects.sends}
         frames = {key: MESSAGE_SERIALIZER.encode(message) for key, message in messages.items()}
@@ -115,7 +116,7 @@ class BatchProcessor:
             else:
                 self.core.handle_message(connection_id, message, now)
         elif isinstance(event, Connected):
-            self.core.handle_connected(connection_id, event.remote_host, now)
+            self.core.handle_connected(connection_id, event.remote_host, now, event.remote_port, event.local_address)
         elif isinstance(event, Disconnected):
             if event.refused_host is not None:
                 # The core records refusals only for connections that it knows.

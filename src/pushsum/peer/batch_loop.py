@@ -16,6 +16,7 @@ from pushsum.network.transport import Transport
 from pushsum.peer.batch import BatchOutput, BatchProcessor, Call, Pending
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
+from pushsum.protocol.effects import Dial, Punch, Relay, Tunnel
 from pushsum.protocol.core import FINAL_PHASES, PeerCore
 
 T = TypeVar("T")
@@ -117,8 +118,16 @@ class BatchLoop:
             self._schedule_wakeup(call.deadline)
 
     def _perform_output(self, output: BatchOutput) -> None:
-        for connection_id, address in output.dials:
-            self._transport.dial(connection_id, address)
+        for opening in output.openings:
+            match opening:
+                case Dial(connection_id, address, from_punch_port):
+                    self._transport.dial(connection_id, address, from_punch_port=from_punch_port)
+                case Punch(connection_id, token, addresses, is_client):
+                    self._transport.punch(connection_id, token, addresses, is_client)
+                case Tunnel(connection_id, token, via_connection_id, is_client):
+                    self._transport.open_tunnel(connection_id, token, via_connection_id, is_client)
+                case Relay(relay_id, token, first_connection_id, second_connection_id):
+                    self._transport.relay(relay_id, token, first_connection_id, second_connection_id)
         self._transport.send_frames(output.frames)
         for connection_id in output.closes:
             self._transport.close_connection(connection_id)

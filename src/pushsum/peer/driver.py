@@ -19,6 +19,7 @@ from pushsum.identity.credentials import Identity, load_credentials
 from pushsum.identity.revocation_gossip import RevocationGossip
 from pushsum.identity.revocations import REVOCATION_FILE_NAME
 from pushsum.ledger.audit import LedgerReport
+from pushsum.network.addresses import get_alternate_address
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
 from pushsum.peer import startup
@@ -39,6 +40,8 @@ T = TypeVar("T")
 # Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
 MAX_INLINE_PARAMETER_COUNT = 100_000
 _PROGRESS_PERIOD_ROUNDS = 0.1
+# Handshakes and control messages do not shrink with the model.
+_MIN_RELAY_PARAMETER_COUNT = 500_000
 _FIRST_CONTACT_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
@@ -209,6 +212,7 @@ class PeerDriver:
             now=now,
             wall_time=time.time(),
             constants=config.constants,
+            alternate_address=get_alternate_address(listener) if listener and config.advertise is None else None,
         )
         processor = BatchProcessor(core, store, self.settings.round_period_s, shaping.slowdown, now)
         wakeup = asyncio.Event()
@@ -218,6 +222,7 @@ class PeerDriver:
             on_event=wakeup.set,
             progress_period_s=_PROGRESS_PERIOD_ROUNDS * self.settings.round_period_s,
             shaping=shaping,
+            relay_bytes_per_s=self.settings.relay_bytes_per_parameter * max(self.schema.size, _MIN_RELAY_PARAMETER_COUNT) / self.settings.round_period_s,
             revocations=self.revocations,
         )
         self._transport.set_blocked_peers(config.blocked_peers)

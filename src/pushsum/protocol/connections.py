@@ -14,11 +14,12 @@ from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Contact
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
-from pushsum.protocol.effects import Effects
-from pushsum.protocol.messages import Hello, Message, Ping, Progress
+from pushsum.protocol.effects import Dial, Effects, Punch, Relay, Tunnel
+from pushsum.protocol.messages import Addresses, Hello, Introduction, Message, Ping, Progress
 
 _ROUND_TRIP_DECAY = 0.9
 _MAX_OUTCOME_COUNT = 1024
+_MAX_NAMED_COUNT = 256
 
 
 @dataclass(eq=False, slots=True)
@@ -30,7 +31,21 @@ class Connection:
     heard_at: float
     # Silence counts from here. It leaves out the time that nothing was awaited, or that this peer itself stood still.
     silent_since: float
+    # Whether this end sends the first Hello.
+    is_outbound: bool = False
+    is_probe: bool = False
+    is_relayed: bool = False
+    is_from_punch_port: bool = False
     remote_host: str | None = None
+    # This end's socket, if it is the punch port.
+    local_address: str | None = None
+    # Where the other end's punch port has been observed, by this peer or by the one that introduced it.
+    punch_addresses: tuple[str, ...] = ()
+    addresses: Addresses = field(default_factory=Addresses)
+    load: int = 0
+    dial_back_at: float = -math.inf
+    # The peers that the other end has named last, to which it is probably connected. A dict for its order.
+    named_ids: dict[int, None] = field(default_factory=dict)
     # Set by the other end's Hello.
     remote: Contact | None = None
     lineage: Lineage | None = None
@@ -50,7 +65,13 @@ class Connection:
 
     def resolve(self, contact: Contact) -> Contact:
         """Return `contact` as named by the other end, which does not know its own address if that is a wildcard."""
-        return self.contact if contact.incarnation == self.contact.incarnation else contact
+        if contact.incarnation == self.contact.incarnation:
+            return self.contact
+        if contact.address is None:
+            self.named_ids[contact.peer_id] = self.named_ids.pop(contact.peer_id, None)
+            if len(self.named_ids) > _MAX_NAMED_COUNT:
+                del self.named_ids[next(iter(self.named_ids))]
+        return contact
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,7 +88,8 @@ class Connections:
         clock: Clock,
         effects: Effects,
         counters: Counter[str],
-        build_hello: Callable[[], Hello],
+        build_hello: Callable[[Connection], Hello],
+        start_traversal: Callable[[Contact], None],
         on_closed: Callable[[Connection, str | None], None],
     ) -> None:
         """`on_closed` gets each closed connection, and the address that has failed, if one has."""
@@ -75,11 +97,17 @@ class Connections:
         self._effects = effects
         self._counters = counters
         self._build_hello = build_hello
+        self._start_traversal = start_traversal
         self._on_closed = on_closed
+        self.dials_from_punch_port = True
+        # For each tunnel or relay, the connections that carry it. The core does not see that traffic on them.
+        self._carrier_ids: dict[int, tuple[int, ...]] = {}
+        self._relay_ids: set[int] = set()
         self._by_id: dict[int, Connection] = {}
         self._by_peer_id: dict[int, Connection] = {}
         self._dials: dict[str | None, Connection] = {}
-        self._outcomes: dict[str | None, DialOutcome] = {}
+        # By address or, for a peer that has none, by peer id.
+        self._outcomes: dict[str | int | None, DialOutcome] = {}
         # The connections that may be awaiting something, in a dict for its order.
         self._waiting: dict[Connection, None] = {}
         self._next_id = 1
@@ -101,6 +129,16 @@ class Connections:
     def is_dialing(self) -> bool:
         return bool(self._dials)
 
+    @property
+    def relay_count(self) -> int:
+        return len(self._relay_ids)
+
+    def is_dialing_address(self, address: str) -> bool:
+        return address in self._dials
+
+    def is_opening(self, connection: Connection) -> bool:
+        return connection.remote is None and connection.connection_id in self._by_id
+
     def get(self, connection_id: int) -> Connection | None:
         return self._by_id.get(connection_id)
 
@@ -111,34 +149,57 @@ class Connections:
         return self._outcomes.get(address)
 
     def has_failed(self, contact: Contact, since: float) -> bool:
-        """Return whether `contact` is not connected, and either cannot be dialed or has failed to answer since then."""
+        """Return whether `contact` is not connected, and has failed to answer since then."""
         if contact.peer_id in self._by_peer_id:
             return False
-        outcome = self._outcomes.get(contact.address)
-        has_failed = outcome is not None and outcome.ended_at >= since and outcome.peer_id != contact.peer_id
-        return has_failed or contact.address is None
+        outcome = self._outcomes.get(contact.address or contact.peer_id)
+        return outcome is not None and outcome.ended_at >= since and outcome.peer_id != contact.peer_id
 
     def connect(self, contact: Contact) -> Connection | None:
-        """Return the connection to that peer. If there is none yet, dial it and return None."""
+        """Return the connection to that peer. If there is none yet, start to connect and return None."""
         connection = self._by_peer_id.get(contact.peer_id)
         if connection is None and contact.address is not None:
             self.dial(contact.address, contact.peer_id)
+        elif connection is None and self._may_retry(contact.peer_id, contact.peer_id):
+            self._start_traversal(contact)
         return connection
 
     def dial(self, address: str, expected_peer_id: int | None = None) -> None:
         """Dial `address`, unless that is under way or has just been tried."""
-        clock, outcome = self._clock, self._outcomes.get(address)
-        if address in self._dials:
-            return
-        if outcome is not None:
-            was_answered = outcome.peer_id is not None and expected_peer_id in (None, outcome.peer_id)
-            if not clock.is_due(outcome.ended_at + clock.retry_s * (1 if was_answered else 4)):
-                return
-        connection = self._dials[address] = self._add(self._next_id, address)
-        self._next_id += 1
-        self._effects.dials.append((connection.connection_id, address))
-        self._counters["dials"] += 1
-        self.send(connection, self._build_hello())
+        if address not in self._dials and self._may_retry(address, expected_peer_id):
+            self._dials[address] = self._add(self._take_id(), address)
+            self._start_dial(self._dials[address], address, self.dials_from_punch_port)
+
+    def probe(self, address: str, *, from_punch_port: bool) -> None:
+        connection = self._add(self._take_id(), None)
+        connection.is_probe = True
+        self._start_dial(connection, address, from_punch_port)
+
+    def open_introduced(self, via: Connection, introduction: Introduction) -> Connection:
+        """Punch, or open a tunnel through `via`."""
+        connection, token, is_client = self._add(self._take_id(), None), introduction.token, introduction.is_initiator
+        connection.is_outbound, connection.is_relayed = is_client, introduction.is_relayed
+        connection.punch_addresses = introduction.punch_addresses
+        if introduction.is_relayed:
+            self._carrier_ids[connection.connection_id] = (via.connection_id,)
+            self._effects.openings.append(Tunnel(connection.connection_id, token, via.connection_id, is_client))
+        else:
+            addresses = (*introduction.punch_addresses, *filter(None, [introduction.lan_address]))
+            self._effects.openings.append(Punch(connection.connection_id, token, addresses, is_client))
+        if is_client:
+            self.send(connection, self._build_hello(connection))
+        return connection
+
+    def start_relay(self, token: int, first: Connection, second: Connection) -> None:
+        relay = Relay(self._take_id(), token, first.connection_id, second.connection_id)
+        self._relay_ids.add(relay.connection_id)
+        self._carrier_ids[relay.connection_id] = first.connection_id, second.connection_id
+        self._effects.openings.append(relay)
+
+    def end_relay(self, relay_id: int) -> None:
+        if relay_id in self._relay_ids:
+            self._relay_ids.remove(relay_id)
+            del self._carrier_ids[relay_id]
 
     def accept(self, connection_id: int) -> Connection:
         return self._add(connection_id, None)
@@ -155,10 +216,10 @@ class Connections:
         is_crossed = (
             other is not None
             and other.contact.incarnation == contact.incarnation
-            and (other.dialed_address is None) != (connection.dialed_address is None)
+            and other.is_outbound != connection.is_outbound
             and other.opened_at > connection.opened_at - self.timeout_s
         )
-        if is_crossed and (connection.dialed_address is None) == (own_peer_id < contact.peer_id):
+        if is_crossed and connection.is_outbound != (own_peer_id < contact.peer_id):
             self.close(connection)
             return False
         self._by_peer_id[contact.peer_id] = connection
@@ -170,8 +231,9 @@ class Connections:
         connection.used_at = self._clock.now
         self._effects.sends.append((connection.connection_id, message))
 
-    def broadcast(self, message: Message) -> None:
-        for connection in self:
+    def broadcast(self, message: Message, *, includes_dials: bool = False) -> None:
+        dials = [each for each in self._waiting if each.remote is None and each.is_outbound and not each.is_probe]
+        for connection in (*self, *(dials if includes_dials else ())):
             self.send(connection, message)
 
     def ask(self, connection: Connection, message: Message, key: Hashable) -> None:
@@ -237,16 +299,22 @@ class Connections:
         """Forget a connection that the driver has already closed."""
         del self._by_id[connection.connection_id]
         self._waiting.pop(connection, None)
+        for carrier_id in self._carrier_ids.pop(connection.connection_id, ()):
+            if failure is not None and (carrier := self._by_id.get(carrier_id)) is not None:
+                self.ping(carrier)
         address = connection.dialed_address if connection.remote is None else connection.remote.address
         if connection.remote is None:
             self._dials.pop(address, None)
             self._counters["dials_failed"] += address is not None and failure is not None
         elif self._by_peer_id.get(connection.remote.peer_id) is connection:
             del self._by_peer_id[connection.remote.peer_id]
-        if failure is not None and address is not None:
-            self._record_outcome(address, DialOutcome(self._clock.now, None, failure))
+        if failure is not None and (key := address or (connection.remote.peer_id if connection.remote else None)):
+            self.record_failure(key, failure)
         self._on_closed(connection, None if failure is None else address)
         connection.requests.clear()
+
+    def record_failure(self, address_or_peer_id: str | int, reason: str) -> None:
+        self._record_outcome(address_or_peer_id, DialOutcome(self._clock.now, None, reason))
 
     def excuse_stall(self, duration_s: float) -> None:
         """Hold nobody's silence against it for a time in which this peer did not run."""
@@ -271,9 +339,30 @@ class Connections:
     def start_round(self) -> None:
         clock = self._clock
         cutoff = clock.now - max(tuning.MIN_IDLE_TIMEOUT_S, tuning.IDLE_TIMEOUT_ROUNDS * clock.period_s)
+        carrier_ids = {carrier_id for ids in self._carrier_ids.values() for carrier_id in ids}
         for connection in self:
-            if connection.used_at < cutoff and not self._is_waiting(connection):
+            if connection.used_at >= cutoff or self._is_waiting(connection):
+                continue
+            if connection.connection_id in carrier_ids:
+                self.ping(connection)
+            else:
                 self.close(connection)
+
+    def _may_retry(self, key: str | int, expected_peer_id: int | None) -> bool:
+        if (outcome := self._outcomes.get(key)) is None:
+            return True
+        was_answered = outcome.peer_id is not None and expected_peer_id in (None, outcome.peer_id)
+        return self._clock.is_due(outcome.ended_at + self._clock.retry_s * (1 if was_answered else 4))
+
+    def _take_id(self) -> int:
+        self._next_id += 1
+        return self._next_id - 1
+
+    def _start_dial(self, connection: Connection, address: str, from_punch_port: bool) -> None:
+        connection.is_outbound, connection.is_from_punch_port = True, from_punch_port
+        self._effects.openings.append(Dial(connection.connection_id, address, from_punch_port))
+        self._counters["dials"] += 1
+        self.send(connection, self._build_hello(connection))
 
     def _is_waiting(self, connection: Connection) -> bool:
         return bool(connection.requests) or connection.ping_sent_at is not None or connection.remote is None
@@ -288,7 +377,7 @@ class Connections:
     def _observe_round_trip(self, duration_s: float) -> None:
         self._slowest_round_trip_s = max(self._slowest_round_trip_s * _ROUND_TRIP_DECAY, duration_s)
 
-    def _record_outcome(self, address: str, outcome: DialOutcome) -> None:
+    def _record_outcome(self, address: str | int, outcome: DialOutcome) -> None:
         self._outcomes.pop(address, None)
         self._outcomes[address] = outcome
         if len(self._outcomes) > _MAX_OUTCOME_COUNT:

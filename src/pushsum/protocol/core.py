@@ -18,6 +18,8 @@ from pushsum.ledger.weights import to_float, to_units
 from pushsum.protocol import tuning, updates
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.effects import Archive, Effects
+from pushsum.protocol.hosts import join_address
+from pushsum.protocol.audit_routing import route_audit_message
 from pushsum.protocol.messages import AuditReply, AuditRequest, Message
 from pushsum.protocol.router import Router
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
@@ -39,6 +41,7 @@ class PeerCore:
         rng: random.Random,
         now: float,
         wall_time: float,
+        alternate_address: str | None = None,
         constants: Mapping[str, str] | None = None,
     ) -> None:
         """Start a new incarnation on `state`, which must be durable. `address` is None for a dial-only peer."""
@@ -49,7 +52,7 @@ class PeerCore:
         self._archive = archive
         self._address = address
         self._clock = Clock(state.clock, settings, now, wall_time)
-        self._router = Router(state, settings, archive, address, seeds, constants, rng, self._clock, wall_time)
+        self._router = Router(state, settings, archive, address, alternate_address, seeds, constants, rng, self._clock, wall_time)
         self._started_round = self._clock.swarm_round
         self.advance(now)
 
@@ -80,21 +83,23 @@ class PeerCore:
     def take_effects(self) -> Effects:
         return self._router.effects.take()
 
-    def handle_connected(self, connection_id: int, remote_host: str, now: float) -> None:
+    def handle_connected(self, connection_id: int, remote_host: str, now: float, remote_port: int = 0, local_address: str | None = None) -> None:
         """Report a finished handshake. The driver numbers inbound connections -1, -2, and so on."""
         connections = self._set_time(now).connections
         connection = connections.accept(connection_id) if connection_id < 0 else connections.get(connection_id)
         if connection is not None:
             connection.remote_host = remote_host
+            connection.local_address = local_address if connection.is_from_punch_port else None
+            if connection_id < 0:
+                connection.punch_addresses = (join_address(remote_host, remote_port),)
 
     def handle_message(self, connection_id: int, message: Message, now: float) -> None:
         router = self._set_time(now)
         connection = router.connections.get(connection_id)
         if connection is None or router.handover.phase in FINAL_PHASES:
             return
-        if isinstance(message, AuditRequest):
-            router.connections.record_message(connection)
-            router.connections.send(connection, AuditReply(self.get_ledger_report(now)))
+        if isinstance(message, AuditRequest | AuditReply):
+            route_audit_message(router.connections, connection, message, lambda: self.get_ledger_report(now))
         else:
             router.handle_message(connection, message)
 
@@ -110,6 +115,7 @@ class PeerCore:
         """Report a closed connection, with the reason if TLS or framing refused it, or a failed dial and its cause."""
         router = self._set_time(now)
         connection = router.connections.get(connection_id)
+        router.connections.end_relay(connection_id)
         if refusal is not None:
             router.handshake.record_refusal(connection, refusal)
         if connection is not None:
@@ -204,7 +210,7 @@ class PeerCore:
         self._set_time(now)
         contacts = tuple(
             audit.ContactReport(
-                audit.format_peer_id(key), each.address, self._clock.local_time - each.seen_at, each.has_left
+                audit.format_peer_id(key), each.address, self._clock.local_time - each.seen_at, each.has_left, self._router.connections.find(key) is not None
             )
             for key, each in self.state.ledger.observations.items()
         )
@@ -246,6 +252,9 @@ class PeerCore:
             connection_count=len(router.connections),
             last_refusal=router.handshake.last_refusal,
             counters=counters,
+            reachability="public" if router.reachability.is_public else "punchable" if router.is_reachable else "outbound",
+            relayed_connection_count=sum(each.is_relayed for each in router.connections),
+            relay_count=router.connections.relay_count,
             swarm_round_index=clock.swarm_round,
             group_id=audit.format_peer_id(group.group_id) if group else None,
             group_size=len(group.members) if group else 0,

@@ -143,6 +143,11 @@ class ForkDetector:
         self._writer.write(records.PeerObserved(observation))
         return None
 
+    def observe_address(self, contact: Contact) -> None:
+        known = self._ledger.observations.get(contact.peer_id)
+        if known is not None and known.address != contact.address:
+            self._writer.write(records.PeerObserved(replace(known, address=contact.address)))
+
     def observe_sequence(self, connection: Connection, sequence: int) -> None:
         """Note how far the other end has come. Call it before the record whose sync should include this."""
         contact = connection.contact

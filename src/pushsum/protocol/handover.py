@@ -136,11 +136,10 @@ class Handover:
             return "an owner of its group has not answered"
         if not (uploader.is_idle or mixer.is_waiting_for_weight):
             return "an owner of its group has not taken its pending mass"
-        staying.sort(key=lambda each: (each.capability, self._rng.random()))
-        self._successors = [
-            each.contact for each in staying if each.contact.address or self._connections.find(each.contact.peer_id)
-        ]
-        return None if self._successors else "no reachable peer has taken the ledger records"
+        self._rng.shuffle(staying)
+        staying.sort(key=lambda each: (self._connections.find(each.contact.peer_id) is not None, each.capability))
+        self._successors = [each.contact for each in staying]
+        return None
 
     def _withdraw(self, mixer: Mixer) -> None:
         self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"

@@ -13,12 +13,12 @@ from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import PeerState
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection
-from pushsum.protocol.messages import Hello, ModelDescription
+from pushsum.protocol.hosts import is_wildcard, join_address, split_address
+from pushsum.protocol.messages import Addresses, Hello, ModelDescription
 from pushsum.tensors.schema import format_names
 
 # A refusal that is among this many recent ones is not logged again.
 _LOGGED_REFUSAL_COUNT = 64
-_WILDCARD_HOSTS = ("0.0.0.0", "[::]")
 _logger = logging.getLogger(__name__)
 
 
@@ -28,13 +28,11 @@ class Handshake:
         state: PeerState,
         clock: Clock,
         counters: Counter[str],
-        address: str | None,
         constants: Mapping[str, str] | None,
     ) -> None:
         self._state = state
         self._clock = clock
         self._counters = counters
-        self._address = address
         self._constants = dict(constants or {})
         self._constants_fingerprint = None
         if constants is not None:
@@ -44,7 +42,7 @@ class Handshake:
         # How the model of the last peer that this one dialed and refused differs.
         self.model_mismatch: str | None = None
 
-    def build_hello(self) -> Hello:
+    def build_hello(self, connection: Connection, addresses: Addresses, load: int) -> Hello:
         state = self._state
         return Hello(
             state.swarm_id,
@@ -52,7 +50,10 @@ class Handshake:
             self._constants_fingerprint,
             build_lineage(state.ledger.chain),
             state.ledger.joined_weight,
-            self._address,
+            addresses,
+            connection.punch_addresses[0] if connection.connection_id < 0 and connection.punch_addresses else None,
+            connection.is_probe,
+            load,
             len(state.ledger.chain) > 1 and not state.ledger.head.is_confirmed,
             self._clock.swarm_time,
         )
@@ -88,11 +89,10 @@ class Handshake:
         self.last_refusal = refusal
 
 
-def identify_sender(connection: Connection, hello: Hello) -> Contact:
-    """Return the sender, at the address that was dialed or else the one that it advertises."""
-    address, remote_host = connection.dialed_address or hello.address, connection.remote_host
-    if address is not None and remote_host is not None:
-        host, _, port = address.rpartition(":")
-        if host in _WILDCARD_HOSTS and connection.dialed_address is None:
-            address = f"[{remote_host}]:{port}" if ":" in remote_host else f"{remote_host}:{port}"
-    return Contact(hello.lineage.peer_id, hello.lineage.head.incarnation, address)
+def identify_sender(connection: Connection, peer_id: int, incarnation: int) -> Contact:
+    """Return the other end, at the address that was dialed or else the one that it advertises."""
+    address, host = connection.dialed_address or connection.addresses.public, connection.remote_host
+    if address is not None and connection.dialed_address is None and is_wildcard(address):
+        host = split_address(connection.punch_addresses[0])[0] if connection.punch_addresses else host
+        address = join_address(host, split_address(address)[1]) if host else None
+    return Contact(peer_id, incarnation, address, None if address else connection.addresses.rendezvous)

@@ -4,7 +4,9 @@ Both are bounded, so the cost per peer does not grow with the swarm. Lost addres
 partition meet again. Failure only steers the choice of partners; it never moves weight.
 """
 
+import logging
 import random
+from dataclasses import replace
 from collections.abc import Callable, Container, Sequence
 
 from pushsum.ledger.shares import Contact
@@ -16,6 +18,7 @@ from pushsum.protocol.messages import Shuffle
 from pushsum.protocol.writer import StateWriter
 
 _SHUFFLE = "shuffle"
+_logger = logging.getLogger(__name__)
 
 
 class Membership:
@@ -37,11 +40,13 @@ class Membership:
         self.seeds = list(dict.fromkeys(seeds))
         # Seeds whose peer has left. They do not keep this peer from being alone, but a new peer may start there.
         self._vacated_seeds: set[str] = set()
+        self._logged_seeds: set[str] = set()
         saved = writer.state.contacts
         # Peer id -> (contact, age in shuffles).
         self._view = {contact.peer_id: (contact, 0) for contact in saved.view}
         # In the order of their next retry.
         self._lost = list(saved.lost)
+        self.rendezvous = saved.rendezvous
         self._seed_index = rng.randrange(len(self.seeds) or 1)
         # Addresses to shuffle with once they answer.
         self._dialed: set[str | None] = set()
@@ -86,7 +91,9 @@ class Membership:
             contact, _ = max(self._view.values(), key=lambda entry: entry[1])
             self._view[contact.peer_id] = (contact, 0)
             if self._connections.find(contact.peer_id) is None:
-                self._dial_at = clock.now + tuning.MIN_SHUFFLE_DIAL_PERIOD_S
+                # Public peers may be few, and every other peer dials only them.
+                rounds = tuning.IDLE_TIMEOUT_ROUNDS * self._connections.dials_from_punch_port
+                self._dial_at = clock.now + max(tuning.MIN_SHUFFLE_DIAL_PERIOD_S, rounds * clock.period_s)
             self._shuffle_with(contact.address, contact.peer_id)
         elif connections := list(self._connections):
             self._send_shuffle(self._rng.choice(connections))
@@ -123,6 +130,10 @@ class Membership:
 
     def remove_failed(self, address: str) -> None:
         self._dialed.discard(address)
+        outcome = self._connections.get_outcome(address)
+        if address in self.seeds and address not in self._logged_seeds and outcome and not self._connections:
+            self._logged_seeds.add(address)
+            _logger.warning("Cannot reach seed %s: %s", address, outcome.failure)
         if self._remove_address(address) and address not in self._lost:
             if len(self._lost) >= tuning.VIEW_SIZE:
                 del self._lost[self._rng.randrange(len(self._lost))]
@@ -135,6 +146,10 @@ class Membership:
             seed for seed in self.seeds if seed == contact.address or self._get_answerer(seed) == contact.peer_id
         )
         self._save()
+
+    def save_rendezvous(self, address: str | None) -> None:
+        self.rendezvous = address
+        self._writer.write(replace(self._writer.state.contacts, rendezvous=address))
 
     def remove_own_address(self, address: str) -> None:
         self._remove_address(address)
@@ -206,6 +221,6 @@ class Membership:
     def _save(self) -> None:
         """Save a view that is filling at once. In a full one, most saved contacts stay useful for long."""
         saved = self._writer.state.contacts
-        current = SavedContacts(tuple(self.list_contacts()), tuple(sorted(self._lost)))
+        current = SavedContacts(tuple(self.list_contacts()), tuple(sorted(self._lost)), self.rendezvous)
         if current != saved and (len(saved.view) < tuning.SHUFFLE_SIZE or self._rng.random() < 1 / 4):
             self._writer.write(current)

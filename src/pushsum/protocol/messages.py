@@ -15,8 +15,20 @@ from pushsum.tensors.schema import TensorSchema
 
 # Room for the largest message that does not grow with the model, which is a ledger report.
 MAX_SCALAR_MESSAGE_SIZE_BYTES = 16 * 2**20
-# Bounds the number of objects in a message. Only an auditor reads larger headers.
+# Bounds the number of objects in a message.
 MAX_HEADER_SIZE_BYTES = 2**20
+
+
+@dataclass(frozen=True, slots=True)
+class Addresses:
+    """How to reach the sender. It is sent again whenever it changes."""
+
+    # Set once a connection has reached the sender's listener, with its IPv6 address if it has one.
+    public: str | None = None
+    alternate: str | None = None
+    # Otherwise: a public peer that is connected to it, and its punch port on its own network.
+    rendezvous: str | None = None
+    local: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,7 +39,12 @@ class Hello:
     constants_fingerprint: str | None
     lineage: Lineage
     joined_weight: int
-    address: str | None
+    addresses: Addresses
+    # Where the connection came from, as its acceptor sees it.
+    observed_address: str | None
+    # A probe only shows that a connection is possible, and is closed after its Hello.
+    is_probe: bool
+    load: int
     # The sender has restarted, and wants a ForkCheckReply even if there is no conflict.
     is_unconfirmed: bool
     swarm_time: float
@@ -232,6 +249,8 @@ class GossipMean:
     exact_segments: tuple[int, ...]
     exact_values: Float64Array
     lattice_data: Buffer
+    # One of the sender's other partners. Groups with no public member are found only in this way.
+    referral: Contact | None
     census: Float64Array
     busy_until: float
     swarm_time: float
@@ -262,12 +281,54 @@ class EstimateReply:
 
 @dataclass(frozen=True, slots=True)
 class AuditRequest:
-    pass
+    # The ids of the peers to pass it along, of which the last answers.
+    route: tuple[int, ...] = ()
+    # For each peer that has passed it on, the id of the connection that it came from.
+    return_path: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
 class AuditReply:
-    report: LedgerReport
+    """A serialized LedgerReport, or nothing if the route is broken."""
+
+    report: Buffer
+    return_path: tuple[int, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class DialBackRequest:
+    port: int
+
+
+@dataclass(frozen=True, slots=True)
+class RouteRequest:
+    peer_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class RouteReply:
+    peer_id: int
+    can_introduce: bool
+    can_relay: bool
+    load: int
+
+
+@dataclass(frozen=True, slots=True)
+class IntroductionRequest:
+    peer_id: int
+    token: int
+    is_relayed: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Introduction:
+    contact: Contact
+    token: int
+    is_relayed: bool
+    is_initiator: bool
+    # Where the other end's punch port has been observed, and where it is on a network that the two share.
+    punch_addresses: tuple[str, ...]
+    lan_address: str | None
 
 
 # A message's index is its tag on the wire, so new ones go at the end.
@@ -298,9 +359,14 @@ Message = (
     | EstimateReply
     | AuditRequest
     | AuditReply
+    | Addresses
+    | DialBackRequest
+    | RouteRequest
+    | RouteReply
+    | IntroductionRequest
+    | Introduction
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES)
-AUDITOR_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_SCALAR_MESSAGE_SIZE_BYTES)
 
 
 def get_max_message_size(schema: TensorSchema) -> int:

@@ -28,6 +28,8 @@ from pushsum.protocol.handover import Handover
 from pushsum.protocol.handshake import Handshake, identify_sender
 from pushsum.protocol.join_replication import JoinReplication
 from pushsum.protocol.membership import Membership
+from pushsum.protocol.reachability import Reachability
+from pushsum.protocol.traversal import Traversal
 from pushsum.protocol.transfers import Transfers
 from pushsum.protocol.validation import check_message, check_share
 from pushsum.protocol.writer import StateWriter
@@ -46,6 +48,7 @@ class Router:
         settings: SwarmSettings,
         archive: Archive,
         address: str | None,
+        alternate_address: str | None,
         seeds: Sequence[str],
         constants: Mapping[str, str] | None,
         rng: random.Random,
@@ -54,7 +57,6 @@ class Router:
     ) -> None:
         self._state = state
         self._settings = settings
-        self._address = address
         self._rng = rng
         self.clock = clock
         self.effects = Effects()
@@ -62,12 +64,14 @@ class Router:
         self.writer = writer = StateWriter(state, archive, self.effects, rng)
         self._start_incarnation(int(wall_time))
         self._expire_at = clock.now
-        self.handshake = Handshake(state, clock, self.counters, address, constants)
+        self.handshake = Handshake(state, clock, self.counters, constants)
         self.connections = connections = Connections(
-            clock, self.effects, self.counters, self.handshake.build_hello, self._handle_closed
+            clock, self.effects, self.counters, self._build_hello, lambda contact: self.traversal.connect(contact), self._handle_closed
         )
         other_seeds = [seed for seed in seeds if seed != address]
         self.membership = membership = Membership(writer, clock, connections, rng, other_seeds, self._complete_shuffle)
+        self.reachability = Reachability(clock, connections, membership, address, alternate_address)
+        self.traversal: Traversal = Traversal(clock, connections, self.counters, rng)
         self.forks = forks = ForkDetector(writer, clock, connections, membership, rng, self.renew_incarnation)
         self.joins = JoinReplication(writer, connections, membership)
         self.transfers = transfers = Transfers(
@@ -92,6 +96,12 @@ class Router:
             messages.LocateReply: transfers.handle_locate_reply,
             messages.EstimateRequest: self._handle_estimate_request,
             messages.EstimateReply: self.adoption.handle_reply,
+            messages.Addresses: self._handle_addresses,
+            messages.DialBackRequest: self.reachability.handle_dial_back_request,
+            messages.RouteRequest: self.traversal.handle_route_request,
+            messages.RouteReply: self.traversal.handle_route_reply,
+            messages.IntroductionRequest: self.traversal.handle_introduction_request,
+            messages.Introduction: self._handle_introduction,
         }
         forks.announce_restart()
         if state.is_joining or len(state.ledger.chain) > 1:
@@ -103,6 +113,11 @@ class Router:
             self.mixer.publish_if_alone()
         return self.mixer is not None and self.mixer.is_current
 
+    @property
+    def is_reachable(self) -> bool:
+        """Whether most peers can get a direct connection to this one."""
+        return self.reachability.is_public or (self.traversal.has_punched and not self.reachability.is_symmetric)
+
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
         self.connections.record_message(connection)
         try:
@@ -113,7 +128,7 @@ class Router:
                 self._handle_hello(connection, message)
             elif isinstance(message, messages.ModelDescription):
                 self.handshake.refuse_model(connection, message)
-            else:
+            elif not isinstance(message, messages.Addresses):
                 raise ProtocolError(f"expected a Hello, got {type(message).__name__}")
         except ProtocolError as error:
             self.handshake.record_refusal(connection, str(error))
@@ -122,12 +137,18 @@ class Router:
     def advance(self) -> None:
         self.clock.deadline = math.inf
         self.connections.advance()
+        self.reachability.advance()
+        self.traversal.advance()
         self.membership.advance()
         self.adoption.advance()
         if self.mixer is None and not self._state.is_joining:
             self._activate_if_possible()
         self.joins.advance()
         if self.mixer is not None:
+            self.mixer.is_reachable = self.is_reachable
+            self.traversal.avoids_relaying = self.mixer.is_leaving or self.mixer.pace.is_slow
+            if not (self.mixer.is_reachable or self.reachability.is_symmetric):
+                self.traversal.test_punching(self._state.recent_partners[: len(self._state.counted) - 1])
             self.mixer.advance()
             self.transfers.advance()
             self.mixer.publisher.send_reports()
@@ -184,7 +205,7 @@ class Router:
             self._settings,
             self.counters,
             self._rng,
-            self._address,
+            self.is_reachable,
         )
         if has_adopted:
             mixer.replica.record_mix(range(self._state.stripe_count), self.adoption.adopted_mixed_at)
@@ -211,11 +232,29 @@ class Router:
             handler(connection, message)
             self.mixer.apply_configuration()
 
+    def _build_hello(self, connection: Connection) -> messages.Hello:
+        return self.handshake.build_hello(connection, self.reachability.addresses, self.traversal.load)
+
+    def _handle_addresses(self, connection: Connection, addresses: messages.Addresses) -> None:
+        connection.addresses = addresses
+        connection.remote = identify_sender(connection, connection.contact.peer_id, connection.contact.incarnation)
+        self.forks.observe_address(connection.contact)
+        self.membership.add_partner(connection)
+
+    def _handle_introduction(self, via: Connection, introduction: messages.Introduction) -> None:
+        self.traversal.handle_introduction(via, introduction, self._state.ledger.peer_id, self.reachability.is_public)
+
     def _handle_hello(self, connection: Connection, hello: messages.Hello) -> None:
-        ledger, contact = self._state.ledger, identify_sender(connection, hello)
+        if hello.is_probe:
+            self.reachability.handle_probe(connection, hello)
+            self.connections.close(connection)
+            return
+        connection.addresses, connection.load = hello.addresses, hello.load
+        ledger = self._state.ledger
+        contact = identify_sender(connection, hello.lineage.peer_id, hello.lineage.head.incarnation)
         # The answering Hello goes out first, so that a refused dialer learns the reason too.
-        if connection.dialed_address is None:
-            self.connections.send(connection, self.handshake.build_hello())
+        if not connection.is_outbound:
+            self.connections.send(connection, self._build_hello(connection))
         if not self.handshake.has_same_model(hello):
             self.connections.send(connection, self.handshake.describe_model())
         elif contact.peer_id == ledger.peer_id:
@@ -227,6 +266,7 @@ class Router:
             self.connections.close(connection, "it runs on an old copy of a data directory")
         elif self.connections.register(connection, contact, ledger.peer_id):
             self.clock.observe(hello.swarm_time)
+            self.reachability.handle_hello(connection, hello)
             self.membership.add_partner(connection)
             self.transfers.resume_with(connection)
 
@@ -289,6 +329,6 @@ class Router:
         self.adoption.handle_request(connection, is_suitable=is_suitable, is_current=is_current)
 
     def _handle_closed(self, connection: Connection, failed_address: str | None) -> None:
-        self.counters["exchanges_broken"] += sum(isinstance(key, tuple) for key in connection.requests)
+        self.counters["exchanges_broken"] += sum(key in self._state.outboxes for key in connection.requests)
         if failed_address is not None:
             self.membership.remove_failed(failed_address)

@@ -227,7 +227,7 @@ class Transfers:
         since = self._get_attempts(channel).failing_since
         if since is None or self._is_in_flight(channel):
             return False
-        has_failed = outbox.receiver.address is not None and self._connections.has_failed(outbox.receiver, since)
+        has_failed = self._connections.has_failed(outbox.receiver, since)
         return has_failed or self._clock.is_due(since + self._connections.timeout_s)
 
     def _redirect(self, channel: Channel, receiver: Contact) -> None:

@@ -39,6 +39,18 @@ LOST_RETRY_PROBABILITY = 1 / 16
 MIN_JOIN_COPY_COUNT = 3
 MAX_JOIN_COPY_COUNT = 8
 
+# NAT traversal
+
+# Reachability is checked again this often, and whenever the peer is seen at another host.
+DIAL_BACK_ROUNDS = 256
+# Below the shortest lifetime of a mobile carrier's TCP mappings.
+KEEPALIVE_S = 25.0
+# A relayed pair counts as this many connections when peers compare their loads.
+RELAY_LOAD = 8
+MAX_RELAY_COUNT = 512
+# Punches and tunnels that a peer starts at one time. With the timeout, it limits the rate of punches.
+MAX_TRAVERSAL_COUNT = 32
+
 # Groups
 
 # A small group compares the groups of this many random peers before it merges.

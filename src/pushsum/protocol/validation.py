@@ -50,6 +50,13 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             _check_range("exchange_id", message.exchange_id, 0, 2**63)
         case messages.GossipMean():
             _check_range("weight", message.weight, 0, _MAX_WEIGHT)
+        case messages.DialBackRequest():
+            _check_range("port", message.port, 1, 65535)
+        case messages.IntroductionRequest():
+            _check_range("token", message.token, 0, 2**63 - 1)
+        case messages.Introduction():
+            _check_range("token", message.token, 0, 2**63 - 1)
+            _check_range("the number of punch_addresses", len(message.punch_addresses), 0, 2)
         case messages.Hello():
             _check_range("joined_weight", message.joined_weight, 0, MAX_UNITS)
 

@@ -1,0 +1,245 @@
+"""Connecting to a peer that cannot be dialed: by punching, or else through a relay.
+
+    initiator -- RouteRequest ---------> some neighbors: who is connected to that peer, and how loaded?
+    initiator -- IntroductionRequest --> one of them -- Introduction --> both ends, which punch or open a tunnel
+
+An introduction names only addresses at which a peer has been observed, never ones that it claims, so no peer can aim
+a punch at a third party. The one exception is a LAN address, which goes only to a peer behind the same router.
+"""
+
+import enum
+import random
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from pushsum.ledger.shares import Contact
+from pushsum.protocol import tuning
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connection, Connections
+from pushsum.protocol.hosts import is_ipv6, is_on_lan, split_address
+from pushsum.protocol.messages import Introduction, IntroductionRequest, RouteReply, RouteRequest
+
+_MAX_UNPUNCHABLE_COUNT = 1024
+
+
+class _Stage(enum.Enum):
+    FINDING_INTRODUCER = enum.auto()
+    PUNCHING = enum.auto()
+    FINDING_RELAY = enum.auto()
+    TUNNELING = enum.auto()
+
+
+@dataclass(slots=True)
+class _Attempt:
+    contact: Contact
+    stage: _Stage
+    deadline: float
+    is_initiator: bool
+    may_relay: bool = True
+    token: int = 0
+    connection: Connection | None = None
+    # By neighbor id; None until it answers.
+    replies: dict[int, RouteReply | None] = field(default_factory=dict)
+    rendezvous_dialed_at: float | None = None
+
+
+class Traversal:
+    def __init__(self, clock: Clock, connections: Connections, counters: Counter[str], rng: random.Random) -> None:
+        self._clock = clock
+        self._connections = connections
+        self._counters = counters
+        self._rng = rng
+        self._attempts: dict[int, _Attempt] = {}
+        # The peers with which a punch has failed, in a dict for its order.
+        self._unpunchable_ids: dict[int, None] = {}
+        self.has_punched = False
+        self._test_count = 0
+        self._test_at = clock.now
+        # Set for a peer that is slow or about to stop, so that it relays only if nobody else can.
+        self.avoids_relaying = False
+
+    @property
+    def load(self) -> int:
+        relay_count = self._connections.relay_count + tuning.MAX_RELAY_COUNT * self.avoids_relaying
+        return len(self._connections) + tuning.RELAY_LOAD * relay_count
+
+    def connect(self, contact: Contact, *, may_relay: bool = True) -> None:
+        if (attempt := self._attempts.get(contact.peer_id)) is not None:
+            attempt.may_relay |= may_relay
+        elif len(self._attempts) < tuning.MAX_TRAVERSAL_COUNT:
+            attempt = self._attempts[contact.peer_id] = _Attempt(contact, _Stage.PUNCHING, 0.0, True, may_relay)
+            has_failed = may_relay and contact.peer_id in self._unpunchable_ids
+            self._start_search(attempt, _Stage.FINDING_RELAY if has_failed else _Stage.FINDING_INTRODUCER)
+
+    def test_punching(self, contacts: Sequence[Contact]) -> None:
+        """Try one of `contacts` now and then. A peer owns no stripe until one punch has succeeded."""
+        clock = self._clock
+        if self._attempts or not clock.is_due(self._test_at):
+            return
+        untried = [each for each in contacts if each.address is None and each.peer_id not in self._unpunchable_ids]
+        if untried := [each for each in untried if self._connections.find(each.peer_id) is None]:
+            self._test_count += 1
+            self._test_at = clock.now + clock.retry_s * 1.5 ** min(self._test_count, 24)
+            self.connect(self._rng.choice(untried), may_relay=False)
+
+    def advance(self) -> None:
+        for peer_id, attempt in list(self._attempts.items()):
+            connection = self._connections.find(peer_id)
+            is_opening = attempt.connection is not None and self._connections.is_opening(attempt.connection)
+            # An introduction from a peer that seems connected means that the old connection is dead.
+            if connection is not None and not is_opening:
+                del self._attempts[peer_id]
+                if connection is attempt.connection:
+                    self.has_punched |= not connection.is_relayed
+                    self._counters["connections_relayed" if connection.is_relayed else "connections_punched"] += 1
+            elif attempt.stage in (_Stage.FINDING_INTRODUCER, _Stage.FINDING_RELAY):
+                self._advance_search(attempt)
+            elif (attempt.connection is not None and not is_opening) or self._has_timed_out(attempt):
+                self._end_stage(attempt)
+
+    def handle_route_request(self, connection: Connection, request: RouteRequest) -> None:
+        target = self._connections.find(request.peer_id)
+        can_relay = target is not None and self._can_relay(connection, target)
+        self._connections.send(connection, RouteReply(request.peer_id, target is not None, can_relay, self.load))
+
+    def handle_route_reply(self, connection: Connection, reply: RouteReply) -> None:
+        self._connections.fulfil(connection, ("route", reply.peer_id))
+        connection.load = reply.load
+        if (attempt := self._attempts.get(reply.peer_id)) is not None:
+            attempt.replies[connection.contact.peer_id] = reply
+
+    def handle_introduction_request(self, connection: Connection, request: IntroductionRequest) -> None:
+        target = self._connections.find(request.peer_id)
+        if target is None or target is connection or (request.is_relayed and not self._can_relay(connection, target)):
+            return
+        if request.is_relayed:
+            self._connections.start_relay(request.token, connection, target)
+        # If the target has vanished, the next RouteReply must say so.
+        self._connections.confirm_alive(target)
+        for receiver, other in ((connection, target), (target, connection)):
+            hosts, local = {split_address(each)[0] for each in receiver.punch_addresses}, other.addresses.local
+            shares_router = any(split_address(each)[0] in hosts for each in other.punch_addresses if not is_ipv6(each))
+            lan_address = local if local is not None and shares_router and is_on_lan(local) else None
+            self._connections.send(
+                receiver,
+                Introduction(other.contact, request.token, request.is_relayed, other is target, other.punch_addresses, lan_address),
+            )
+
+    def handle_introduction(self, via: Connection, introduction: Introduction, own_peer_id: int, is_public: bool) -> None:
+        contact, connections = introduction.contact, self._connections
+        attempt = self._attempts.get(contact.peer_id)
+        if introduction.is_initiator and (attempt is None or attempt.token != introduction.token or attempt.connection):
+            return
+        if not introduction.is_relayed and (is_public or contact.address is not None):
+            if contact.address is not None:
+                connections.dial(contact.address)
+            return
+        if attempt is None or not introduction.is_initiator:
+            if not self._yield_to(contact, attempt, own_peer_id):
+                return
+            attempt = self._attempts[contact.peer_id] = _Attempt(contact, _Stage.PUNCHING, 0.0, is_initiator=False)
+        self._set_stage(attempt, _Stage.TUNNELING if introduction.is_relayed else _Stage.PUNCHING)
+        attempt.connection = connections.open_introduced(via, introduction)
+
+    def _yield_to(self, contact: Contact, attempt: _Attempt | None, own_peer_id: int) -> bool:
+        """Make room for an attempt that the other end has started. Of two simultaneous ones, the lower id's goes on."""
+        if attempt is None:
+            return len(self._attempts) < 2 * tuning.MAX_TRAVERSAL_COUNT
+        if attempt.is_initiator and attempt.token and own_peer_id < contact.peer_id:
+            return False
+        if attempt.connection is not None:
+            self._connections.close(attempt.connection)
+        return True
+
+    def _can_relay(self, first: Connection, second: Connection) -> bool:
+        return not (first.is_relayed or second.is_relayed) and self._connections.relay_count < tuning.MAX_RELAY_COUNT
+
+    def _has_timed_out(self, attempt: _Attempt) -> bool:
+        # Once its TLS handshake is done, a connection has its own timeout.
+        has_connected = attempt.connection is not None and attempt.connection.remote_host is not None
+        return not has_connected and self._clock.is_due(attempt.deadline)
+
+    def _set_stage(self, attempt: _Attempt, stage: _Stage) -> None:
+        attempt.stage = stage
+        attempt.deadline = self._clock.now + self._connections.timeout_s / (1 if stage is _Stage.TUNNELING else 3)
+        self._clock.schedule(attempt.deadline)
+
+    def _start_search(self, attempt: _Attempt, stage: _Stage) -> None:
+        self._set_stage(attempt, stage)
+        attempt.token, attempt.connection = 0, None
+        neighbors = [each for each in self._connections if not each.is_relayed]
+        self._rng.shuffle(neighbors)
+        count = tuning.SAMPLE_COUNT * (3 if stage is _Stage.FINDING_RELAY else 1)
+        introducers = [each for each in self._connections if attempt.contact.peer_id in each.named_ids][-count:]
+        public = [each for each in neighbors if each.contact.address is not None]
+        is_enough = introducers and stage is _Stage.FINDING_INTRODUCER
+        for connection in introducers + ([] if is_enough else neighbors[:count] + public[: tuning.SAMPLE_COUNT]):
+            self._ask_for_route(attempt, connection)
+        self._clock.schedule(self._clock.now)
+
+    def _ask_for_route(self, attempt: _Attempt, connection: Connection) -> None:
+        if connection.contact.peer_id not in attempt.replies:
+            attempt.replies[connection.contact.peer_id] = None
+            self._connections.ask(connection, RouteRequest(attempt.contact.peer_id), ("route", attempt.contact.peer_id))
+
+    def _advance_search(self, attempt: _Attempt) -> None:
+        is_relayed = attempt.stage is _Stage.FINDING_RELAY
+        usable = [
+            connection
+            for peer_id, reply in attempt.replies.items()
+            if reply and (reply.can_relay if is_relayed else reply.can_introduce) and (connection := self._connections.find(peer_id))
+        ]
+        # Public peers are few, so a relay that is one of them is compared with the other end's rendezvous.
+        needs_more = not usable or (is_relayed and all(each.contact.address for each in usable))
+        is_late = self._clock.is_due(attempt.deadline)
+        is_waiting = None in attempt.replies.values() and not is_late
+        if needs_more and not is_waiting and self._ask_rendezvous(attempt):
+            return
+        if is_waiting and (is_relayed or not usable):
+            return
+        if not usable:
+            self._fail(attempt, "no neighbor is connected to it")
+            return
+        attempt.token = self._rng.getrandbits(62) + 1
+        self._set_stage(attempt, _Stage.TUNNELING if is_relayed else _Stage.PUNCHING)
+        via = min(usable, key=lambda each: each.load)
+        via.load += tuning.RELAY_LOAD * is_relayed
+        self._connections.send(via, IntroductionRequest(attempt.contact.peer_id, attempt.token, is_relayed))
+
+    def _ask_rendezvous(self, attempt: _Attempt) -> bool:
+        """Return whether an answer from the other end's rendezvous is still to come."""
+        address = attempt.contact.rendezvous
+        connection = next((each for each in self._connections if address and each.contact.address == address), None)
+        if address is None or (connection is not None and connection.contact.peer_id in attempt.replies):
+            return False
+        if connection is not None:
+            self._ask_for_route(attempt, connection)
+            self._set_stage(attempt, attempt.stage)
+            return True
+        if attempt.rendezvous_dialed_at is None:
+            attempt.rendezvous_dialed_at = self._clock.now
+            self._connections.dial(address)
+        return self._connections.is_dialing_address(address)
+
+    def _end_stage(self, attempt: _Attempt) -> None:
+        if attempt.connection is not None:
+            self._connections.close(attempt.connection)
+        if attempt.stage is _Stage.PUNCHING and attempt.connection is not None:
+            self._counters["punches_failed"] += 1
+            self._unpunchable_ids[attempt.contact.peer_id] = None
+            if len(self._unpunchable_ids) > _MAX_UNPUNCHABLE_COUNT:
+                del self._unpunchable_ids[next(iter(self._unpunchable_ids))]
+        if not (attempt.is_initiator and attempt.may_relay):
+            del self._attempts[attempt.contact.peer_id]
+        elif attempt.stage is _Stage.PUNCHING:
+            self._start_search(attempt, _Stage.FINDING_RELAY)
+        else:
+            self._fail(attempt, "it answers neither a punch nor through a relay")
+
+    def _fail(self, attempt: _Attempt, reason: str) -> None:
+        # The punch may have failed only because the peer is gone.
+        self._unpunchable_ids.pop(attempt.contact.peer_id, None)
+        del self._attempts[attempt.contact.peer_id]
+        self._connections.record_failure(attempt.contact.peer_id, reason)
+        self._clock.schedule(self._clock.now)
