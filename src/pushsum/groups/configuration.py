@@ -198,7 +198,15 @@ def split_members(members: Sequence[Member]) -> tuple[list[Member], list[Member]
     eligible_ids = {member.contact.peer_id for member in list_eligible(members)}
     if len(eligible_ids) < 2 or coordinator.contact.peer_id not in eligible_ids:
         return None
-    others.sort(key=lambda each: (each.contact.peer_id in eligible_ids, each.capability, bool(each.contact.address), each.weight), reverse=True)
+    others.sort(
+        key=lambda each: (
+            each.contact.peer_id in eligible_ids,
+            each.capability,
+            bool(each.contact.address),
+            each.weight,
+        ),
+        reverse=True,
+    )
     return [coordinator, *others[1::2]], others[::2]
 
 

@@ -164,8 +164,7 @@ class Formation:
         others = [
             each
             for each in self.configuration.members
-            if each.contact.peer_id != self._own_id
-            and not self._connections.has_failed(each.contact, since)
+            if each.contact.peer_id != self._own_id and not self._connections.has_failed(each.contact, since)
         ]
         self._coordinate(others, list(self.configuration.owner_ids))
 

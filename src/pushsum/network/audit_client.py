@@ -18,7 +18,7 @@ from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, ContactReport, Ledger
 from pushsum.network.addresses import parse_address
 from pushsum.network.events import Disconnected, FrameReceived
 from pushsum.network.transport import Transport
-from pushsum.protocol.messages import MESSAGE_SERIALIZER, MAX_SCALAR_MESSAGE_SIZE_BYTES, AuditReply, AuditRequest
+from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, MESSAGE_SERIALIZER, AuditReply, AuditRequest
 from pushsum.results import AuditReport
 from pushsum.serialization import DecodeError
 
@@ -78,7 +78,9 @@ async def _audit_swarm(
 def _find_absent_contacts(reports: dict[_Route, LedgerReport], audited_ids: set[str]) -> list[ContactReport]:
     """Return the most recent record of each known peer that is not part of the audit and has not left."""
     contacts = [contact for report in reports.values() for contact in report.contacts]
-    contacts += [ContactReport(report.peer_id, None if hops else address, 0.0) for (address, hops), report in reports.items()]
+    contacts += [
+        ContactReport(report.peer_id, None if hops else address, 0.0) for (address, hops), report in reports.items()
+    ]
     contacts.sort(key=lambda contact: -contact.silence_s)
     # Only a leaver's heir knows that it has left; everyone else still lists it.
     excluded_ids = audited_ids | {contact.peer_id for contact in contacts if contact.has_left}
@@ -112,7 +114,9 @@ class _ReportReader:
             tried.update(routes)
             reports |= await self.read_reports(routes)
             read_ids = {report.peer_id for report in reports.values()}
-            contacts = [(route, each) for route, report in reports.items() for each in report.contacts if not each.has_left]
+            contacts = [
+                (route, each) for route, report in reports.items() for each in report.contacts if not each.has_left
+            ]
             random.Random().shuffle(contacts)
             attempt_counts = Counter(hops[-1] for _, hops in tried if hops)
             indirect = {

@@ -16,8 +16,8 @@ from pushsum.network.transport import Transport
 from pushsum.peer.batch import BatchOutput, BatchProcessor, Call, Pending
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
-from pushsum.protocol.effects import Dial, Punch, Relay, Tunnel
 from pushsum.protocol.core import FINAL_PHASES, PeerCore
+from pushsum.protocol.effects import Dial, Punch, Relay, Tunnel
 
 T = TypeVar("T")
 _CLOSED_REASON = "the peer is closed"

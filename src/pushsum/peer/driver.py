@@ -222,7 +222,9 @@ class PeerDriver:
             on_event=wakeup.set,
             progress_period_s=_PROGRESS_PERIOD_ROUNDS * self.settings.round_period_s,
             shaping=shaping,
-            relay_bytes_per_s=self.settings.relay_bytes_per_parameter * max(self.schema.size, _MIN_RELAY_PARAMETER_COUNT) / self.settings.round_period_s,
+            relay_bytes_per_s=self.settings.relay_bytes_per_parameter
+            * max(self.schema.size, _MIN_RELAY_PARAMETER_COUNT)
+            / self.settings.round_period_s,
             revocations=self.revocations,
         )
         self._transport.set_blocked_peers(config.blocked_peers)

@@ -10,7 +10,10 @@ MAX_ROUTE_LENGTH = 16
 
 
 def route_audit_message(
-    connections: Connections, source: Connection, message: AuditRequest | AuditReply, build_report: Callable[[], LedgerReport]
+    connections: Connections,
+    source: Connection,
+    message: AuditRequest | AuditReply,
+    build_report: Callable[[], LedgerReport],
 ) -> None:
     connections.record_message(source)
     path = message.return_path

@@ -16,10 +16,10 @@ from pushsum.ledger import audit
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState
 from pushsum.ledger.weights import to_float, to_units
 from pushsum.protocol import tuning, updates
+from pushsum.protocol.audit_routing import route_audit_message
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.effects import Archive, Effects
 from pushsum.protocol.hosts import join_address
-from pushsum.protocol.audit_routing import route_audit_message
 from pushsum.protocol.messages import AuditReply, AuditRequest, Message
 from pushsum.protocol.router import Router
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
@@ -52,7 +52,9 @@ class PeerCore:
         self._archive = archive
         self._address = address
         self._clock = Clock(state.clock, settings, now, wall_time)
-        self._router = Router(state, settings, archive, address, alternate_address, seeds, constants, rng, self._clock, wall_time)
+        self._router = Router(
+            state, settings, archive, address, alternate_address, seeds, constants, rng, self._clock, wall_time
+        )
         self._started_round = self._clock.swarm_round
         self.advance(now)
 
@@ -83,7 +85,9 @@ class PeerCore:
     def take_effects(self) -> Effects:
         return self._router.effects.take()
 
-    def handle_connected(self, connection_id: int, remote_host: str, now: float, remote_port: int = 0, local_address: str | None = None) -> None:
+    def handle_connected(
+        self, connection_id: int, remote_host: str, now: float, remote_port: int = 0, local_address: str | None = None
+    ) -> None:
         """Report a finished handshake. The driver numbers inbound connections -1, -2, and so on."""
         connections = self._set_time(now).connections
         connection = connections.accept(connection_id) if connection_id < 0 else connections.get(connection_id)
@@ -210,7 +214,11 @@ class PeerCore:
         self._set_time(now)
         contacts = tuple(
             audit.ContactReport(
-                audit.format_peer_id(key), each.address, self._clock.local_time - each.seen_at, each.has_left, self._router.connections.find(key) is not None
+                audit.format_peer_id(key),
+                each.address,
+                self._clock.local_time - each.seen_at,
+                each.has_left,
+                self._router.connections.find(key) is not None,
             )
             for key, each in self.state.ledger.observations.items()
         )
@@ -252,7 +260,11 @@ class PeerCore:
             connection_count=len(router.connections),
             last_refusal=router.handshake.last_refusal,
             counters=counters,
-            reachability="public" if router.reachability.is_public else "punchable" if router.is_reachable else "outbound",
+            reachability="public"
+            if router.reachability.is_public
+            else "punchable"
+            if router.is_reachable
+            else "outbound",
             relayed_connection_count=sum(each.is_relayed for each in router.connections),
             relay_count=router.connections.relay_count,
             swarm_round_index=clock.swarm_round,

@@ -16,6 +16,7 @@ from dataclasses import replace
 from pushsum.ledger import records
 from pushsum.ledger.ledger import Incarnation, PeerObservation, build_lineage, list_debts
 from pushsum.ledger.lineage import Lineage, choose_lineage, find_fork
+from pushsum.ledger.shares import Contact
 from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock

@@ -6,8 +6,8 @@ partition meet again. Failure only steers the choice of partners; it never moves
 
 import logging
 import random
-from dataclasses import replace
 from collections.abc import Callable, Container, Sequence
+from dataclasses import replace
 
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import SavedContacts

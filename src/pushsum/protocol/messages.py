@@ -7,7 +7,6 @@ from dataclasses import dataclass
 
 from pushsum.arrays import Array, Buffer, Float32Array, Float64Array
 from pushsum.groups.configuration import GroupConfiguration, GroupSummary, Member
-from pushsum.ledger.audit import LedgerReport
 from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Channel, Contact, Share
 from pushsum.serialization import Serializer

@@ -57,7 +57,11 @@ class Reachability:
         elif connection.dialed_address is not None and hello.observed_address is not None:
             self._observe_own_address(connection, hello.observed_address)
             current = self._rendezvous
-            if current is not None and hello.addresses.public and 1.5 * connection.load + tuning.RELAY_LOAD < current.load:
+            if (
+                current is not None
+                and hello.addresses.public
+                and 1.5 * connection.load + tuning.RELAY_LOAD < current.load
+            ):
                 self._set_rendezvous(connection)
 
     def handle_probe(self, connection: Connection, hello: Hello) -> None:
@@ -105,11 +109,15 @@ class Reachability:
         clock, connections, connection = self._clock, self._connections, self._rendezvous
         if connection is not None and connections.find(connection.contact.peer_id) is connection:
             if clock.is_due(self._keepalive_at):
-                self._keepalive_at = clock.now + min(max(2 * clock.period_s, tuning.MIN_IDLE_TIMEOUT_S / 3), tuning.KEEPALIVE_S)
+                self._keepalive_at = clock.now + min(
+                    max(2 * clock.period_s, tuning.MIN_IDLE_TIMEOUT_S / 3), tuning.KEEPALIVE_S
+                )
                 clock.schedule(self._keepalive_at)
                 connections.ask(connection, RouteRequest(0), _KEEPALIVE)
         elif dialed := self._list_dialed():
-            self._set_rendezvous(min(dialed, key=lambda each: (each.dialed_address != self._membership.rendezvous, each.load)))
+            self._set_rendezvous(
+                min(dialed, key=lambda each: (each.dialed_address != self._membership.rendezvous, each.load))
+            )
         elif clock.is_due(self._rendezvous_dial_at):
             self._rendezvous, self._rendezvous_dial_at = None, clock.now + connections.timeout_s
             clock.schedule(self._rendezvous_dial_at)

@@ -29,8 +29,8 @@ from pushsum.protocol.handshake import Handshake, identify_sender
 from pushsum.protocol.join_replication import JoinReplication
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.reachability import Reachability
-from pushsum.protocol.traversal import Traversal
 from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.traversal import Traversal
 from pushsum.protocol.validation import check_message, check_share
 from pushsum.protocol.writer import StateWriter
 from pushsum.settings import SwarmSettings
@@ -66,7 +66,12 @@ class Router:
         self._expire_at = clock.now
         self.handshake = Handshake(state, clock, self.counters, constants)
         self.connections = connections = Connections(
-            clock, self.effects, self.counters, self._build_hello, lambda contact: self.traversal.connect(contact), self._handle_closed
+            clock,
+            self.effects,
+            self.counters,
+            self._build_hello,
+            lambda contact: self.traversal.connect(contact),
+            self._handle_closed,
         )
         other_seeds = [seed for seed in seeds if seed != address]
         self.membership = membership = Membership(writer, clock, connections, rng, other_seeds, self._complete_shuffle)

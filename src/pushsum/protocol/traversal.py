@@ -123,10 +123,19 @@ class Traversal:
             lan_address = local if local is not None and shares_router and is_on_lan(local) else None
             self._connections.send(
                 receiver,
-                Introduction(other.contact, request.token, request.is_relayed, other is target, other.punch_addresses, lan_address),
+                Introduction(
+                    other.contact,
+                    request.token,
+                    request.is_relayed,
+                    other is target,
+                    other.punch_addresses,
+                    lan_address,
+                ),
             )
 
-    def handle_introduction(self, via: Connection, introduction: Introduction, own_peer_id: int, is_public: bool) -> None:
+    def handle_introduction(
+        self, via: Connection, introduction: Introduction, own_peer_id: int, is_public: bool
+    ) -> None:
         contact, connections = introduction.contact, self._connections
         attempt = self._attempts.get(contact.peer_id)
         if introduction.is_initiator and (attempt is None or attempt.token != introduction.token or attempt.connection):
@@ -188,7 +197,9 @@ class Traversal:
         usable = [
             connection
             for peer_id, reply in attempt.replies.items()
-            if reply and (reply.can_relay if is_relayed else reply.can_introduce) and (connection := self._connections.find(peer_id))
+            if reply
+            and (reply.can_relay if is_relayed else reply.can_introduce)
+            and (connection := self._connections.find(peer_id))
         ]
         # Public peers are few, so a relay that is one of them is compared with the other end's rendezvous.
         needs_more = not usable or (is_relayed and all(each.contact.address for each in usable))
