@@ -99,7 +99,7 @@ class Transaction:
         estimate = self.peers[peer.configuration.owner].estimate
         self._add_mass(index, to_pending=peer.weight * (peer.estimate - estimate))
         is_rebased = (peer.is_rebased or estimate != peer.estimate) and self.peers[index].pending != 0
-        self._update_peer(index, estimate=estimate, is_synced=True, is_rebased=is_rebased)
+        self._update_peer(index, estimate=estimate, is_synced=True, is_rebased=is_rebased, is_recounted=False)
 
     def send_mean(self, index, initiator, exchange_id):
         """Gossip._send_mean"""
@@ -157,9 +157,9 @@ class Transaction:
             self._add_mass(index, to_pending=share.mass)
         elif share.kind == "sum":
             self._credit_sum(share)
-        elif share.kind != "upload":
+        elif share.kind in ("gossip", "refused gossip"):
             self._credit_gossip(share)
-        elif self._may_sum_upload(index, sender, is_direct):
+        elif share.kind == "upload" and self._may_sum_upload(index, sender, is_direct):
             self._add_mass(index, to_sum=share.mass)
         else:
             self._commit_share(index, (sender[0], self.peers[sender[0]].incarnation), "return", share.mass)
@@ -195,6 +195,10 @@ class Transaction:
             removed = old.members
         if Variant.NO_RETURNED_PART not in self._variants:
             self._return_parts(index, removed)
+        if Variant.REFUSE_STALE_UPLOAD in self._variants:
+            for member in new.members:
+                if member.index != index and not old.has_member(*member[:2]):
+                    self._invalidate_uploads(member.index, index)
         is_owner = new.owner == index
         kept_indexes = {each.index for each in new.members if old.has_member(*each[:2])}
         ends_exchange = not is_owner or (Variant.REFUSE_LATE_GOSSIP in self._variants and new != old)
@@ -216,6 +220,13 @@ class Transaction:
     def destroy_disk(self, index):
         """The holding and the shares from and to it stay in the state, as the record of what has departed."""
         self._update_peer(index, is_destroyed=True, announced=None, exchange=None)
+
+    def _invalidate_uploads(self, sender, receiver):
+        if self.peers[sender].configuration.owner == receiver:
+            self._update_peer(sender, is_recounted=True)
+        for share_index, share in enumerate(self.shares):
+            if (share.kind, share.channel.sender, share.channel.receiver) == ("upload", sender, receiver):
+                self.shares[share_index] = share._replace(kind="stale upload")
 
     def _may_sum_upload(self, index, sender, is_direct):
         configuration = self.peers[index].configuration
@@ -269,7 +280,8 @@ class Transaction:
         return peer.estimate + divide_exactly(peer.sum, peer.configuration.weight)
 
     def _commit_to_owner(self, index, mass):
-        self._commit_share(index, self.peers[index].configuration[:2], "upload", mass)
+        peer = self.peers[index]
+        self._commit_share(index, peer.configuration[:2], "stale upload" if peer.is_recounted else "upload", mass)
 
     def _commit_share(self, index, receiver, kind, mass, **fields):
         """`receiver` is (index, incarnation)."""

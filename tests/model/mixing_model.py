@@ -68,7 +68,7 @@ class MixingModel:
             owner = state.peers[owner_index]
             if peer.announced is not None:
                 yield f"{name} adopts the configuration", None, Transaction.adopt_configuration, index
-            may_sync = not peer.is_synced or peer.estimate != owner.estimate
+            may_sync = not peer.is_synced or peer.is_recounted or peer.estimate != owner.estimate
             if Variant.RESYNC_AFTER_WEIGHT in self.variants:
                 may_sync &= (index, peer.incarnation, peer.weight) in owner.configuration.members
             if may_sync and is_counted(state, index) and not has_open_share(state, owner_index, index):

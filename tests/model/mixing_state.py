@@ -24,6 +24,8 @@ class Variant(enum.Enum):
     RETURN_ALL_PARTS = enum.auto()
     # A peer that does not own the stripe refuses an upload.
     ONLY_OWNER_SUMS = enum.auto()
+    # An upload names the last report that its sender got. An owner refuses it if it has uncounted the sender since.
+    REFUSE_STALE_UPLOAD = enum.auto()
     # A forwarded sum lists its members. The receiver returns the part of each that it does not count in full.
     SUM_LISTS_MEMBERS = enum.auto()
     # Weight leaves a peer only when it has no pending mass and has installed the publish of all that it uploaded.
@@ -127,6 +129,8 @@ class Peer(NamedTuple):
     exchange: Exchange | None = None
     is_synced: bool = True
     is_rebased: bool = False
+    # Whether its owner has counted it anew since its last sync.
+    is_recounted: bool = False
     is_releasing: bool = False
     is_destroyed: bool = False
 
@@ -144,7 +148,7 @@ class Channel(NamedTuple):
 
 class Share(NamedTuple):
     channel: Channel
-    # "upload", "sum", "return", "gossip", "refused gossip", "publish" or "weight".
+    # "upload", "stale upload", "sum", "return", "gossip", "refused gossip", "publish" or "weight".
     kind: str
     mass: int
     weight: int = 0

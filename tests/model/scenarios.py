@@ -2,7 +2,7 @@
 
 from tests.model.mixing_state import Budget, Scenario, Variant
 
-SUM_RULES = (Variant.SUM_LISTS_MEMBERS, Variant.ONLY_OWNER_SUMS)
+SUM_RULES = (Variant.SUM_LISTS_MEMBERS, Variant.ONLY_OWNER_SUMS, Variant.REFUSE_STALE_UPLOAD)
 WEIGHT_RULES = (Variant.PUBLISH_BEFORE_WEIGHT, Variant.UNCOUNT_BEFORE_WEIGHT, Variant.RESYNC_AFTER_WEIGHT)
 GOSSIP_RULES = (Variant.GOSSIP_LISTS_MEMBERS, Variant.ACKNOWLEDGE_BEFORE_GOSSIP)
 LOCAL_RULES = SUM_RULES + WEIGHT_RULES + GOSSIP_RULES
@@ -68,6 +68,7 @@ TARGETED_SCENARIOS = {
     "late_returned_part": Scenario(
         (16, 1, 2), ("BAC",), Budget(uploads=2, publishes=2, configurations=2), ("BA", "BC")
     ),
+    "two_owners": Scenario((3, 1, 2), ("BAC",), Budget(uploads=2, publishes=2, configurations=2), ("AB", "BA")),
     "publish_before_upload": Scenario(
         (16, 1, 1, 2), ("ABC", "D"), Budget(uploads=2, publishes=2, configurations=2), ("DABC", "BC"), is_published=True
     ),

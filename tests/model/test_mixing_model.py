@@ -56,6 +56,7 @@ def test_rejected_draft_is_detected(draft, expected_message):
     [
         ("forwarded_sum", "16/3", SUM_RULES),
         ("regroup", "560/361", [Variant.ONLY_OWNER_SUMS]),
+        ("late_returned_part", "80/57", [Variant.REFUSE_STALE_UPLOAD]),
         ("handover", "152/33", WEIGHT_RULES),
         ("surplus_weight", "104/35", WEIGHT_RULES),
         ("weight_crosses_publish", "560/361", WEIGHT_RULES),
@@ -73,6 +74,7 @@ def test_local_rules_prevent_magnification(name, expected_factor, rules):
     ("name", "omitted_rule"),
     [
         ("forwarded_sum", Variant.SUM_LISTS_MEMBERS),
+        ("late_returned_part", Variant.REFUSE_STALE_UPLOAD),
         ("regroup", Variant.ONLY_OWNER_SUMS),
         ("weight_crosses_publish", Variant.PUBLISH_BEFORE_WEIGHT),
         ("weight_crosses_publish", Variant.RESYNC_AFTER_WEIGHT),
@@ -86,11 +88,16 @@ def test_no_local_rule_is_redundant(name, omitted_rule):
     assert find_violation(name, rules).message.startswith("Same model")
 
 
-@pytest.mark.parametrize("name", ["late_gossip", "late_publish", "late_returned_part", "publish_before_upload"])
-def test_late_mass_needs_min_weight_or_blocking(name):
+@pytest.mark.parametrize("name", ["late_gossip", "late_publish", "publish_before_upload"])
+def test_min_weight_or_blocking_prevents_what_local_rules_allow(name):
     assert find_violation(name, LOCAL_RULES).message.startswith("Same model")
     assert_promises_hold(name, RULE_SETS["min_weight"])
     assert_promises_hold(name, RULE_SETS["blocking"])
+
+
+def test_min_weight_does_not_prevent_every_violation():
+    assert "counts 21/16 times" in find_violation("two_owners", RULE_SETS["min_weight"]).message
+    assert_promises_hold("two_owners", RULE_SETS["blocking"])
 
 
 def test_blocking_rule_deadlocks_after_one_destroyed_disk():
