@@ -191,6 +191,10 @@ class Transaction:
         peer = self.peers[index]
         old, new = peer.configuration or peer.announced, peer.announced
         removed = [each for each in old.members if each.index != index and not new.has_member(*each[:2])]
+        if Variant.RETURN_REDUCED_PART in self._variants:
+            weights = {each[:2]: each.weight for each in new.members}
+            reduced = [each for each in old.members if weights.get(each[:2], each.weight) < each.weight]
+            removed += [each._replace(weight=each.weight - weights[each[:2]]) for each in reduced]
         if Variant.RETURN_ALL_PARTS in self._variants and new.owner != index:
             removed = old.members
         if Variant.NO_RETURNED_PART not in self._variants:

@@ -197,6 +197,8 @@ class MixingModel:
     def _can_take_updates(self, state, index):
         """GroupConfiguration.can_take_updates"""
         configuration = state.peers[index].configuration
+        if Variant.UPLOAD_NEEDS_HELD_WEIGHT in self.variants and configuration.weight < self.scenario.weights[index]:
+            return False
         joined = {
             each.index: 0 if state.peers[each.index].is_releasing else self.scenario.get_joined_weight(each.index)
             for each in configuration.members

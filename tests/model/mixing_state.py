@@ -34,6 +34,10 @@ class Variant(enum.Enum):
     UNCOUNT_BEFORE_WEIGHT = enum.auto()
     # After its weight changes, a peer uploads nothing until its owner reports that it counts the new weight.
     RESYNC_AFTER_WEIGHT = enum.auto()
+    # An owner that counts less weight for a member returns the part of the difference.
+    RETURN_REDUCED_PART = enum.auto()
+    # A peer that has given weight away uploads only to a group with at least the weight that it held.
+    UPLOAD_NEEDS_HELD_WEIGHT = enum.auto()
     # A responder saves the members of each exchange, and returns the part of each that it has since stopped counting.
     GOSSIP_LISTS_MEMBERS = enum.auto()
     # An owner neither starts nor answers an exchange with a partner that has not acknowledged its last share.

@@ -3,7 +3,13 @@
 from tests.model.mixing_state import Budget, Scenario, Variant
 
 SUM_RULES = (Variant.SUM_LISTS_MEMBERS, Variant.ONLY_OWNER_SUMS, Variant.REFUSE_STALE_UPLOAD)
-WEIGHT_RULES = (Variant.PUBLISH_BEFORE_WEIGHT, Variant.UNCOUNT_BEFORE_WEIGHT, Variant.RESYNC_AFTER_WEIGHT)
+WEIGHT_RULES = (
+    Variant.PUBLISH_BEFORE_WEIGHT,
+    Variant.UNCOUNT_BEFORE_WEIGHT,
+    Variant.RESYNC_AFTER_WEIGHT,
+    Variant.RETURN_REDUCED_PART,
+    Variant.UPLOAD_NEEDS_HELD_WEIGHT,
+)
 GOSSIP_RULES = (Variant.GOSSIP_LISTS_MEMBERS, Variant.ACKNOWLEDGE_BEFORE_GOSSIP)
 LOCAL_RULES = SUM_RULES + WEIGHT_RULES + GOSSIP_RULES
 RULE_SETS = {
@@ -51,6 +57,9 @@ TARGETED_SCENARIOS = {
     ),
     "counted_weight_leaves": Scenario(
         (16, 1, 12, 2), ("BACD/A",), Budget(uploads=2, publishes=2, configurations=1, weight_moves=1), ("BCD",)
+    ),
+    "weight_left_elsewhere": Scenario(
+        (16, 1, 12), ("BAC",), Budget(uploads=2, publishes=1, configurations=2, weight_moves=1), ("AC", "BC")
     ),
     "gossip_to_smaller_group": Scenario(
         (16, 1, 2, 12),
