@@ -32,6 +32,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | | [File descriptors](descriptors.md) | How does a peer survive its process's limit? |
 | | [Running on phones](phone-platforms.md) | What do Android and iOS lack? |
 | Evidence | [Simulator](simulator.md) | What did seeded faults find? |
+| | [Model check](model-check.md) | Which orders of messages magnify an update? |
 | | [Promise checker](promise-checker.md) | How are real runs judged? |
 | | [Process launcher](process-launcher.md) | How are 1,000 processes started and observed? |
 | | [Independent check](independent-check.md) | What did a separate harness find? |
