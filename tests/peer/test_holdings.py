@@ -3,26 +3,26 @@ import pytest
 
 from pushsum import InvalidInputError, read_holdings
 from pushsum.peer import holdings
-from pushsum.storage.files import LocalDirectory
-from pushsum.storage.store import STATE_NAME, Store
-from tests.protocol.harness import create_swarm, stop_at
+from pushsum.storage.store import STATE_NAME
+from tests.protocol.support import create_swarm, submit_update, wait_for_delivery
 
 
-@pytest.mark.parametrize("step", ["Staged", "Commit", "Ack"])
+@pytest.mark.parametrize("kind", ["upload", "publish"])
+@pytest.mark.parametrize("delay_s", [0.0, 0.04, 1.0], ids=["committed", "credited", "acknowledged"])
 @pytest.mark.parametrize("thread_count", [1, 2])
-def test_several_directories_count_a_share_in_flight_once(step, thread_count, tmp_path, monkeypatch):
+def test_several_directories_count_a_share_in_flight_once(kind, delay_s, thread_count, tmp_path, monkeypatch):
     monkeypatch.setattr(holdings, "count_replay_threads", lambda directories: thread_count)
     swarm = create_swarm("ab")
-    stop_at(swarm, step)
-    for name, disk in swarm.disks.items():
-        store = Store(LocalDirectory(tmp_path / name))
-        store.recover()
-        store.create(disk.read_state())
-        store.close()
+    submit_update(swarm, "a", 4.0)
+    wait_for_delivery(swarm, kind, is_lost=False)
+    swarm.scheduler.run_for(delay_s)
+    for name, device in swarm.devices.items():
+        (tmp_path / name).mkdir()
+        for file_name, data in device.disk.get_contents().items():
+            (tmp_path / name / file_name).write_bytes(data)
     total = read_holdings(tmp_path / "a", tmp_path / "b")
-    assert total.weight == 3.0
-    expected_mass = sum(weight * model for weight, model in swarm.contributions.values())
-    np.testing.assert_allclose(total.mass["w"], expected_mass, rtol=0, atol=1e-12)
+    assert total.weight == 2.0
+    np.testing.assert_allclose(total.mass["w"], 6.0, rtol=0, atol=1e-12)
 
 
 @pytest.mark.parametrize(("size_bytes", "expected_count"), [(2**20, 1), (2**25, 8), (2**30, 4), (2**33, 1)])

@@ -12,7 +12,7 @@ from click.testing import CliRunner
 from pushsum.cli.main import main
 from pushsum.protocol.fork_detector import ForkDetector
 from pushsum.testing.simulator.fault_search import run_seed
-from pushsum.testing.simulator.swarm import FAULTS
+from pushsum.testing.simulator.faults import FAULTS
 
 
 @pytest.mark.parametrize("first_seed", [0, 20])

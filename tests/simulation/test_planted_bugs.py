@@ -1,4 +1,4 @@
-"""The fault search can fail: it catches each of these bugs, on a seed that passes without the bug."""
+"""The oracle can fail: it catches each of these bugs, on a seed or in a story that passes without the bug."""
 
 import dataclasses
 
@@ -20,6 +20,8 @@ from pushsum.protocol.writer import StateWriter
 from pushsum.storage.store import Store
 from pushsum.testing.simulator import swarm_checks
 from pushsum.testing.simulator.fault_search import run_seed
+from pushsum.testing.simulator.history import PromiseViolationError
+from tests.protocol import test_same_model as same_model_stories
 
 CRASHES = ("crash", "power_loss", "update")
 MAX_SEED_COUNT = 150
@@ -118,10 +120,9 @@ BUGS = {
         ("lost_disk", "update"),
         "handover progress",
     ),
-    "no part returned to an uncounted member": (skip_function(Publisher, "_return_parts"), CRASHES, "same model"),
-    "skipped can_take_updates": (
-        skip_function(GroupConfiguration, "can_take_updates", True),
-        ("mass_suspend", "update"),
+    "no part returned to an uncounted member": (
+        skip_function(Publisher, "_return_parts"),
+        ("role_failure",),
         "same model",
     ),
     "current for ever": (
@@ -145,3 +146,9 @@ def test_planted_bug_is_caught(name, monkeypatch):
         if expected_failure in failures and not run_seed(seed, fault_names).failures:
             return
     pytest.fail(f"no seed below {MAX_SEED_COUNT} failed the check {expected_failure!r}")
+
+
+def test_a_skipped_can_take_updates_is_caught(monkeypatch):
+    monkeypatch.setattr(*skip_function(GroupConfiguration, "can_take_updates", True))
+    with pytest.raises(PromiseViolationError, match="same model"):
+        same_model_stories.test_a_group_that_lacks_weight_keeps_an_update_pending_visibly()
