@@ -68,7 +68,7 @@ def command(repeats: int, directory: Path | None, settings: tuple[str, ...], **o
     The exit code is 1 if a check fails.
     """
     config = BenchmarkConfig(settings=parse_assignments(settings), **options)
-    configure_runner_process()
+    configure_runner_process(config.peer_count)
     results = [
         run_benchmark(
             dataclasses.replace(config, seed=config.seed + repeat_index),

@@ -58,7 +58,7 @@ def command(
         raise InvalidInputError(f"--report: the directory {report_path.parent} does not exist")
     console = Console(stderr=True, markup=False, highlight=False)
     dataset = _load_dataset(text_directory, peer_count, seed, console)
-    configure_runner_process()
+    configure_runner_process(len(dataset.training_sets))
     with _ProgressDisplay(console, len(dataset.training_sets)) as display:
         result, timeline = run_demo(dataset, rounds, seed, display.show_sample)
     print_result(result, _format_result(result))

@@ -90,7 +90,7 @@ def command(
     machine = Machine(machine_index, machine_count, swarm_directory, host, base_port, seeds, start_time)
     logging.basicConfig(format="%(message)s")
     logging.getLogger("pushsum.testing.scenarios").setLevel(logging.INFO)
-    configure_runner_process()
+    configure_runner_process(scenario.peer_count // machine_count)
     with contextlib.ExitStack() as stack:
         directory = output_directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="pushsum-run-")))
         summary = run_scenario(scenario, directory, machine, data_directory=data_directory, abandon=abandon)
@@ -101,11 +101,12 @@ def command(
         print_result({"summary_path": summary_path, "peer_count": len(summary.running_peers)})
 
 
-def configure_runner_process() -> None:
+def configure_runner_process(local_peer_count: int) -> None:
     """Set the process-wide state that every command which runs a scenario needs."""
     # The trainer warns about every injected kill.
     logging.getLogger("pushsum.training").setLevel(logging.ERROR)
     # Unwinding deletes temporary data directories, which can take tens of gigabytes.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    # Every client is a thread, and each system call would wait out the default 5 ms behind a busy one.
-    sys.setswitchinterval(2e-4)
+    # Every client is a thread, and each system call would wait out the default 5 ms behind a busy one. But
+    # every waiting thread wakes once in each interval, so more threads need a longer one.
+    sys.setswitchinterval(max(2e-4, 5e-5 * local_peer_count))

@@ -67,7 +67,7 @@ def create_phases(config: BenchmarkConfig) -> dict[str, Phase]:
 
     every_round = {"update_period_s": period_s}
     lazy = {"lazy_sampling": True}
-    precise = lazy | {"sample_period_rounds": 0.2, "projection_size": _PRECISE_PROJECTION_SIZE}
+    precise = lazy | {"sample_period_rounds": 0.1, "projection_size": _PRECISE_PROJECTION_SIZE}
     if config.churn_per_hour:
         churn = Churn(
             fraction_per_hour=config.churn_per_hour * 3600 / ROUNDS_PER_HOUR / period_s, destroyed_fraction=0.5

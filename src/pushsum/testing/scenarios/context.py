@@ -35,8 +35,6 @@ class RunContext:
         self.book = accounting.ReceiptBook(projection.bounds)
         # Wall-clock time, because machines share it and it survives a reboot. Infinite until the run starts.
         self.start_unix_time = math.inf
-        # With lazy sampling, the only peer to sample, and its last error. None samples every peer.
-        self._sentinel: tuple[float, int] | None = (math.inf, 0)
         # Held while replaying disks. A replay makes thousands of small reads, and each would wait for the GIL behind a
         # concurrent one, which made inspections a hundred times slower.
         self.disk_lock = threading.RLock()
@@ -59,17 +57,6 @@ class RunContext:
         target, bounds = accounting.compute_average(self.book.compute_remainder()), self.projection.bounds
         distances = accounting.compute_worst_distances(estimates, target, bounds)
         return float(accounting.divide_norms(distances, target, bounds).max())
-
-    def has_other_sentinel(self, index: int) -> bool:
-        sentinel = self._sentinel
-        return sentinel is not None and sentinel[1] != index and self.connectivity.states[sentinel[1]] == "running"
-
-    def update_sentinel(self, sample: history.Sampled) -> None:
-        """Keep the worst peer above `target_error` as the sentinel: it proves that the swarm has not converged."""
-        error = self.compute_error([sample.estimate])
-        with self._lock:
-            if self._sentinel is None or self._sentinel[1] == sample.peer or error > self._sentinel[0]:
-                self._sentinel = None if error <= self.scenario.checks.target_error else (error, sample.peer)
 
     def read_cpu_increase_ms(self, index: int) -> int:
         """Return the CPU time of the peer's process since the last call for any peer of that process."""

@@ -148,8 +148,8 @@ class Checks(_Table):
     # How long the error must stay within `target_error` before the run ends.
     stable_rounds: PositiveInt = 5
     sample_period_rounds: PositiveFloat = 1.0
-    # Samples only one peer while it is above `target_error`, which keeps reads out of the peers' CPU time. It is off
-    # because the other checks then see few samples; turn it on to measure costs (journal/one-runner.md).
+    # See `lazy_sampling`, which keeps reads out of the peers' CPU time. It is off because the other checks then see
+    # few samples; turn it on to measure costs (journal/one-runner.md).
     lazy_sampling: bool = False
     # Larger tensors are recorded as this many random signed sums; see `projection`.
     projection_size: PositiveInt = 256

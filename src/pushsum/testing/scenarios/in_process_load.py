@@ -14,16 +14,16 @@ Reading = tuple[float, Estimate, Status, float]
 
 
 async def submit_updates(
-    driver: Any, index: int, workload: Workload, start_unix_time: float, end_s: float, period_s: float
+    driver: Any, index: int, workload: Workload, start_unix_time: float, start_s: float, end_s: float, period_s: float
 ) -> tuple[list[Acknowledgement], list[Reading]]:
-    """A probe that saves an update every `period_s` until `end_s`. It reads the peer after a ramp-up and at the end."""
+    """A probe that saves an update every `period_s` in the load. It reads the peer after a ramp-up and at the end."""
 
     def get_time_s() -> float:
         return time.time() - start_unix_time
 
     acknowledgements: list[Acknowledgement] = []
     readings = []
-    due_s = get_time_s() + period_s * index / workload.peer_count
+    due_s = max(start_s, get_time_s()) + period_s * index / workload.peer_count
     for reading_s in (due_s + _RAMP_UP_FRACTION * (end_s - due_s), end_s):
         while due_s < reading_s:
             await asyncio.sleep(due_s - get_time_s())

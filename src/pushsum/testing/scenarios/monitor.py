@@ -17,6 +17,8 @@ from pushsum.testing.scenarios.context import RunContext
 from pushsum.testing.scenarios.session import PeerSession
 
 _MEASUREMENT_COUNT = 100
+# Measuring a peer takes about 1 ms of the interpreter that also runs the clients.
+_MAX_PEERS_PER_S = 100
 # An audit reads every peer twice, which would disturb a larger swarm.
 _MAX_AUDITED_PEER_COUNT = 200
 _MAX_AUDIT_TIME_FRACTION = 0.1
@@ -29,9 +31,10 @@ def monitor_cluster(
 ) -> None:
     """Record measurements until the run stops, and once more then."""
     scenario, cluster = context.scenario, context.cluster
-    period_s = max(
-        scenario.settings.round_period_s, 2 * scenario.sample_period_s, scenario.duration_s / _MEASUREMENT_COUNT
-    )
+    period_s = max(scenario.settings.round_period_s, 2 * scenario.sample_period_s)
+    period_s = max(period_s, scenario.duration_s / _MEASUREMENT_COUNT)
+    if has_all_peers:
+        period_s = max(period_s, scenario.peer_count / _MAX_PEERS_PER_S)
     may_audit = has_all_peers and scenario.peer_count <= _MAX_AUDITED_PEER_COUNT and scenario.checks.running_audit
     next_audit_s = 0.0 if may_audit else math.inf
     while not context.stop_event.wait(period_s - context.get_time_s() % period_s):

@@ -23,6 +23,7 @@ from pushsum.testing.scenarios.actions import EXCLUSIVE_ACTIONS, THREAD_COUNT, A
 from pushsum.testing.scenarios.connectivity import Connectivity
 from pushsum.testing.scenarios.context import RunContext
 from pushsum.testing.scenarios.definition import TRAINING_WORKLOAD_NAME, Scenario
+from pushsum.testing.scenarios.lazy_sampling import sample_lazily
 from pushsum.testing.scenarios.monitor import ProgressCallback, monitor_cluster
 from pushsum.testing.scenarios.schedule import Event, assign_device_options, build_schedule
 from pushsum.testing.scenarios.session import InProcessSession, PeerSession
@@ -138,7 +139,7 @@ class _Run:
 
     def run_to_completion(self, events: Sequence[Event], on_progress: ProgressCallback | None) -> None:
         context, sessions = self._context, self._sessions.values()
-        with ThreadPoolExecutor(len(sessions) + 1) as executor:
+        with ThreadPoolExecutor(len(sessions) + 2) as executor:
             try:
                 self._start_peers()
                 futures = [executor.submit(session.run_client) for session in sessions]
@@ -146,6 +147,8 @@ class _Run:
                     executor.submit(monitor_cluster, context, sessions, self._machine.count == 1, on_progress)
                 )
                 self._perform_events(events)
+                if context.scenario.checks.lazy_sampling:
+                    futures.append(executor.submit(sample_lazily, context, sessions))
                 self._wait_for_convergence()
                 context.stop_event.set()
                 for future in futures:

@@ -15,6 +15,8 @@ from pushsum.testing.scenarios.in_process_load import submit_updates
 from pushsum.testing.scenarios.schedule import PeerState
 
 _RETRY_PERIOD_S = 0.05
+# The runner's time for one sample of a small model, when all its threads take one at once.
+_SAMPLE_COST_S = 0.005
 
 
 class PeerSession:
@@ -39,7 +41,9 @@ class PeerSession:
         self._must_retry = False
         self._next_update_s = scenario.load.start_s
         # Costs count from the last sample before the load, so even lazy sampling takes that one.
-        baseline_s = scenario.load.start_s - scenario.settings.round_period_s / 2
+        baseline_s = scenario.load.start_s - max(
+            scenario.settings.round_period_s / 4, scenario.peer_count * _SAMPLE_COST_S
+        )
         self._next_sample_s = baseline_s if scenario.checks.lazy_sampling else 0.0
 
     @property
@@ -96,7 +100,8 @@ class PeerSession:
 
     def run_client(self) -> None:
         """Submit and sample until the run stops or the peer is gone for good."""
-        context, timeout_s, period_s = self._context, 0.0, self._scenario.sample_period_s
+        context, timeout_s, is_lazy = self._context, 0.0, self._scenario.checks.lazy_sampling
+        period_s = self._scenario.settings.round_period_s if is_lazy else self._scenario.sample_period_s
         while not context.stop_event.wait(timeout_s) and self.state not in ("left", "destroyed"):
             version, time_s = self._state_version, context.get_time_s()
             try:
@@ -104,7 +109,8 @@ class PeerSession:
                     self._send_update(version)
                 if self.state == "running" and time_s >= self._next_sample_s:
                     self._next_sample_s = (context.get_time_s() // period_s + 1) * period_s
-                    self._take_sample(version)
+                    if not (is_lazy and self.last_sample):
+                        self.take_sample()
             except PeerUnavailableError:
                 # A fault from outside may cause this. The runner notices a process that has exited.
                 pass
@@ -120,23 +126,20 @@ class PeerSession:
     def _project_estimate(self, estimate: Estimate) -> Float64Array:
         return self._context.projection.project_tensors(estimate.tensors)
 
-    def _take_sample(self, version: int) -> None:
-        context = self._context
-        is_lazy = self._scenario.checks.lazy_sampling and self.last_sample is not None
-        if is_lazy and (context.has_other_sentinel(self.index) or not self.is_quiet()):
-            return
+    def take_sample(self) -> history.Sampled | None:
+        """Read and record the peer, unless an action changes its state meanwhile."""
+        context, version = self._context, self._state_version
         isolated_s, start_s = context.connectivity.measure_isolation_s(self.index), context.get_time_s()
         estimate = self.client.get_estimate()
         latency_s = context.get_time_s() - start_s
         status = self.client.get_status()
         if version != self._state_version:
-            return
+            return None
         sample = self._create_sample(context.get_time_s(), estimate, status)
         sample.isolated_s = min(isolated_s, context.connectivity.measure_isolation_s(self.index))
         sample.latencies_s["get_estimate"] = latency_s
         context.append_records(sample)
-        if is_lazy:
-            context.update_sentinel(sample)
+        return sample
 
     def _create_sample(self, time_s: float, estimate: Estimate, status: Status) -> history.Sampled:
         # The counters in microseconds are latency percentiles, not totals.
@@ -204,12 +207,15 @@ class InProcessSession(PeerSession):
     """Records the updates after the peer's process has saved them all, which is safe only without faults."""
 
     def _send_update(self, version: int) -> None:
-        if not self._is_update_due():
+        # The probe starts early and waits, because starting a thousand takes seconds.
+        if not self._has_updates_left():
             return
         context, scenario, index = self._context, self._scenario, self.index
         self._next_update_s, self._must_retry = math.inf, True
-        arguments = context.workload, context.start_unix_time, scenario.load_end_s, scenario.load.update_period_s
-        acknowledgements, readings = context.cluster.run_probe(submit_updates, [index], *arguments)[index]
+        times_s = context.start_unix_time, scenario.load.start_s, scenario.load_end_s, scenario.load.update_period_s
+        acknowledgements, readings = context.cluster.run_probe(submit_updates, [index], context.workload, *times_s)[
+            index
+        ]
         records: list[history.Record] = []
         for number, (time_s, receipt) in enumerate(acknowledgements):
             records.append(self._create_update_record(receipt.update_id, context.workload.create_update(index, number)))
