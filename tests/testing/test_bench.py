@@ -93,7 +93,7 @@ def test_a_failed_in_process_update_fails_the_probe():
 
     driver, workload = SimpleNamespace(submit_update=submit_update), create_workload("reference", 1, 10, 0)
     with pytest.raises(StorageError, match="the disk is full"):
-        asyncio.run(submit_updates(driver, 0, workload, time.time(), 1000, 1))
+        asyncio.run(submit_updates(driver, 0, workload, time.time(), 0, 1000, 1))
 
 
 def test_summary_skips_runs_that_did_not_measure_a_figure():

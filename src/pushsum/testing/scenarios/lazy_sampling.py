@@ -12,7 +12,8 @@ from pushsum.testing.scenarios.context import RunContext
 from pushsum.testing.scenarios.session import PeerSession
 from pushsum.threads import map_in_threads
 
-_THREAD_COUNT = 8
+# More threads are slower with a small model, because they contend for the GIL.
+_THREAD_COUNT = 3
 _BATCH_GROWTH = 8
 
 
