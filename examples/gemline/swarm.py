@@ -1,6 +1,7 @@
 """Trains on real peer processes under churn, and records the updates and the peers' estimates."""
 
 import contextlib
+import itertools
 import math
 import multiprocessing
 import threading
@@ -14,6 +15,8 @@ import numpy as np
 import pushsum
 from pushsum.cluster import Cluster
 from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableError
+from pushsum.testing.scenarios.definition import Fault, Scenario
+from pushsum.testing.scenarios.schedule import build_schedule
 
 SCENARIOS = ("steady", "churn", "suspended", "grown", "outage")
 SLOWDOWN = 10
@@ -103,6 +106,29 @@ def run_worker(task, settings, commands, results):
         phone.join()
 
 
+def plan_events(scenario, author_count, rounds, seed):
+    """Return the scenario's events, with times in rounds. `empty_disk` stands for a reinstalled app."""
+    faults = []
+    if scenario in ("churn", "grown"):
+        interval = 2 / (CHURN_PER_ROUND * author_count)
+        faults = [
+            Fault(action="kill", mean_interval_s=interval, duration_s=CRASH_ROUNDS),
+            Fault(action="empty_disk", mean_interval_s=interval),
+        ]
+    elif scenario == "outage":
+        faults = [Fault(action="kill", at_s=rounds // 5, count=math.ceil(0.3 * author_count), duration_s=OUTAGE_ROUNDS)]
+    elif scenario == "suspended":
+        # A third of the phones is charging at any time.
+        durations = np.random.default_rng(seed).uniform(1, 2 * CHARGING_ROUNDS, author_count - author_count // 3)
+        faults = [Fault(action="suspend", at_s=0, duration_s=duration) for duration in durations.tolist()]
+        interval = 3 * CHARGING_ROUNDS / author_count
+        faults.append(Fault(action="suspend", mean_interval_s=interval, duration_s=2 * CHARGING_ROUNDS))
+    # The schedule outlasts the run, because it omits faults that would not end in time.
+    return build_schedule(
+        Scenario(peer_count=author_count, duration_s=rounds + OUTAGE_ROUNDS, seed=seed, faults=faults)
+    )
+
+
 class Swarm:
     def __init__(self, task, settings, *, scenario, rounds, slow_fraction, worker_count, seed):
         self.task, self.scenario, self.rounds = task, scenario, rounds
@@ -112,9 +138,10 @@ class Swarm:
         self.slow_authors = set(self.rng.permutation(self.authors)[: round(slow_fraction * len(self.authors))].tolist())
         # A reinstalled app is a new peer with the same author's text.
         self.peer_indexes = list(self.authors)
-        self.next_peer_index = len(self.authors)
+        self.free_indexes = itertools.count(len(self.authors))
         self.training_authors = set()
-        self.return_rounds = {}
+        self.events = plan_events(scenario, len(self.authors), rounds, seed)
+        self.initially_suspended = {event.peers[0] for event in self.events if event.time_s == 0}
         self.bytes_by_process = {}
         self.run = SwarmRun()
         # Forked before the cluster starts any thread.
@@ -135,19 +162,23 @@ class Swarm:
         with ThreadPoolExecutor(64) as self.executor:
             self.prepare_peers()
             self.start_time = time.monotonic() + 2 * self.period_s
-            for author in set(self.authors) - self.return_rounds.keys():
+            for author in set(self.authors) - self.initially_suspended:
                 self.start_training(author)
-            faults = []
+            last_futures = {}
             sample_rounds = np.linspace(0, self.rounds, SAMPLE_COUNT + 1).round().tolist()
             for round_index in range(self.rounds + 1):
                 time.sleep(max(0, self.start_time + round_index * self.period_s - time.monotonic()))
                 if round_index in sample_rounds:
                     self.take_sample(round_index)
-                if round_index < self.rounds:
-                    faults += [self.executor.submit(*fault) for fault in self.draw_faults(round_index)]
+                for event in self.events:
+                    if 0 < math.ceil(event.time_s) == round_index < self.rounds:
+                        (author,) = event.peers
+                        last_futures[author] = self.executor.submit(self.perform_event, event, last_futures.get(author))
+                        self.run.counters["fault_count"] += 1
             for commands in self.command_queues:
                 commands.put(None)
-            self.run.counters["fault_count"] = len([fault.result() for fault in faults])
+            for future in last_futures.values():
+                future.result()
             time.sleep(SETTLE_ROUNDS * self.period_s)
             self.score_settled_peers()
         for worker in self.workers:
@@ -170,8 +201,7 @@ class Swarm:
         list(self.executor.map(self.start_peer, self.authors))
         if self.scenario == "grown":
             # Peers that have joined and left have passed their weight on to the others.
-            donors = range(self.next_peer_index, self.next_peer_index + math.ceil(len(self.authors) / 4))
-            self.next_peer_index = donors.stop
+            donors = list(itertools.islice(self.free_indexes, math.ceil(len(self.authors) / 4)))
             donor_weight = (WEIGHT_GROWTH - 1) * sum(self.weights) / len(donors)
 
             def donate_weight(index):
@@ -179,34 +209,21 @@ class Swarm:
                 self.cluster.leave_peer(index, timeout_s=100 * self.period_s)
 
             list(self.executor.map(donate_weight, donors))
-        if self.scenario == "suspended":
-            for author in self.rng.permutation(self.authors)[len(self.authors) // 3 :].tolist():
-                self.return_rounds[author] = self.rng.integers(2 * CHARGING_ROUNDS)
-            list(self.executor.map(self.suspend_phone, list(self.return_rounds)))
+        list(self.executor.map(self.suspend_phone, self.initially_suspended))
         # Long enough for slow peers to measure that they are slow.
         time.sleep(SLOWDOWN * self.period_s)
 
-    def draw_faults(self, round_index):
-        """Yield (method, author) for this round's returns and departures."""
-        for author, return_round in list(self.return_rounds.items()):
-            if return_round <= round_index:
-                del self.return_rounds[author]
-                yield self.resume_phone, author
-        for author in sorted(self.training_authors):
-            draw = self.rng.random()
-            if self.scenario == "suspended" and draw < 1 / CHARGING_ROUNDS:
-                self.stop_training(author)
-                yield self.suspend_phone, author, round_index + 2 * CHARGING_ROUNDS
-            elif self.scenario == "outage" and round_index == self.rounds // 5 and draw < 0.3:
-                self.stop_training(author)
-                yield self.crash_phone, author, round_index + OUTAGE_ROUNDS
-            elif self.scenario in ("churn", "grown") and draw < CHURN_PER_ROUND / 2:
-                self.stop_training(author)
-                yield self.crash_phone, author, round_index + CRASH_ROUNDS
-            elif self.scenario in ("churn", "grown") and draw < CHURN_PER_ROUND:
-                self.stop_training(author)
-                self.next_peer_index += 1
-                yield self.reinstall_phone, author, self.next_peer_index - 1
+    def perform_event(self, event, previous_future):
+        """Perform `event` once the previous one of its author has ended."""
+        if previous_future:
+            previous_future.result()
+        (author,) = event.peers
+        if event.action == "restart":
+            self.resume_phone(author)
+        else:
+            self.stop_training(author)
+            methods = {"kill": self.crash_phone, "suspend": self.suspend_phone, "empty_disk": self.reinstall_phone}
+            methods[event.action](author)
 
     def start_peer(self, author, adopt=False):
         self.cluster.start_peer(
@@ -234,40 +251,39 @@ class Swarm:
         self.training_authors.remove(author)
         self.command_queues[author % len(self.workers)].put(("stop", author))
 
-    def crash_phone(self, author, return_round):
+    def crash_phone(self, author):
         self.read_bytes_sent(author)
         self.cluster.kill_peer(self.peer_indexes[author])
-        self.return_rounds[author] = return_round
 
-    def suspend_phone(self, author, return_round=None):
+    def suspend_phone(self, author):
         self.read_bytes_sent(author)
         try:
             self.cluster.suspend_peer(self.peer_indexes[author], timeout_s=30 * self.period_s)
         except PeerTimeoutError:
             self.run.counters["suspend_timeouts"] += 1
             self.cluster.stop_peer(self.peer_indexes[author])
-        if return_round:
-            self.return_rounds[author] = return_round
 
     def resume_phone(self, author):
         self.cluster.restart_peer(self.peer_indexes[author])
         self.start_training(author)
 
-    def reinstall_phone(self, author, new_index):
+    def reinstall_phone(self, author):
         self.read_bytes_sent(author)
         try:
             self.cluster.leave_peer(self.peer_indexes[author], timeout_s=60 * self.period_s)
         except PeerTimeoutError:
             self.run.counters["leave_timeouts"] += 1
             self.cluster.stop_peer(self.peer_indexes[author])
-        self.peer_indexes[author] = new_index
+        self.peer_indexes[author] = next(self.free_indexes)
         self.start_peer(author, adopt=True)
         self.start_training(author)
 
     def read_bytes_sent(self, author):
         index = self.peer_indexes[author]
-        status = self.cluster.get_client(index).get_status()
-        self.bytes_by_process[index, self.cluster.get_pid(index)] = status.counters.get("bytes_sent", 0)
+        # A fault may stop the peer during a sample, and has then read its counters.
+        with contextlib.suppress(PeerUnavailableError, PeerStateError):
+            status = self.cluster.get_client(index).get_status()
+            self.bytes_by_process[index, self.cluster.get_pid(index)] = status.counters.get("bytes_sent", 0)
 
     def take_sample(self, round_index):
         """Score the model that each training phone would serve now, and count the bytes sent so far."""
