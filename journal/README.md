@@ -33,6 +33,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | | [Running on phones](phone-platforms.md) | What do Android and iOS lack? |
 | Evidence | [Simulator](simulator.md) | What did seeded faults find? |
 | | [Promise checker](promise-checker.md) | How are real runs judged? |
+| | [One runner](one-runner.md) | Can the benchmark and the demo be scenarios? |
 | | [Process launcher](process-launcher.md) | How are 1,000 processes started and observed? |
 | | [Independent check](independent-check.md) | What did a separate harness find? |
 | | [Design review](design-review.md) | What did a separate reading find? |

@@ -42,7 +42,7 @@ peers with 5M parameters took 37 kB.
 
 ## Can it fail?
 
-`tests/scenarios/test_checker.py` falsifies a real history in eleven ways: one extra unit (2^-64) of weight, 1e-9 of
+`tests/testing/test_checker.py` falsifies a real history in eleven ways: one extra unit (2^-64) of weight, 1e-9 of
 mass, an update applied twice, a lost receipt, agreement on a wrong value, and others. Each breaks the expected promise.
 With `fdatasync` removed from the store, the first real power cut failed the run: a peer's state file came back empty.
 
