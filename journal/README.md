@@ -34,6 +34,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | Evidence | [Simulator](simulator.md) | What did seeded faults find? |
 | | [Model check](model-check.md) | Which orders of messages magnify an update? |
 | | [Promise checker](promise-checker.md) | How are real runs judged? |
+| | [One runner](one-runner.md) | Can the benchmark and the demo be scenarios? |
 | | [Process launcher](process-launcher.md) | How are 1,000 processes started and observed? |
 | | [Independent check](independent-check.md) | What did a separate harness find? |
 | | [Design review](design-review.md) | What did a separate reading find? |

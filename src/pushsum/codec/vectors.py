@@ -47,8 +47,10 @@ class _Coding(enum.IntEnum):
     FLOAT64_PLANES = 6
 
 
-def encode_rounded(values: Float64Array, bounds: Bounds, steps: Float64Array, dither_seed: int | None = None) -> bytes:
-    """Round each segment to multiples of its step. Return b"" if every value rounds to zero.
+def encode_rounded(
+    values: Float64Array, bounds: Bounds, steps: Float64Array, dither_seed: int | None = None, factor: float = 1.0
+) -> bytes:
+    """Round each segment to multiples of its step, and encode that times `factor`. Return b"" if every value rounds to zero.
 
     With a `dither_seed`, rounding is unbiased and independent between seeds. The same seed and step round a remainder
     to zero, so only values that have changed since cost any bits.
@@ -59,13 +61,17 @@ def encode_rounded(values: Float64Array, bounds: Bounds, steps: Float64Array, di
         if step == STEP_OMITTED:
             parts.append(_CODING.pack(_Coding.ZEROS))
         elif step == STEP_EXACT:
-            parts += [_CODING.pack(_Coding.FLOAT64), segment.tobytes()]
+            parts += [_CODING.pack(_Coding.FLOAT64), (segment * factor).tobytes()]
         elif step == STEP_FLOAT32:
             # Mass can exceed the range of float32.
             scale = math.ldexp(1.0, math.frexp(compute_max_magnitude(segment))[1])
-            parts += [_CODING.pack(_Coding.FLOAT32), _STEP.pack(scale), round_to_float32(segment / scale).tobytes()]
+            parts += [
+                _CODING.pack(_Coding.FLOAT32),
+                _STEP.pack(scale * factor),
+                round_to_float32(segment / scale).tobytes(),
+            ]
         else:
-            parts += _encode_indexes(_round_segment(segment, step, dither_seed), step)
+            parts += _encode_indexes(_round_segment(segment, step, dither_seed), step * factor)
     return b"".join(parts) if len(parts) > len(steps) else b""
 
 

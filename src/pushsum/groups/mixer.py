@@ -1,5 +1,6 @@
 """Wires formation, upload, gossip and publish together, and decides where each received share goes."""
 
+import math
 import random
 from collections import Counter
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from pushsum.groups.upload import Uploader
 from pushsum.groups.weight_sender import WeightSender
 from pushsum.ledger.records import Location, PendingMerged
 from pushsum.ledger.shares import Contact, MassShare, PublishShare, Purpose
+from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
@@ -60,18 +62,20 @@ class Mixer:
         self.is_leaving = self.is_releasing = False
         self._is_synced = self._is_merged = True
         self._stepped_at, self._step_weight = clock.now, state.joined_weight
+        # When shares were first and last deferred.
+        self._deferrals = -math.inf, -math.inf
         self._stale_since: float | None = None
         # Since when the group has had too little weight to take this peer's updates.
         self._starved_since: float | None = None
         self._unreported_stripes = set(range(state.stripe_count))
-        weight_sender = WeightSender(state, clock, connections, transfers)
+        weight_sender = WeightSender(state, clock, connections, transfers, lambda: self.uploader.is_merge_published)
         self.formation = Formation(
             writer, clock, connections, membership, weight_sender, rng, self._max_size, self._describe_self
         )
         self.configuration = group = self.formation.configuration
         precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
         self.gossip = Gossip(state, clock, connections, transfers, precision, budget, counters, rng, group)
-        self.uploader = Uploader(
+        self.uploader: Uploader = Uploader(
             writer, clock, connections, transfers, precision, budget, counters, group, self.gossip.record_upload
         )
         self.replica = Replica(writer, clock, connections, group, self.uploader.record_rebase)
@@ -131,7 +135,7 @@ class Mixer:
         self.replica.advance()
         self.publisher.advance(may_publish=self._is_mixing)
         if self._is_mixing and not self.is_waiting_for_weight:
-            self.uploader.advance(self.replica.is_stripe_synced)
+            self.uploader.advance(self.replica.confirm_counted)
         if self._may_gossip:
             self.gossip.advance()
 
@@ -181,21 +185,36 @@ class Mixer:
         share: MassShare | PublishShare,
         credit: Callable[[Location], None],
     ) -> None:
-        if isinstance(share, PublishShare):
-            is_next = sender is not None and is_direct and self.replica.can_install(sender, share.publish)
-            credit(Location.ESTIMATE if is_next else Location.PENDING)
-        elif sender is None or share.purpose is Purpose.RETURN:
+        (block,) = self._state.list_share_blocks(share)
+        purpose = share.purpose if isinstance(share, MassShare) else Purpose.RETURN
+        if isinstance(share, PublishShare) and sender and is_direct and self.replica.can_install(sender, share.publish):
+            credit(Location.ESTIMATE)
+        elif purpose in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM) and self._should_defer(abs(block.scale)):
+            # It waits in an outbox to this peer itself, and is offered again like any share in doubt.
             credit(Location.PENDING)
-        elif share.purpose is Purpose.GOSSIP:
+            self._transfers.commit(self._contact, MassShare(Purpose.RETURN, block))
+        elif sender is None or purpose is Purpose.RETURN:
+            credit(Location.PENDING)
+        elif purpose is Purpose.GOSSIP:
             credit(Location.SUM)
-            self.gossip.handle_share(sender, share.block.stripe_index)
-        elif is_direct and any(member.contact.incarnation == sender.incarnation for member in self._state.counted):
+            self.gossip.handle_share(sender, block.stripe_index)
+        elif is_direct and self.publisher.accepts_upload(sender, block.stripe_index):
             credit(Location.SUM)
-            self.publisher.record_upload(share.purpose)
+            self.publisher.record_upload(purpose)
         else:
             # Without its sender's weight, this group could magnify the upload.
             credit(Location.PENDING)
-            self._transfers.commit(sender, MassShare(Purpose.RETURN, share.block))
+            self._transfers.commit(sender, MassShare(Purpose.RETURN, block))
+
+    def _should_defer(self, weight: float) -> bool:
+        """Return whether mass that was meant for `weight` would now be spread over less than half of that."""
+        if weight <= 2 * max(to_float(self.configuration.weight), self.uploader.swarm_weight):
+            return False
+        now, timeout_s = self._clock.now, self._settings.departure_timeout_s
+        first_at, last_at = self._deferrals
+        is_new = now - last_at > 2 * tuning.MAX_REDELIVERY_ROUNDS * self._clock.period_s + timeout_s / 8
+        self._deferrals = (now if is_new else first_at), now
+        return now - self._deferrals[0] <= timeout_s
 
     @property
     def _is_mixing(self) -> bool:

@@ -7,6 +7,7 @@ it gets its part. Otherwise the sum would be spread over less weight than it cam
 import math
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 
 import numpy as np
 
@@ -64,6 +65,9 @@ class Publisher:
         self._unreported: dict[Contact, int] = {}
         self.unpublished_upload_count = 0
 
+    def accepts_upload(self, sender: Contact, stripe_index: int) -> bool:
+        return stripe_index in self._owned_stripes and self._is_counted(sender)
+
     def record_upload(self, purpose: Purpose) -> None:
         self.unpublished_upload_count += 1
         self._gossip.record_upload(purpose)
@@ -82,9 +86,9 @@ class Publisher:
         removed = [
             each for each in state.counted if each.contact.incarnation not in kept and each.contact.peer_id != own_id
         ]
-        if any(member.weight for member in removed):
+        if parts := [each for each in (*removed, *_find_lost_weight(state.counted, counted)) if each.weight]:
             for index in list(state.holding.sums):
-                self._return_parts(state.stripes[index], removed)
+                self._return_parts(state.stripes[index], parts)
         for member in removed:
             # It may still have shares for this peer, and be unable to dial it.
             if member.is_sender and not self._transfers.count_unacknowledged(member.contact):
@@ -176,7 +180,7 @@ class Publisher:
     def _return_parts(self, stripe: Stripe, members: list[CountedMember]) -> None:
         data, _ = self._encode_change(stripe, 0.0)
         for member in members:
-            if data and member.weight:
+            if data:
                 share = MassShare(Purpose.RETURN, CodedBlock(stripe.index, to_float(member.weight), data))
                 self._transfers.commit(member.contact, share, Location.SUM)
 
@@ -187,15 +191,17 @@ class Publisher:
             return
         data, _ = self._encode_change(stripe, 0.0)
         if data:
-            share = MassShare(Purpose.UPLOAD, CodedBlock(stripe.index, self._get_counted_weight(), data))
+            share = MassShare(Purpose.SUM, CodedBlock(stripe.index, self._get_counted_weight(), data))
             self._transfers.commit(connection.contact, share, Location.SUM)
         self._writer.write(SumReleased(stripe.index))
         self._clock.schedule(self._clock.now)
 
-    def _can_report(self, contact: Contact) -> bool:
+    def _is_counted(self, contact: Contact) -> bool:
         member = self._configuration.by_peer_id.get(contact.peer_id)
-        is_counted = member is not None and member.contact.incarnation == contact.incarnation
-        return is_counted and not self._transfers.has_unsent(contact)
+        return member is not None and member.contact.incarnation == contact.incarnation
+
+    def _can_report(self, contact: Contact) -> bool:
+        return self._is_counted(contact) and not self._transfers.has_unsent(contact)
 
     def _build_report(self, contact: Contact, included_number: int | None, data: dict[int, bytes]) -> OwnerReport:
         state, configuration = self._state, self._configuration
@@ -212,3 +218,11 @@ class Publisher:
         return OwnerReport(
             statuses, counted_weight, included_number, *self._gossip.measure_swarm(), self._clock.swarm_time
         )
+
+
+def _find_lost_weight(old: tuple[CountedMember, ...], new: tuple[CountedMember, ...]) -> list[CountedMember]:
+    """Return the weight that members who stay have lost, less what other members have gained."""
+    old_weights = {member.contact.incarnation: member.weight for member in old}
+    losses = [(member, old_weights.get(member.contact.incarnation, 0) - member.weight) for member in new]
+    net_loss, gross_loss = sum(loss for _, loss in losses), sum(max(0, loss) for _, loss in losses)
+    return [replace(member, weight=loss * net_loss // gross_loss) for member, loss in losses if min(loss, net_loss) > 0]

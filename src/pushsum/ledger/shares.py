@@ -60,6 +60,8 @@ class Purpose(enum.Enum):
     GOSSIP = 3
     # For the receiver's own pending mass: its part of a sum, a refused upload, or what a leaver had left.
     RETURN = 4
+    # A sum, for the new owner of its stripe.
+    SUM = 5
 
     @property
     def has_update(self) -> bool:
@@ -68,6 +70,8 @@ class Purpose(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class MassShare:
+    """Mass without weight. The block's scale is the weight that it is meant for."""
+
     purpose: Purpose
     block: Block
 

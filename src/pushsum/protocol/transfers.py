@@ -264,8 +264,8 @@ class Transfers:
         shares = outbox.list_shares_after(number - 1)
         if connection is None or is_local:
             self._credit_shares(None, channel, number, tuple(shares))
-            if self._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) >= outbox.last_number:
-                self._writer.write(records.SharesAcknowledged(channel, outbox.last_number, acknowledger))
+            if self._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) >= (last := number + len(shares) - 1):
+                self._writer.write(records.SharesAcknowledged(channel, last, self._state.ledger.head.incarnation))
             self._postpone(attempts)
             return
         sent = tuple(self._prepare_share(share, attempts) for share in shares[:_MAX_DELIVERY_SHARE_COUNT])
