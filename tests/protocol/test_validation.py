@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from pushsum.ledger.shares import CodedBlock, MassShare, Purpose, RawBlock
-from pushsum.protocol.messages import Delivery, Hello
+from pushsum.protocol.messages import MESSAGE_SERIALIZER, Delivery, Hello, Shuffle
 from pushsum.storage.store import read_state
 from pushsum.testing.simulator.oracle import Oracle
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, sum_counter
@@ -43,6 +43,8 @@ def test_extreme_fields_neither_stop_a_peer_nor_damage_its_disk(mixing, seed, mo
     swarm.oracle.violations = {}
 
     def corrupt_message(sender, receiver, message):
+        # Decoding gives each number the type that it has on the wire.
+        message = MESSAGE_SERIALIZER.decode(bytearray().join(MESSAGE_SERIALIZER.encode(message)))
         return rng.choice(list(generate_variants(message)) or [message]) if rng.random() < 0.1 else message
 
     swarm.network.intercept = corrupt_message
@@ -54,6 +56,20 @@ def test_extreme_fields_neither_stop_a_peer_nor_damage_its_disk(mixing, seed, mo
     for device in swarm.devices.values():
         assert np.isfinite(read_state(device.disk).compute_mass()).all()
         assert device.get_status().round_index < 100
+
+
+def test_an_overflowing_group_size_is_refused():
+    swarm = create_swarm("a")
+
+    def replace_size(sender, receiver, message):
+        if isinstance(message, Shuffle) and message.group is not None:
+            return dataclasses.replace(message, group=dataclasses.replace(message.group, size=10**400))
+        return message
+
+    swarm.network.intercept = replace_size
+    add_peer(swarm, "b")
+    swarm.run_rounds(3)
+    assert sum_counter(swarm, "connections_refused") > 0
 
 
 def test_an_overflowing_clock_is_refused_before_it_is_saved():

@@ -48,8 +48,8 @@ def test_command_sums_the_seeds_of_all_jobs():
 
 def test_command_reports_a_failing_seed(monkeypatch):
     monkeypatch.setattr(ForkDetector, "handle_hello", lambda *_: 1 / 0)
-    result = CliRunner().invoke(main, ["simulate", "--seed", "1", "--json"])
-    assert (result.exit_code, json.loads(result.stdout)["failed_seeds"]) == (1, [1])
+    result = CliRunner().invoke(main, ["simulate", "--seed", "4", "--json"])
+    assert (result.exit_code, json.loads(result.stdout)["failed_seeds"]) == (1, [4])
     assert "ZeroDivisionError" in result.stderr
 
 
