@@ -50,7 +50,7 @@ class _Coding(enum.IntEnum):
 def encode_rounded(
     values: Float64Array, bounds: Bounds, steps: Float64Array, dither_seed: int | None = None, factor: float = 1.0
 ) -> bytes:
-    """Round each segment to multiples of its step, and encode that times `factor`. Return b"" if every value rounds to zero.
+    """Round each segment to multiples of its step, and encode that times `factor`, or return b"" if it is zero.
 
     With a `dither_seed`, rounding is unbiased and independent between seeds. The same seed and step round a remainder
     to zero, so only values that have changed since cost any bits.

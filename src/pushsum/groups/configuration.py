@@ -193,7 +193,7 @@ def assign_target_weights(members: Sequence[Member]) -> tuple[Member, ...]:
 
 
 def split_members(members: Sequence[Member]) -> tuple[list[Member], list[Member]] | None:
-    """Return two halves with similar owners and weight, each led by its coordinator, if both can have an owner."""
+    """Return two halves with similar owners and weight, each led by its coordinator, if both can mix."""
     coordinator, *others = members
     eligible_ids = {member.contact.peer_id for member in list_eligible(members)}
     if len(eligible_ids) < 2 or coordinator.contact.peer_id not in eligible_ids:
@@ -207,7 +207,8 @@ def split_members(members: Sequence[Member]) -> tuple[list[Member], list[Member]
         ),
         reverse=True,
     )
-    return [coordinator, *others[1::2]], others[::2]
+    halves = [coordinator, *others[1::2]], others[::2]
+    return halves if all(sum(each.weight for each in half) > 0 for half in halves) else None
 
 
 def _divide(total: int, proportions: list[int]) -> list[int]:

@@ -90,6 +90,7 @@ class Gossip:
         self._owned: dict[int, _OwnedStripe] = {}
         # The swarm time until which some group expects more updates.
         self._busy_until = 0.0
+        self._reply_duration_s = 0.0
 
     @property
     def is_busy(self) -> bool:
@@ -186,6 +187,7 @@ class Gossip:
         exchange = owned.exchange if owned else None
         if owned is None or exchange is None:
             return
+        exchange.started_at = self._clock.now
         if message.is_reply and exchange.partner_mean is not None:
             exchange.partner_mean.refine(message.data)
             mean = self._compute_mean(self._state.stripes[message.stripe_index])
@@ -230,7 +232,7 @@ class Gossip:
     def _is_occupied(self, owned: _OwnedStripe, *, counts_dial: bool = False) -> bool:
         if owned.exchange is None or not (owned.exchange.exchange_id or counts_dial):
             return False
-        timeout_s = _EXCHANGE_TIMEOUT_FRACTION * self._connections.timeout_s
+        timeout_s = max(_EXCHANGE_TIMEOUT_FRACTION * self._connections.timeout_s, 3 * self._reply_duration_s)
         connection = self._connections.find(owned.exchange.partner.peer_id)
         progressed_at = connection.progressed_at if connection else -math.inf
         return not self._clock.is_due(max(owned.exchange.started_at, progressed_at) + timeout_s)
@@ -238,7 +240,8 @@ class Gossip:
     def _find_exchange(
         self, connection: Connection, message: GossipDecline | GossipMean | GossipRefinement
     ) -> _OwnedStripe | None:
-        self._connections.fulfil(connection, message.exchange_id)
+        if (duration_s := self._connections.fulfil(connection, message.exchange_id)) is not None:
+            self._reply_duration_s = max(duration_s, 0.9 * self._reply_duration_s)
         owned = self._owned.get(message.stripe_index)
         is_open = owned is not None and owned.exchange is not None and owned.exchange.exchange_id == message.exchange_id
         return owned if is_open else None

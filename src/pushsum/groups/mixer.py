@@ -24,7 +24,7 @@ from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.messages import GossipOffer, OwnerReport, Shuffle
-from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.transfers import Origin, Transfers
 from pushsum.protocol.writer import StateWriter
 from pushsum.settings import SwarmSettings
 
@@ -178,21 +178,15 @@ class Mixer:
             included_number = None if status.mixed_at is None else report.included_number
             self._record_report(status.stripe_index, report.swarm_weight, report.swarm_size, included_number)
 
-    def handle_share(
-        self,
-        sender: Contact | None,
-        is_direct: bool,
-        share: MassShare | PublishShare,
-        credit: Callable[[Location], None],
-    ) -> None:
-        (block,) = self._state.list_share_blocks(share)
+    def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
+        sender, is_direct, (block,) = origin.deliverer, origin.is_direct, self._state.list_share_blocks(share)
         purpose = share.purpose if isinstance(share, MassShare) else Purpose.RETURN
         if isinstance(share, PublishShare) and sender and is_direct and self.replica.can_install(sender, share.publish):
             credit(Location.ESTIMATE)
-        elif purpose in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM) and self._should_defer(abs(block.scale)):
-            # It waits in an outbox to this peer itself, and is offered again like any share in doubt.
+        elif (fraction := self._choose_deferred_fraction(origin, purpose, abs(block.scale))) > 0:
+            # That part waits in an outbox to this peer itself, which is delivered once a round.
             credit(Location.PENDING)
-            self._transfers.commit(self._contact, MassShare(Purpose.RETURN, block))
+            self._transfers.commit(self._contact, MassShare(Purpose.RETURN, replace(block, scale=fraction * block.scale)))
         elif sender is None or purpose is Purpose.RETURN:
             credit(Location.PENDING)
         elif purpose is Purpose.GOSSIP:
@@ -205,6 +199,13 @@ class Mixer:
             # Without its sender's weight, this group could magnify the upload.
             credit(Location.PENDING)
             self._transfers.commit(sender, MassShare(Purpose.RETURN, block))
+
+    def _choose_deferred_fraction(self, origin: Origin, purpose: Purpose, weight: float) -> float:
+        if purpose in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM) and self._should_defer(weight):
+            return 1.0
+        self._counters["stale_shares_limited"] += origin.is_stale
+        is_heavy = weight > tuning.STALE_WEIGHT_FRACTION * to_float(self.configuration.weight) > 0
+        return 0.5 if origin.is_stale and is_heavy and not self.is_leaving else 0.0
 
     def _should_defer(self, weight: float) -> bool:
         """Return whether mass that was meant for `weight` would now be spread over less than half of that."""

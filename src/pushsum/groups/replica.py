@@ -81,7 +81,7 @@ class Replica:
     def get_mixed_at(self, index: int) -> float | None:
         """Return the swarm time at which the stripe last mixed."""
         mixed_at = self._mixed_at[index]
-        return None if mixed_at is None else mixed_at + self._clock.swarm_time - self._clock.local_time
+        return None if mixed_at is None else self._clock.to_swarm_time(mixed_at)
 
     def record_mix(self, indexes: list[int] | range, swarm_time: float | None) -> None:
         """Note when the stripes last mixed. None means that their estimate is not a mixed one."""

@@ -7,8 +7,9 @@ sum can therefore fail to match the joined weight, which is what makes it a chec
 
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
+from pushsum.ledger.shares import Inbox
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.results import AuditReport
@@ -44,6 +45,8 @@ class LedgerReport:
     joins: dict[str, int]
     # Receiver incarnation -> the number of committed shares that it has not acknowledged.
     open_share_counts: dict[int, int]
+    # The inboxes of the leavers that it succeeds, without their cursors.
+    inherited_inboxes: dict[int, Inbox] = field(default_factory=dict)
 
 
 LEDGER_REPORT_SERIALIZER: Serializer[LedgerReport] = Serializer(LedgerReport)
@@ -76,6 +79,7 @@ def build_ledger_report(
         ),
         joins={format_peer_id(peer_id): weight for peer_id, weight in joins.items() if weight},
         open_share_counts=dict(+open_share_counts),
+        inherited_inboxes={key: replace(each, cursors={}) for key, each in ledger.inboxes.items() if key != each.holder_incarnation},
     )
     if not state.has_left:
         return report
@@ -98,6 +102,24 @@ class _Totals:
                     self.debited[own, other], self.unacknowledged[own, other] = debited, unacknowledged
                 if credited:
                     self.credited[other, own] = credited
+        # Weight that is on its way to a leaver, whose successor will credit it.
+        self.inherited_in_flight = 0
+        for receiver, inbox in {key: each for report in reports for key, each in report.inherited_inboxes.items()}.items():
+            if receiver in self.incarnations:
+                self._pass_through(receiver, inbox)
+                continue
+            for (sender, other), debited in self.debited.items():
+                if other == receiver:
+                    self.inherited_in_flight += max(0, debited - inbox.credited_weights.get(sender, (0, 0))[0])
+
+    def _pass_through(self, receiver: int, inbox: Inbox) -> None:
+        """Add what successors have credited to the accounts of a peer whose leave did not finish."""
+        for sender, (total, own_part) in inbox.credited_weights.items():
+            passed = total - self.credited.get((sender, receiver), 0)
+            self.credited[sender, receiver] = total
+            # No incarnation is 0, so the part of earlier successors counts as a debit to the outside.
+            for edge, weight in (((receiver, inbox.holder_incarnation), own_part), ((receiver, 0), passed - own_part)):
+                self.debited[edge] = self.debited.get(edge, 0) + weight
 
 
 def compute_audit(

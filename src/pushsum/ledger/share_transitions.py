@@ -105,6 +105,7 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
 def acknowledge_shares(state: PeerState, record: records.SharesAcknowledged) -> None:
     outbox = state.outboxes[record.channel]
     outbox.acknowledged_number, outbox.acknowledger_incarnation = record.number, record.acknowledger_incarnation
+    outbox.waiting_since = max(outbox.waiting_since, outbox.committed_at)
     if record.acknowledger_incarnation != record.channel[1]:
         return
     count = record.number - outbox.first_number + 1
@@ -145,7 +146,7 @@ def _append_share(state: PeerState, receiver: Contact, share: Share) -> None:
     number = ledger.committed_counts[receiver.incarnation] = ledger.committed_counts.get(receiver.incarnation, 0) + 1
     channel = (ledger.head.incarnation, receiver.incarnation)
     if (outbox := state.outboxes.get(channel)) is None:
-        outbox = state.outboxes[channel] = Outbox(receiver, now, number)
+        outbox = state.outboxes[channel] = Outbox(receiver, now, number, waiting_since=now)
     outbox.shares.append(share)
     outbox.committed_at = now
     ledger.head.sequence += SHARE_INCREMENT
@@ -172,7 +173,9 @@ def _credit_weight_share(state: PeerState, channel: Channel, share: WeightShare)
 
 def _credit_weight(state: PeerState, channel: Channel, weight: int) -> None:
     ledger, (sender, receiver) = state.ledger, channel
-    holder = ledger.inboxes[receiver].holder_incarnation
+    inbox = ledger.inboxes[receiver]
+    holder, (total, own_part) = inbox.holder_incarnation, inbox.credited_weights.get(sender, (0, 0))
+    inbox.credited_weights[sender] = total + weight, own_part + weight * (holder != receiver)
     state.holding.weight += weight
     # In the accounts, weight that was sent to a leaver passes through it.
     ledger.get_account(holder, sender if holder == receiver else receiver).credited += weight
@@ -198,14 +201,16 @@ def _add_estate(state: PeerState, estate: Estate, holder_incarnation: int) -> No
     for channel, outbox in estate.outboxes.items():
         known = state.outboxes.get(channel)
         if known is None or known.last_number < outbox.last_number:
-            state.outboxes[channel] = _join_outboxes(known, replace(outbox, committed_at=now))
+            state.outboxes[channel] = _join_outboxes(known, replace(outbox, committed_at=now, waiting_since=now + outbox.waiting_since))
         else:
             state.outboxes[channel] = _join_outboxes(outbox, known)
     for incarnation, inbox in estate.inboxes.items():
         # Two copies of one disk can both leave.
-        cursors = ledger.inboxes.setdefault(incarnation, Inbox(holder_incarnation, now)).cursors
+        own = ledger.inboxes.setdefault(incarnation, Inbox(holder_incarnation, now))
         for sender, number in inbox.cursors.items():
-            cursors[sender] = max(number, cursors.get(sender, 0))
+            own.cursors[sender] = max(number, own.cursors.get(sender, 0))
+        for sender, (total, _) in inbox.credited_weights.items():
+            own.credited_weights[sender] = max((total, 0), own.credited_weights.get(sender, (0, 0)))
     state.staged.update(estate.staged)
     for key, liability in estate.liabilities.items():
         ledger.liabilities[key] = Liability(liability.chain, holder_incarnation, now)

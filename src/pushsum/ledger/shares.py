@@ -148,6 +148,8 @@ class Outbox:
     archived: ArchivedShares | None = None
     acknowledged_number: int = 0
     acknowledger_incarnation: int = 0
+    # The local clock when the outbox last made progress. In an estate, it is relative to the present.
+    waiting_since: float = 0.0
 
     @property
     def last_number(self) -> int:
@@ -172,6 +174,8 @@ class Inbox:
     ended_at: float | None = None
     # Sender incarnation -> the number of the last share credited.
     cursors: dict[int, int] = field(default_factory=dict)
+    # Sender incarnation -> the weight credited in all, and by this disk as a successor.
+    credited_weights: dict[int, tuple[int, int]] = field(default_factory=dict)
 
 
 # It carries nothing, but its outbox makes the sender keep trying to reach the receiver.

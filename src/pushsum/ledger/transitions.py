@@ -139,6 +139,9 @@ def _roll_back(state: PeerState, record: records.RolledBack) -> None:
         return
     ledger.liabilities[record.liability_key] = replace(liability, chain=truncate_chain(chain, record.fork_depth))
     ledger.retired_outflow += owed_weight
+    for entry in chain[: record.fork_depth]:
+        if ledger.find_depth(entry.incarnation) is None:
+            ledger.inboxes.pop(entry.incarnation, None)
     # A copy of this disk from before the payment has the same liability, and pays it too.
     if (depth := ledger.find_depth(liability.holder_incarnation)) is not None and depth < len(ledger.chain) - 1:
         ledger.head.resumed += [replace(mass, sign=-mass.sign, source_depth=depth) for mass in debts]

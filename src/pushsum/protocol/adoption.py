@@ -83,7 +83,7 @@ class Adoption:
                 encode_exact(stripe.select(state.holding.estimate), stripe.bounds) for stripe in state.stripes
             )
         mixed_at = (
-            clock.mixed_at + clock.swarm_time - clock.local_time if is_current and clock.mixed_at is not None else None
+            clock.to_swarm_time(clock.mixed_at) if is_current and clock.mixed_at is not None else None
         )
         self._connections.send(connection, EstimateReply(stripes, mixed_at))
 

@@ -54,6 +54,9 @@ class Clock:
         """Return the value of `now` at a point on the swarm's round counter."""
         return swarm_round * self.period_s - self._swarm_offset
 
+    def to_swarm_time(self, local_time: float) -> float:
+        return local_time + self.swarm_time - self.local_time
+
     def is_recent(self, local_time: float | None) -> bool:
         return local_time is not None and self.local_time - local_time <= self.staleness_limit_s
 

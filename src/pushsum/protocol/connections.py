@@ -166,7 +166,12 @@ class Connections:
 
     def dial(self, address: str, expected_peer_id: int | None = None) -> None:
         """Dial `address`, unless that is under way or has just been tried."""
-        if address not in self._dials and self._may_retry(address, expected_peer_id):
+        if address in self._dials or not self._may_retry(address, expected_peer_id):
+            return
+        if occupant := next((each for each in self if each.contact.address == address), None):
+            self._record_outcome(address, DialOutcome(self._clock.now, occupant.contact.peer_id))
+            self.confirm_alive(occupant)
+        else:
             self._dials[address] = self._add(self._take_id(), address)
             self._start_dial(self._dials[address], address, self.dials_from_punch_port)
 

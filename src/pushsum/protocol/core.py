@@ -203,8 +203,7 @@ class PeerCore:
 
     def cancel_handover(self, now: float) -> None:
         router = self._set_time(now)
-        if router.handover.cancel(router.mixer):
-            router.renew_incarnation()
+        router.handover.cancel(router.mixer)
         self._clock.schedule(now)
 
     def describe_handover_blocker(self) -> str:

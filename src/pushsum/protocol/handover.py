@@ -6,6 +6,7 @@ records, to a successor. Neither waits for a peer that has failed.
 
 import enum
 import random
+from collections.abc import Callable
 from dataclasses import replace
 from itertools import islice
 
@@ -45,6 +46,7 @@ class Handover:
         membership: Membership,
         transfers: Transfers,
         rng: random.Random,
+        renew_incarnation: Callable[[], None],
     ) -> None:
         self._writer = writer
         self._state = writer.state
@@ -53,6 +55,7 @@ class Handover:
         self._membership = membership
         self._transfers = transfers
         self._rng = rng
+        self._renew_incarnation = renew_incarnation
         self._stage = _Stage.IDLE
         self._is_permanent = False
         self._initial_update_count = writer.state.receipts.count
@@ -73,14 +76,13 @@ class Handover:
             raise PeerStateError("the last peer cannot leave: there is no other peer to take its mass")
         self._stage, self._is_permanent = _Stage.DRAINING, is_permanent
 
-    def cancel(self, mixer: Mixer | None) -> bool:
-        """Return whether the peer has withdrawn, and so needs a new incarnation to go on."""
-        if self._stage is _Stage.FINISHED:
-            return False
-        has_withdrawn, self._stage = self._stage is _Stage.CLOSING, _Stage.IDLE
+    def cancel(self, mixer: Mixer | None) -> None:
+        if self._stage is _Stage.CLOSING:
+            self._renew_incarnation()
+        if self._stage is _Stage.DRAINING:
+            self._stage = _Stage.IDLE
         if mixer is not None:
             mixer.is_leaving = mixer.is_releasing = mixer.uploader.is_flushing = False
-        return has_withdrawn
 
     def restart(self) -> None:
         """Start over in a new incarnation."""
@@ -151,19 +153,19 @@ class Handover:
         """Called whenever every share is acknowledged or in doubt."""
         state = self._state
         has_open_shares = any(outbox.count_open_shares() for outbox in state.outboxes.values())
-        if not self._is_permanent or not (state.ledger.inboxes or has_open_shares):
-            self._finish()
-            return
-        if not state.ledger.inboxes and self._successors:
-            self._successors.pop()
-        if self._successors:
+        if state.holding.weight or (has_open_shares and not state.ledger.inboxes):
+            # Weight has arrived late, or the successor has failed.
+            self._renew_incarnation()
+        elif self._is_permanent and state.ledger.inboxes:
             self._commit_estate(self._successors[-1])
             self._clock.schedule(self._clock.now)
+        else:
+            self._finish()
 
     def _commit_estate(self, successor: Contact) -> None:
         state, ledger, load_blob = self._state, self._state.ledger, self._writer.archive.load_blob
         estates = [
-            Estate(outboxes={channel: replace(outbox, shares=detach_shares(state, outbox, load_blob), archived=None)})
+            Estate(outboxes={channel: replace(outbox, shares=detach_shares(state, outbox, load_blob), archived=None, waiting_since=outbox.waiting_since - self._clock.local_time)})
             for channel, outbox in state.outboxes.items()
             if channel != (ledger.head.incarnation, successor.incarnation)
         ]
@@ -180,10 +182,6 @@ class Handover:
         estates.append(Estate(observations=tuple(ledger.observations.values())))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
-        # Weight can still arrive while the peer is closing.
-        if state.holding.weight > 0:
-            digests = tuple(map(state.holding.get_digest, state.stripes))
-            self._transfers.commit(successor, WeightShare(state.holding.weight, digests, {}))
         self._transfers.write_commits(PendingCommitted(successor), [successor])
         for estate in estates:
             self._transfers.commit(successor, encode_estate(estate))

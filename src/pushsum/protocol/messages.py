@@ -123,6 +123,8 @@ class Delivery:
     channel: Channel
     first_number: int
     shares: tuple[Share, ...]
+    # About when the first was committed, in swarm time.
+    committed_at: float
     sequence: int
 
 

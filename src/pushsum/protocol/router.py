@@ -29,7 +29,7 @@ from pushsum.protocol.handshake import Handshake, identify_sender
 from pushsum.protocol.join_replication import JoinReplication
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.reachability import Reachability
-from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.transfers import Origin, Transfers
 from pushsum.protocol.traversal import Traversal
 from pushsum.protocol.validation import check_message, check_share
 from pushsum.protocol.writer import StateWriter
@@ -83,7 +83,7 @@ class Router:
             writer, clock, connections, self.counters, rng, settings.departure_timeout_s, self._handle_share
         )
         self.adoption = Adoption(writer, clock, connections, membership, rng)
-        self.handover = Handover(writer, clock, connections, membership, transfers, rng)
+        self.handover = Handover(writer, clock, connections, membership, transfers, rng, self.renew_incarnation)
         # None while the peer is joining or fenced.
         self.mixer: Mixer | None = None
         self._group_handlers: _Handlers = {}
@@ -301,18 +301,18 @@ class Router:
         self.transfers.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
 
     def _handle_share(
-        self, sender: Contact | None, is_direct: bool, share: Share, credit: Callable[[Location], None]
+        self, origin: Origin, share: Share, credit: Callable[[Location], None]
     ) -> None:
         if isinstance(share, MassShare | PublishShare) and self.mixer is not None:
-            self.mixer.handle_share(sender, is_direct, share, credit)
+            self.mixer.handle_share(origin, share, credit)
         elif isinstance(share, EstateShare):
             self._accept_estate(share)
             credit(Location.PENDING)
         else:
             credit(Location.PENDING)
             # The audit needs the sender's join for as long as this disk has weight from it.
-            if sender is not None:
-                self.joins.keep_join(sender.peer_id)
+            if origin.deliverer is not None:
+                self.joins.keep_join(origin.deliverer.peer_id)
 
     def _accept_estate(self, share: EstateShare) -> None:
         estate = decode_estate(share)

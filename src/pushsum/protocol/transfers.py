@@ -44,9 +44,18 @@ _MAX_DELIVERY_SHARE_COUNT = 8
 _MAX_LOCATE_COUNT = 16
 _DURATION_SAMPLE_COUNT = 256
 
-# Called with the deliverer, whether it sent the share itself to this incarnation, the share, and a function that
-# credits the share and must be called once. There is no deliverer if the outbox is on this disk.
-ShareHandler = Callable[[Contact | None, bool, Share, Callable[[Location], None]], None]
+
+@dataclass(frozen=True, slots=True)
+class Origin:
+    # None if the share comes from an outbox on this disk.
+    deliverer: Contact | None
+    # Whether the deliverer itself has sent it, to this incarnation.
+    is_direct: bool
+    is_stale: bool
+
+
+# The last argument credits the share, and must be called once.
+ShareHandler = Callable[[Origin, Share, Callable[[Location], None]], None]
 
 
 @dataclass(slots=True)
@@ -57,6 +66,8 @@ class _Attempts:
     retry_at: float = 0.0
     sent_number: int = 0
     missing_stripes: frozenset[int] = frozenset()
+    # An incarnation that has said that it does not answer for the receiver.
+    refuser_incarnation: int | None = None
 
 
 class Transfers:
@@ -171,8 +182,11 @@ class Transfers:
 
     def handle_locate_reply(self, connection: Connection, reply: LocateReply) -> None:
         for channel, attempts in self._attempts.items():
-            if attempts.failing_since is not None and channel[1] in reply.contacts:
-                self._redirect(channel, connection.resolve(reply.contacts[channel[1]]))
+            contact = reply.contacts.get(channel[1])
+            if attempts.failing_since is not None and contact is not None:
+                is_own_claim = contact.incarnation == connection.contact.incarnation
+                if is_own_claim or contact.incarnation != attempts.refuser_incarnation:
+                    self._redirect(channel, connection.resolve(contact))
 
     def redirect_to_successor(self, peer_id: int, successor: Contact) -> None:
         for channel, outbox in self._state.outboxes.items():
@@ -182,7 +196,9 @@ class Transfers:
     def handle_delivery(self, connection: Connection, delivery: Delivery, *, can_credit: bool) -> None:
         channel, number, missing_stripes = delivery.channel, None, []
         if can_credit and (inbox := self._state.ledger.inboxes.get(channel[1])) is not None:
-            missing_stripes = self._credit_shares(connection.contact, channel, delivery.first_number, delivery.shares)
+            is_direct = channel == (connection.contact.incarnation, self._state.ledger.head.incarnation)
+            origin = Origin(connection.contact, is_direct, self._clock.swarm_time - delivery.committed_at > self._clock.staleness_limit_s)
+            missing_stripes = self._credit_shares(origin, channel, delivery.first_number, delivery.shares)
             number = inbox.cursors.get(channel[0], 0)
         self._connections.send(
             connection, Acknowledgment(channel, number, tuple(missing_stripes), self._writer.sequence)
@@ -200,6 +216,8 @@ class Transfers:
         attempts, incarnation = self._get_attempts(channel), connection.contact.incarnation
         missing_stripes = frozenset(acknowledgment.missing_stripes)
         attempts.sent_number = number or 0
+        if number is None:
+            attempts.refuser_incarnation = incarnation
         if number is not None and number >= _get_next_number(outbox, incarnation):
             if isinstance(first := outbox.shares[0], MassShare) and first.purpose.has_update:
                 self._fastest_upload_s = min(duration_s, self._fastest_upload_s or duration_s)
@@ -237,12 +255,12 @@ class Transfers:
             self._active[channel] = None
             self._get_attempts(channel).retry_at = self._clock.now
 
-    def _postpone(self, attempts: _Attempts) -> None:
+    def _postpone(self, attempts: _Attempts, max_rounds: float = tuning.MAX_REDELIVERY_ROUNDS) -> None:
         clock = self._clock
         if attempts.failing_since is None:
             attempts.failing_since = clock.now
         age_s = clock.now - attempts.failing_since
-        max_interval_s = max(tuning.MAX_REDELIVERY_ROUNDS * clock.period_s, (age_s - self._departure_timeout_s) / 16)
+        max_interval_s = max(max_rounds * clock.period_s, (age_s - self._departure_timeout_s) / 16)
         attempts.retry_at = clock.now + min(max(4 * clock.retry_s, age_s / 2), max_interval_s)
         clock.schedule(attempts.retry_at)
 
@@ -250,7 +268,8 @@ class Transfers:
         connection = self._connections.find(outbox.receiver.peer_id)
         if connection is not None and channel in connection.requests:
             return
-        is_local = channel[1] in self._state.ledger.inboxes
+        is_addressee = connection is not None and connection.contact.incarnation == channel[1]
+        is_local = channel[1] in self._state.ledger.inboxes and not is_addressee
         acknowledger = connection.contact.incarnation if connection else outbox.acknowledger_incarnation
         number, attempts = _get_next_number(outbox, acknowledger), self._get_attempts(channel)
         if number > outbox.last_number or not self._clock.is_due(attempts.retry_at):
@@ -263,14 +282,14 @@ class Transfers:
             self._writer.write(records.OutboxRestored(channel, load_shares(outbox, self._writer.archive.load_blob)))
         shares = outbox.list_shares_after(number - 1)
         if connection is None or is_local:
-            self._credit_shares(None, channel, number, tuple(shares))
+            self._credit_shares(Origin(None, is_direct=False, is_stale=True), channel, number, tuple(shares))
             if self._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) >= (last := number + len(shares) - 1):
                 self._writer.write(records.SharesAcknowledged(channel, last, self._state.ledger.head.incarnation))
-            self._postpone(attempts)
+            self._postpone(attempts, max_rounds=1)
             return
         sent = tuple(self._prepare_share(share, attempts) for share in shares[:_MAX_DELIVERY_SHARE_COUNT])
         attempts.sent_number = number + len(sent) - 1
-        self._connections.ask(connection, Delivery(channel, number, sent, self._writer.sequence), channel)
+        self._connections.ask(connection, Delivery(channel, number, sent, self._clock.to_swarm_time(outbox.waiting_since), self._writer.sequence), channel)
 
     def _prepare_share(self, share: Share, attempts: _Attempts) -> Share:
         """Return the share as it is sent, and count its bytes."""
@@ -291,12 +310,11 @@ class Transfers:
         return share
 
     def _credit_shares(
-        self, deliverer: Contact | None, channel: Channel, first_number: int, shares: tuple[Share, ...]
+        self, origin: Origin, channel: Channel, first_number: int, shares: tuple[Share, ...]
     ) -> list[int]:
         """Credit the shares that are next on `channel`. Return the stripes that the first uncredited one lacks."""
         state = self._state
         credited_count = state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) - first_number + 1
-        is_direct = deliverer is not None and channel == (deliverer.incarnation, state.ledger.head.incarnation)
         for share in shares[credited_count:] if credited_count >= 0 else ():
             if isinstance(share, WeightShare):
                 differing = (
@@ -305,7 +323,7 @@ class Transfers:
                 if missing_stripes := [index for index in differing if index not in share.copies]:
                     return missing_stripes
             outbox_count = len(state.outboxes)
-            self._handle_share(deliverer, is_direct, share, partial(self._credit, channel, share))
+            self._handle_share(origin, share, partial(self._credit, channel, share))
             if len(state.outboxes) > outbox_count:
                 self._active = dict.fromkeys(state.outboxes) | self._active
                 self._clock.schedule(self._clock.now)

@@ -21,10 +21,12 @@ _MAX_TIME_S = 1e12
 
 def check_message(message: messages.Message, stripe_count: int) -> None:
     """Raise ProtocolError if a field of `message` is out of range."""
-    for name in ("swarm_time", "busy_until", "mixed_at"):
+    for name in ("swarm_time", "busy_until", "mixed_at", "committed_at"):
         _check_time(name, getattr(message, name, None))
     if (stripe_index := getattr(message, "stripe_index", None)) is not None:
         _check_stripes([stripe_index], stripe_count)
+    if (summary := getattr(message, "group", None) or getattr(message, "merge_candidate", None)) is not None:
+        _check_range("a group's size", summary.size, 1, 2**32)
     match message:
         case messages.Delivery():
             _check_range("first_number", message.first_number, 1, 2**63)

@@ -101,13 +101,15 @@ def _draw_swarm(seed: int, scheduler: Scheduler) -> Swarm:
 
 
 def _add_peers(swarm: Swarm) -> None:
-    """The first host always listens, and is a seed of all others."""
+    """The first host is always public, and is a seed of all others."""
     rng = swarm.rng
     is_large = rng.random() < _LARGE_SWARM_PROBABILITY
     peer_count = _LARGE_PEER_COUNT if is_large else rng.choice((1, 2, 2, 3, 3, 4, 4, 5, 6, 8))
     # The staleness limit must span several periods of the slowest peer.
     slow_fraction = rng.choice((0, 0.3, 0.3, 1)) if swarm.config.settings.staleness_limit_rounds >= 40 else 0
     dial_only_fraction = rng.choice((0, 0, 0.5))
+    nat_kinds = rng.choice((["none"], ["none"], ["none", "home", "home", "symmetric"], ["home"], ["symmetric"]))
+    swarm.traversal.punch_failure_fraction = rng.choice((0, 0.3))
     names = [f"host{index}" for index in range(peer_count + 2)]
     for index, name in enumerate(names):
         swarm.add_host(
@@ -115,6 +117,7 @@ def _add_peers(swarm: Swarm) -> None:
             [_FIRST_SEED_NAME, rng.choice(names)] if index or rng.random() < 0.5 else [],
             is_dial_only=index > 0 and rng.random() < dial_only_fraction,
             slowdown=10.0 if rng.random() < slow_fraction else 1.0,
+            nat_kind=rng.choice(nat_kinds) if index else "none",
         )
     for name in names[:peer_count]:
         swarm.add_peer(name)
@@ -141,7 +144,7 @@ def _inject_faults(swarm: Swarm, schedule: FaultSchedule, fault_names: Collectio
 
 def _limit_model_scale(swarm: Swarm) -> None:
     """With few stripes and only slow owners, one publish could otherwise take most of the convergence limit."""
-    slowdown = min((each.config.slowdown for each in swarm.devices.values() if not each.config.is_dial_only), default=1)
+    slowdown = min((each.config.slowdown for each in swarm.devices.values() if each.config.is_public), default=1)
     broadcast_bytes = 8 * swarm.schema.size / swarm.config.stripe_count * max(1, len(swarm.devices) - 1)
     max_scale, links = _MAX_BROADCAST_ROUNDS * _LINK_BYTES_PER_ROUND / slowdown / broadcast_bytes, swarm.network.links
     swarm.network.links = replace(links, model_scale=min(links.model_scale, max_scale))
@@ -155,7 +158,7 @@ def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
 
     counts["healing_rounds"] = wait_for_convergence(swarm, before_round=replace_first_seed)
     rng, names = swarm.rng, list(swarm.devices)
-    listeners = {name for name in names if not swarm.hosts[name].is_dial_only}
+    listeners = {name for name in names if swarm.hosts[name].is_public}
     epilogue = rng.choice(("long_partition", "final_suspend", "final_leave", None))
     if epilogue is None or len(names) < 2 or swarm.oracle.compute_total(swarm.oracle.list_live()).weight <= 0:
         return

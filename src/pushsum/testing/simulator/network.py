@@ -11,6 +11,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from pushsum.protocol.effects import Dial
 from pushsum.protocol.messages import MESSAGE_SERIALIZER, Message
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.traffic import list_payloads
@@ -18,6 +19,7 @@ from pushsum.testing.simulator.traffic import list_payloads
 # TCP and TLS 1.3 take one round trip each.
 _HANDSHAKE_ROUND_TRIP_COUNT = 2
 _SIZE_SAMPLE_PERIOD = 23
+_PUNCH_PORT = 7401
 
 
 def format_address(host_name: str) -> str:
@@ -26,6 +28,8 @@ def format_address(host_name: str) -> str:
 
 class Process(Protocol):
     """One run of a peer, as the network sees it."""
+
+    is_paused: bool
 
     def handle_connected(self, socket: "Socket") -> None: ...
 
@@ -42,6 +46,8 @@ class Host:
 
     name: str
     bytes_per_s: float
+    # A host behind "home" or "symmetric" NAT drops unsolicited connections, and only the first can punch.
+    nat_kind: str = "none"
     is_powered: bool = True
     listener: Process | None = None
     upload_count: int = 0
@@ -70,6 +76,13 @@ class Socket:
     queue: deque[_Packet] = field(default_factory=deque)
     is_sending: bool = True
     last_arrival: float = 0.0
+    remote_port: int = 0
+    # For a tunnel, its relay's handle. Tunnels and relays end with the connections that they depend on.
+    relay: "Socket | None" = None
+    dependents: list["Socket"] = field(default_factory=list)
+
+    def list_senders(self) -> list[Host]:
+        return [self.host] if self.relay is None else [self.host, self.relay.host]
 
     def __str__(self) -> str:
         return f"[{self.connection_id} {self.remote_host.name}]"
@@ -118,25 +131,31 @@ class Network:
         """Stall the traffic between the hosts in `side` and all others, or only what `side` sends."""
         self._scheduler.log_event("network", "partition", side, f"is_one_way={is_one_way}")
         self._side, self._is_one_way = frozenset(side), is_one_way
-        self._release_stalled()
+        self.release_stalled()
 
     def set_offline(self, name: str, is_offline: bool) -> None:
         self._scheduler.log_event(name, f"is_offline={is_offline}")
         (self._offline_names.add if is_offline else self._offline_names.discard)(name)
-        self._release_stalled()
+        self.release_stalled()
 
     def heal(self) -> None:
         self.faults = self.intercept = None
         self._offline_names.clear()
         self.set_partition(())
 
-    def dial(self, process: Process, host: Host, connection_id: int, address: str) -> Socket:
+    def dial(self, process: Process, host: Host, dial: Dial) -> Socket:
         """Start a connection. An unreachable or powered-off host never answers."""
-        socket = Socket(host, self.hosts[address.rpartition(":")[0]], process, connection_id)
+        socket = Socket(host, self.hosts[dial.address.rpartition(":")[0]], process, dial.connection_id)
+        port = _PUNCH_PORT if dial.from_punch_port and host.nat_kind != "symmetric" else self._rng.randrange(30_000, 60_000)
         host.counters["dials"] += 1
         host.counters["dead_dials"] += socket.remote_host.listener is None
-        self._scheduler.call_later(_HANDSHAKE_ROUND_TRIP_COUNT * self.links.round_trip_s, self._connect, socket)
+        self._scheduler.call_later(_HANDSHAKE_ROUND_TRIP_COUNT * self.links.round_trip_s, self._connect, socket, port)
         return socket
+
+    def pair(self, first: Socket, second: Socket) -> None:
+        """Connect the two ends of a punch or a tunnel."""
+        first.remote_host, second.remote_host = second.host, first.host
+        self._scheduler.call_later(_HANDSHAKE_ROUND_TRIP_COUNT * self.links.round_trip_s, self._pair, first, second)
 
     def send(self, socket: Socket, message: Message) -> None:
         if self.intercept is not None:
@@ -156,6 +175,8 @@ class Network:
         for kind, payload_size in payloads:
             size += (scaled_size := round(payload_size * self.links.model_scale))
             counters[f"{kind}_bytes"] += scaled_size
+        if socket.relay is not None:
+            socket.relay.host.counters["relay_bytes"] += size
         self._enqueue(socket, _Packet(message, size, size > control_size))
 
     def close(self, socket: Socket) -> None:
@@ -166,6 +187,7 @@ class Network:
             while socket.queue.pop().remaining_bytes <= max_bytes:
                 pass
         self._enqueue(socket, _Packet(None))
+        self._end_dependents(socket)
 
     def drop(self, socket: Socket) -> None:
         """Drop this end with no notice. The other end is reset when it sends to a host that is running."""
@@ -186,24 +208,47 @@ class Network:
         is_inside = source.name in self._side
         return is_inside != (destination.name in self._side) and (is_inside or not self._is_one_way)
 
-    def _release_stalled(self) -> None:
+    def release_stalled(self) -> None:
         stalled_sockets, self._stalled_sockets = self._stalled_sockets, []
         for socket in stalled_sockets:
             self._send_queued(socket)
 
-    def _connect(self, socket: Socket) -> None:
+    def _connect(self, socket: Socket, port: int) -> None:
         source, destination = socket.host, socket.remote_host
         is_blocked = self._is_blocked(source, destination) or self._is_blocked(destination, source)
-        if socket.process is None or not destination.is_powered or is_blocked:
+        if socket.process is None or not destination.is_powered or is_blocked or destination.nat_kind != "none":
             return
         if destination.listener is None:
             self._deliver(socket, None)
             return
         source.counters["handshakes"] += 1
-        socket.remote = Socket(destination, source, destination.listener, remote=socket, is_sending=False)
+        socket.remote = Socket(destination, source, destination.listener, remote=socket, is_sending=False, remote_port=port)
         destination.listener.handle_connected(socket.remote)
         socket.process.handle_connected(socket)
         self._send_queued(socket)
+
+    def _pair(self, first: Socket, second: Socket) -> None:
+        if first.process is None or second.process is None or self._is_stalled(first) or self._is_stalled(second):
+            return
+        first.host.counters["handshakes"] += 1
+        first.remote, second.remote = second, first
+        for process, socket in ((first.process, first), (second.process, second)):
+            process.handle_connected(socket)
+            self._send_queued(socket)
+
+    def _is_stalled(self, socket: Socket) -> bool:
+        source, relay, destination = socket.host, socket.relay, socket.remote_host
+        if relay is None:
+            return self._is_blocked(source, destination)
+        is_blocked = self._is_blocked(source, relay.host) or self._is_blocked(relay.host, destination)
+        return is_blocked or relay.process is None or relay.process.is_paused
+
+    def _end_dependents(self, socket: Socket) -> None:
+        dependents, socket.dependents = socket.dependents, []
+        for dependent in dependents:
+            self._scheduler.call_at(
+                max(socket.last_arrival, self._scheduler.now) + self.links.round_trip_s, self._deliver, dependent, None
+            )
 
     def _enqueue(self, socket: Socket, packet: _Packet) -> None:
         socket.queue.append(packet)
@@ -214,11 +259,12 @@ class Network:
         socket.is_sending = True
         while socket.queue and socket.remote is not None:
             packet = socket.queue[0]
-            if self._is_blocked(socket.host, socket.remote_host):
+            if self._is_stalled(socket):
                 self._stalled_sockets.append(socket)
                 return
             if packet.has_payload:
-                socket.host.upload_count += 1
+                for sender in socket.list_senders():
+                    sender.upload_count += 1
                 socket.remote_host.download_count += 1
                 # Transfers that start together must all be counted before the first takes its part of the link.
                 self._scheduler.call_later(0.0, self._transfer, socket, packet)
@@ -230,11 +276,12 @@ class Network:
 
     def _transfer(self, socket: Socket, packet: _Packet, has_progressed: bool = False) -> None:
         """Move the next part of a message with model data, or finish it."""
-        source, destination, remote = socket.host, socket.remote_host, socket.remote
+        destination, remote = socket.remote_host, socket.remote
         is_abandoned = not socket.queue or socket.queue[0] is not packet
-        is_blocked = self._is_blocked(source, destination)
+        is_blocked = self._is_stalled(socket)
         if remote is None or is_abandoned or is_blocked or packet.remaining_bytes <= 0:
-            source.upload_count -= 1
+            for sender in socket.list_senders():
+                sender.upload_count -= 1
             destination.download_count -= 1
             if remote is not None and not is_abandoned and not is_blocked:
                 self._transmit(socket, remote, socket.queue.popleft().message, 0.0)
@@ -242,7 +289,7 @@ class Network:
             return
         if has_progressed and remote.process is not None:
             remote.process.handle_progress(remote)
-        rate = min(source.bytes_per_s / source.upload_count, destination.bytes_per_s / destination.download_count)
+        rate = min(*(each.bytes_per_s / each.upload_count for each in socket.list_senders()), destination.bytes_per_s / destination.download_count)
         moved_bytes = min(packet.remaining_bytes, rate * self.links.progress_interval_s)
         packet.remaining_bytes -= moved_bytes
         self._scheduler.call_later(moved_bytes / rate, self._transfer, socket, packet, True)
@@ -275,6 +322,7 @@ class Network:
                 self._enqueue(socket, _Packet(None))
         elif message is None:
             self.drop(socket)
+            self._end_dependents(socket)
             process.handle_disconnected(socket)
         else:
             process.handle_message(socket, message)

@@ -8,7 +8,8 @@ from typing import Protocol, TypeVar
 
 from pushsum.ledger.state import PeerState
 from pushsum.protocol.core import PeerCore
-from pushsum.protocol.effects import Archive, Effects
+from pushsum.protocol.effects import Archive, Dial, Effects
+from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.protocol.messages import Message
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.history import require
@@ -26,6 +27,7 @@ class World:
 
     scheduler: Scheduler
     network: Network
+    traversal: NatTraversal
     rng: random.Random
     settings: SwarmSettings
     # An event waits for up to this long, so that one batch covers several.
@@ -38,6 +40,10 @@ class NodeConfig:
     seeds: tuple[str, ...]
     is_dial_only: bool = False
     slowdown: float = 1.0
+
+    @property
+    def is_public(self) -> bool:
+        return not self.is_dial_only and self.host.nat_kind == "none"
 
 
 class Supervisor(Protocol):
@@ -100,6 +106,7 @@ class Node:
 
     def resume(self) -> None:
         self.is_paused = False
+        self._world.network.release_stalled()
         self.run_batch()
 
     def run_batch(self, call: Callable[[PeerCore, float], T] | None = None) -> T | None:
@@ -113,7 +120,7 @@ class Node:
             self._inbound_count += 1
             socket.connection_id = -self._inbound_count
             self.sockets[socket.connection_id] = socket
-        self._queue_event(socket, self.core.handle_connected, socket.remote_host.name)
+        self._queue_event(socket, self._add_connection, socket.remote_host.name, socket.remote_port)
 
     def handle_message(self, socket: Socket, message: Message) -> None:
         self._supervisor.observe_arrival(message)
@@ -124,6 +131,9 @@ class Node:
 
     def handle_disconnected(self, socket: Socket) -> None:
         self._queue_event(socket, self._remove_connection)
+
+    def _add_connection(self, connection_id: int, remote_host: str, remote_port: int, now: float) -> None:
+        self.core.handle_connected(connection_id, remote_host, now, remote_port, format_address(self._host.name))
 
     def _remove_connection(self, connection_id: int, now: float) -> None:
         del self.sockets[connection_id]
@@ -155,8 +165,13 @@ class Node:
 
     def _perform_effects(self, effects: Effects) -> None:
         network = self._world.network
-        for connection_id, address in effects.dials:
-            self.sockets[connection_id] = network.dial(self, self._host, connection_id, address)
+        for opening in effects.openings:
+            self._scheduler.log_event(self._host.name, "  open", opening)
+            if isinstance(opening, Dial):
+                self.sockets[opening.connection_id] = network.dial(self, self._host, opening)
+            else:
+                end = self.sockets[opening.connection_id] = Socket(self._host, self._host, self, opening.connection_id)
+                self._world.traversal.open(end, opening, self.sockets)
         for connection_id, message in effects.sends:
             if socket := self.sockets.get(connection_id):
                 self._supervisor.observe_send(message)

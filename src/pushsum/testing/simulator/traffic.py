@@ -3,7 +3,7 @@
 from pushsum.ledger.shares import CodedBlock, MassShare, PublishShare, Purpose, Share, WeightShare
 from pushsum.protocol import messages
 
-TRAFFIC_KINDS = ("upload", "gossip", "publish", "sync", "handover", "control")
+TRAFFIC_KINDS = ("upload", "gossip", "publish", "sync", "handover", "relay", "control")
 
 
 def list_payloads(message: messages.Message) -> list[tuple[str, int]]:

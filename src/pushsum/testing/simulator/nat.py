@@ -1,0 +1,43 @@
+"""Simulated hole punching and relaying, on top of the network's connections."""
+
+import random
+
+from pushsum.protocol.effects import Punch, Relay, Tunnel
+from pushsum.testing.simulator.network import Network, Socket
+
+
+class NatTraversal:
+    """Pairs the two ends of each punch or tunnel by their token."""
+
+    def __init__(self, network: Network) -> None:
+        self.punch_failure_fraction = 0.0
+        self._network = network
+        self._first_ends: dict[int, Socket] = {}
+        self._relays: dict[int, Socket] = {}
+
+    def open(self, socket: Socket, opening: Punch | Tunnel | Relay, own_sockets: dict[int, Socket]) -> None:
+        if isinstance(opening, Relay):
+            self._relays[opening.token] = socket
+            self._attach(socket, [own_sockets.get(opening.first_connection_id), own_sockets.get(opening.second_connection_id)])
+            return
+        if isinstance(opening, Tunnel):
+            socket.relay = self._relays.get(opening.token)
+            self._attach(socket, [own_sockets.get(opening.via_connection_id), socket.relay])
+            if socket.relay is not None:
+                socket.relay.dependents.append(socket)
+        other = self._first_ends.setdefault(opening.token, socket)
+        if other.host is not socket.host and (socket.relay is not None or self._can_punch(socket, other)):
+            del self._first_ends[opening.token]
+            self._network.pair(socket, other)
+
+    def _attach(self, socket: Socket, carriers: list[Socket | None]) -> None:
+        for carrier in carriers:
+            if carrier is None or carrier.process is None:
+                self._network.cut(socket)
+            else:
+                carrier.dependents.append(socket)
+
+    def _can_punch(self, first: Socket, second: Socket) -> bool:
+        names = sorted((first.host.name, second.host.name))
+        is_possible = random.Random(repr(names)).random() >= self.punch_failure_fraction
+        return is_possible and "symmetric" not in (first.host.nat_kind, second.host.nat_kind)
