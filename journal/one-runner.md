@@ -45,3 +45,5 @@ saved all 400 updates a second that 200 peers were offered.
   two runs of 200 peers took 110 s of system time.
 - The old benchmark took the departed weight from the audit. The oracle reads the lost disks, and with 3 peers and churn of 100% a
   round, the audit missed some joins in 6 of 8 runs.
+- As a scenario, the demo first saved 226 to 281 updates and ended at a loss of 3.0 to 3.2, against 2.5 before. With no
+  running audit, fewer samples and one trainer computing at a time, together, it saved 905 and ended at 2.1.

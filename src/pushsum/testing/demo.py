@@ -76,7 +76,8 @@ def create_demo_scenario(peer_count: int, training_rounds: int, seed: int) -> Sc
         duration_s=duration_s,
         swarm={"round_period_s": period_s},
         load=Load(workload=TRAINING_WORKLOAD_NAME, parameter_count=parameter_count, update_period_s=period_s),
-        checks=Checks(convergence_rounds=120, stable_rounds=3, sample_period_rounds=2),
+        # A running audit replays the killed peers' disks, which starves the trainers of the GIL.
+        checks=Checks(convergence_rounds=120, stable_rounds=3, sample_period_rounds=3, running_audit=False),
         faults=[
             Fault(
                 action="kill", at_s=start * duration_s, duration_s=length * duration_s, count=math.ceil(peer_count / 4)

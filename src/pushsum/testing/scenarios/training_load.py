@@ -1,5 +1,6 @@
 """The "training" workload: each client trains the small next-word model through the real trainer."""
 
+import threading
 from functools import cached_property
 from typing import Any, cast
 
@@ -19,6 +20,8 @@ _EMBEDDING_SIZE = 16
 _MIN_VOCABULARY_SIZE = 32
 _HELD_OUT_COUNT = 500
 _BATCH_SIZE = 32
+# A batch is many short NumPy calls, which run slower in concurrent threads than in turn.
+_TRAINING_LOCK = threading.Lock()
 PARAMETERS_PER_WORD = (next_word.CONTEXT_LENGTH + 1) * _EMBEDDING_SIZE + 1
 
 
@@ -82,8 +85,9 @@ class TrainingSession(PeerSession):
         examples = workload.get_examples(self.index)
         rng = np.random.default_rng([workload.seed, self.index, trainer.step_count])
         learning_rate = workload.compute_learning_rate(self._context.get_time_s() / (self._scenario.load_end_s or 1.0))
-        for batch in examples[rng.integers(len(examples), size=(workload.batches_per_update, _BATCH_SIZE))]:
-            next_word.train_batch(self._model, batch, learning_rate)
+        with _TRAINING_LOCK:
+            for batch in examples[rng.integers(len(examples), size=(workload.batches_per_update, _BATCH_SIZE))]:
+                next_word.train_batch(self._model, batch, learning_rate)
         trainer.step()
 
     def _recover_receipt(self, version: int) -> None:
