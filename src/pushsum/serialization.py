@@ -100,6 +100,8 @@ def _compile(annotation: Any) -> tuple[_Encoder, _Decoder]:
     origin, arguments = typing.get_origin(annotation), typing.get_args(annotation)
     if annotation in _PLAIN_TYPES:
         return (lambda value, _: _check_type(value, annotation)), (lambda tree, _: _check_type(tree, annotation))
+    if annotation is Any:
+        return (lambda value, _: value), (lambda tree, _: tree)
     if isinstance(annotation, enum.EnumType):
         return (lambda value, _: value.value), (lambda tree, _: annotation(_check_type(tree, int)))
     if annotation is float:

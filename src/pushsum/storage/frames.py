@@ -54,6 +54,8 @@ class FrameFile:
     def __init__(self, file: File, path: str) -> None:
         self.file = file
         self._path = path
+        # Versions differ only in their payloads. An existing file keeps its own.
+        self.version = FORMAT_VERSION
         self.size = self.synced_size = _HEADER_SIZE
         self._allocated_size = 0
 
@@ -101,7 +103,7 @@ class FrameFile:
 
     def write_file_header(self) -> None:
         """Declare every frame synced. The header itself becomes durable with the next sync."""
-        fields = _FILE_FIELDS.pack(_FILE_MAGIC, FORMAT_VERSION, self.size)
+        fields = _FILE_FIELDS.pack(_FILE_MAGIC, self.version, self.size)
         self.file.write(0, [fields + _compute_header_checksum(fields, 0)])
         self.synced_size = self.size
 
@@ -114,10 +116,10 @@ class FrameFile:
             )
         if checksum != _compute_header_checksum(fields, 0):
             raise self._create_error("the file header fails its checksum")
-        _, version, self.synced_size = _FILE_FIELDS.unpack(fields)
-        if version != FORMAT_VERSION:
+        _, self.version, self.synced_size = _FILE_FIELDS.unpack(fields)
+        if not 1 <= self.version <= FORMAT_VERSION:
             raise StorageError(
-                f"{self._path} has disk format version {version}; this pushsum reads only version {FORMAT_VERSION}"
+                f"{self._path} has disk format version {self.version}; this pushsum reads 1 to {FORMAT_VERSION}"
             )
 
     def _verify_frame(self, file_size: int) -> Frame | None:

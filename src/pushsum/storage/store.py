@@ -2,11 +2,13 @@
 
 The state file's first frame is a snapshot, and each later frame is one batch of records, which is therefore atomic.
 A new snapshot replaces the whole file by a rename, so no combination of files can present an older state.
+The same rename commits the migration of an older format.
 """
 
 import contextlib
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import partial
 from typing import TypeVar
 
 from pushsum.arrays import Buffer
@@ -17,7 +19,9 @@ from pushsum.ledger.transitions import apply_record, estimate_replay_cost
 from pushsum.protocol.effects import Effects
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.storage.files import FileSystem, OpenMode
-from pushsum.storage.frames import Frame, FrameFile
+from pushsum.storage.frames import FORMAT_VERSION, Frame, FrameFile
+from pushsum.storage.migrations import format1_records, format1_state
+from pushsum.storage.migrations.format1_conversion import BlobEncoders, convert_state
 
 T = TypeVar("T")
 STATE_NAME = "peer.state"
@@ -44,6 +48,16 @@ class SnapshotPolicy:
         return is_over_limit and log_bytes >= self.min_log_bytes
 
 
+@dataclass(frozen=True, slots=True)
+class _Replay:
+    state: PeerState
+    snapshot_bytes: int = 0
+    # Of the records after the snapshot.
+    cost: float = 0.0
+    # For a state that was converted from an older format, the blobs that it names. They are not on disk.
+    converted_blobs: BlobEncoders = field(default_factory=dict)
+
+
 class Store:
     """Saves and recovers one peer's state, and implements `Archive`. Not thread-safe.
 
@@ -64,25 +78,32 @@ class Store:
             files.lock()
 
     def recover(self) -> PeerState | None:
-        """Return the saved state, now durable, or None if the directory has never held one."""
+        """Return the saved state, now durable and in the current format, or None if there has never been one."""
         with self._guard_failure():
             names = self._files.list_names()
             if not _has_state(self._files, names):
                 return None
             self._log = _open_frames(self._files, STATE_NAME, "write")
-            state, self._snapshot_bytes, self._replay_cost = _replay_log(self._files, self._log)
-            self._blob_names = {name.removeprefix(_BLOB_PREFIX) for name in names if name.startswith(_BLOB_PREFIX)}
+            replay = _replay_log(self._files, self._log)
+            self._snapshot_bytes, self._replay_cost = replay.snapshot_bytes, replay.cost
+            self._blob_names = _list_blob_names(self._files)
             for name in sorted(self._blob_names):
-                with self._open_blob(name):
+                with _open_first_frame(self._files, _BLOB_PREFIX + name):
                     pass
-            self._log.repair_tail()
             if _TEMPORARY_NAME in names:
                 self._files.delete_file(_TEMPORARY_NAME)
+            if self._log.version == FORMAT_VERSION:
+                self._log.repair_tail()
+            else:
+                # The old blobs stay until `retain_blobs`, like any others that the state no longer names.
+                for name, encode_blob in replay.converted_blobs.items():
+                    self.save_blob(name, encode_blob())
+                self._write_snapshot(replay.state)
             # The previous process may have stopped between renaming a file and syncing the directory.
             self._sync_directory()
             if MARKER_NAME not in names:
                 self._create_marker()
-            return state
+            return replay.state
 
     def create(self, state: PeerState) -> None:
         """Save the first snapshot durably."""
@@ -122,8 +143,8 @@ class Store:
             self._obsolete_blob_names.discard(name)
 
     def load_blob(self, name: str) -> Buffer:
-        with self._guard_failure(), self._open_blob(name) as (frames, frame):
-            return frames.file.read(frame.offset, frame.size)
+        with self._guard_failure():
+            return _load_blob(self._files, name)
 
     def retain_blobs(self, names: set[str]) -> None:
         """Delete the other blobs once the log is next synced: until then the saved state may refer to them."""
@@ -178,14 +199,6 @@ class Store:
         self.counters["syncs"] += 1
 
     @contextlib.contextmanager
-    def _open_blob(self, name: str) -> Iterator[tuple[FrameFile, Frame]]:
-        if name not in self._blob_names:
-            raise CorruptDataError(f"{self._files.location}/{_BLOB_PREFIX}{name} is missing")
-        frames = _open_frames(self._files, _BLOB_PREFIX + name, "read")
-        with contextlib.closing(frames.file):
-            yield frames, _get_first_frame(self._files, frames.scan_frames())
-
-    @contextlib.contextmanager
     def _guard_failure(self) -> Iterator[None]:
         if self._failure is not None:
             raise StorageError(f"the store of {self._files.location} is unusable: {self._failure}")
@@ -198,22 +211,17 @@ class Store:
 
 
 def read_state(files: FileSystem) -> PeerState:
-    """Return the saved state without locking or writing anything."""
+    """Return the saved state, in the current format, without locking or writing anything."""
     with _translate_errors(files):
-        if not _has_state(files, files.list_names()):
-            raise StorageError(f"{files.location} is not a peer's data directory: it has no {STATE_NAME}")
-        log = _open_frames(files, STATE_NAME, "read")
-        with contextlib.closing(log.file):
-            return _replay_log(files, log)[0]
+        return _read_log(files).state
 
 
 def read_blob(files: FileSystem, name: str) -> Buffer:
-    """Return an archive blob without locking or writing anything."""
+    """Return a blob that the result of `read_state` names, without locking or writing anything."""
     with _translate_errors(files):
-        frames = _open_frames(files, _BLOB_PREFIX + name, "read")
-        with contextlib.closing(frames.file):
-            frame = _get_first_frame(files, frames.scan_frames())
-            return frames.file.read(frame.offset, frame.size)
+        if name not in _list_blob_names(files) and (encode_blob := _read_log(files).converted_blobs.get(name)):
+            return bytearray().join(encode_blob())
+        return _load_blob(files, name)
 
 
 @contextlib.contextmanager
@@ -242,17 +250,58 @@ def _get_first_frame(files: FileSystem, frames: Iterator[Frame]) -> Frame:
     return frame
 
 
-def _replay_log(files: FileSystem, log: FrameFile) -> tuple[PeerState, int, float]:
-    """Return the verified state, the size of its snapshot and the replay cost of the records after it."""
-    frames = log.scan_frames()
+@contextlib.contextmanager
+def _open_first_frame(files: FileSystem, name: str) -> Iterator[tuple[FrameFile, Frame]]:
     try:
-        state = _decode_frame(STATE_SERIALIZER, log, _get_first_frame(files, frames))
-        snapshot_bytes = log.size
-        replay_cost = sum(_replay_batch(state, _decode_frame(_BATCH_SERIALIZER, log, frame)) for frame in frames)
+        frames = _open_frames(files, name, "read")
+    except FileNotFoundError as error:
+        raise CorruptDataError(f"{files.location}/{name} is missing") from error
+    with contextlib.closing(frames.file):
+        yield frames, _get_first_frame(files, frames.scan_frames())
+
+
+def _list_blob_names(files: FileSystem) -> set[str]:
+    return {name.removeprefix(_BLOB_PREFIX) for name in files.list_names() if name.startswith(_BLOB_PREFIX)}
+
+
+def _load_blob(files: FileSystem, name: str) -> Buffer:
+    with _open_first_frame(files, _BLOB_PREFIX + name) as (frames, frame):
+        return frames.file.read(frame.offset, frame.size)
+
+
+def _read_log(files: FileSystem) -> _Replay:
+    if not _has_state(files, files.list_names()):
+        raise StorageError(f"{files.location} is not a peer's data directory: it has no {STATE_NAME}")
+    log = _open_frames(files, STATE_NAME, "read")
+    with contextlib.closing(log.file):
+        return _replay_log(files, log)
+
+
+def _replay_log(files: FileSystem, log: FrameFile) -> _Replay:
+    """Replay a state file of any format, and verify the result."""
+    frames = log.scan_frames()
+    snapshot = _get_first_frame(files, frames)
+    try:
+        if log.version == FORMAT_VERSION:
+            state, snapshot_bytes = _decode_frame(STATE_SERIALIZER, log, snapshot), log.size
+            cost = sum(_replay_batch(state, _decode_frame(_BATCH_SERIALIZER, log, frame)) for frame in frames)
+            replay = _Replay(state, snapshot_bytes, cost)
+        else:
+            replay = _replay_format1(files, log, snapshot, frames)
     except DecodeError as error:
         raise CorruptDataError(f"{files.location}/{STATE_NAME} is corrupt before offset {log.size}: {error}") from error
-    state.verify()
-    return state, snapshot_bytes, replay_cost
+    replay.state.verify()
+    return replay
+
+
+def _replay_format1(files: FileSystem, log: FrameFile, snapshot: Frame, batches: Iterator[Frame]) -> _Replay:
+    old_state = _decode_frame(format1_state.SNAPSHOT_SERIALIZER, log, snapshot)
+    for frame in batches:
+        for record in _decode_frame(format1_records.BATCH_SERIALIZER, log, frame):
+            record.apply_to(old_state)
+    old_blobs = {name: partial(_load_blob, files, name) for name in _list_blob_names(files)}
+    state, blobs = convert_state(old_state, old_blobs)
+    return _Replay(state, converted_blobs=blobs)
 
 
 def _replay_batch(state: PeerState, records: list[Record]) -> float:
