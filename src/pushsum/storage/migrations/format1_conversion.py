@@ -18,6 +18,7 @@ from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState, SavedClock, Saved
 from pushsum.ledger.weights import to_float
 from pushsum.protocol.tuning import VIEW_SIZE
 from pushsum.storage.migrations import format1_state as format1
+from pushsum.tensors.arithmetic import compute_max_magnitude
 from pushsum.tensors.stripes import choose_stripe_count
 
 # By blob name. Both are lazy, so that only one blob is in memory at a time.
@@ -69,13 +70,18 @@ def _convert_ledger(old: format1.Ledger) -> Ledger:
 def _convert_holding(old: format1.State, state: PeerState) -> None:
     holding = state.holding
     holding.weight = old.holding.weight + sum(held.weight for held in old.held)
+    weight = to_float(holding.weight)
     for stripe in state.stripes:
         estimate = stripe.select(old.holding.estimate)
+        if old.held:
+            mass = sum((stripe.select(held.values) for held in old.held), to_float(old.holding.weight) * estimate)
+            # A tiny weight can have a huge estimate, which pending mass could not cancel within the 1e-12 promised.
+            if abs(weight) * compute_max_magnitude(estimate) > 1000 * compute_max_magnitude(mass):
+                estimate = mass / weight
+            holding.add_pending(stripe, mass - weight * estimate, 1.0)
         holding.rebase(stripe, estimate, estimate.copy())
         if old.holding.pending is not None:
             holding.add_pending(stripe, stripe.select(old.holding.pending), 1.0)
-        for held in old.held:
-            holding.add_pending(stripe, stripe.select(held.values) - to_float(held.weight) * estimate, 1.0)
 
 
 def _convert_times(old: format1.State, state: PeerState) -> None:
@@ -101,13 +107,12 @@ def _convert_contacts(old: format1.Addresses, state: PeerState) -> None:
 
 
 def _convert_outgoing_shares(old: format1.State, state: PeerState) -> None:
-    """An uncommitted share is still part of the holding. Of the others, the acknowledged ones come first."""
-    for (sender, number), share in sorted(old.outgoing.items(), key=lambda item: item[1].dormant_since is None):
+    """An uncommitted share is still part of the holding."""
+    for (sender, number), share in old.outgoing.items():
         if share.is_committed:
             channel = sender, share.receiver.incarnation
             outbox = state.outboxes.setdefault(channel, Outbox(share.receiver, state.clock.local_time, 1))
             outbox.shares.append(StagedShare(number, share.weight))
-            outbox.acknowledged_number += share.dormant_since is not None
             if (account := state.ledger.accounts.get(channel)) is not None:
                 account.unacknowledged += share.weight
 

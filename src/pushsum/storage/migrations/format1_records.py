@@ -256,7 +256,7 @@ class ShareMadeDormant(Record):
     swarm_time: float
 
     def apply_to(self, state: State) -> None:
-        (state.outgoing.get(self.share_id) or state.incoming[self.share_id]).dormant_since = self.swarm_time
+        """The share was settled with what may be a clone, so it migrates as an open one."""
 
 
 @dataclass

@@ -89,7 +89,6 @@ class OutgoingShare:
     steps: Float32Array | None = None
     is_committed: bool = False
     staged_sequence: int = 0
-    # Set once a later incarnation of the receiver has acknowledged the commit.
     dormant_since: float | None = None
 
 
