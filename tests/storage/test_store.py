@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 
 from pushsum.errors import CorruptDataError, DirectoryInUseError, StorageError
 from pushsum.ledger.records import Started, UpdateSaved
-from pushsum.ledger.state import STATE_SERIALIZER, create_state
+from pushsum.ledger.state import create_state
 from pushsum.ledger.transitions import apply_record
 from pushsum.protocol.effects import Effects
 from pushsum.results import Receipt
@@ -25,12 +25,11 @@ from pushsum.storage.store import MARKER_NAME, STATE_NAME, SnapshotPolicy, Store
 from pushsum.tensors.schema import TensorSchema
 from pushsum.tensors.sparse import SparseVector
 from pushsum.testing.simulator.disk import SimulatedDisk
+from tests.storage.support import CrashError, fail_operation, recover_state, serialize_state
 
+# A float64 estimate, and pending mass.
+STATE_BYTES_PER_PARAMETER = 16
 FREQUENT_SNAPSHOTS = SnapshotPolicy(max_log_ratio=1.0, min_log_bytes=0)
-
-
-class CrashError(Exception):
-    pass
 
 
 def create_started_state(size=200):
@@ -42,13 +41,9 @@ def create_started_state(size=200):
 def apply_update(state, must_sync=True):
     index = state.receipts.count + 1
     delta = np.random.default_rng(index).standard_normal(state.schema.size, np.float32)
-    record = UpdateSaved(Receipt(f"u{index}", index, 0, 1.0, ""), SparseVector.from_dense(delta), False, None)
+    record = UpdateSaved(Receipt(f"u{index}", index, 0, 1.0, ""), SparseVector.from_dense(delta), None)
     apply_record(state, record)
     return Effects([record], must_sync)
-
-
-def serialize_state(state):
-    return b"".join(STATE_SERIALIZER.encode(state))
 
 
 def populate_directory(files, update_count=3, policy=None, size=200):
@@ -58,21 +53,6 @@ def populate_directory(files, update_count=3, policy=None, size=200):
         for _ in range(update_count):
             store.save(apply_update(state), state)
     return state
-
-
-def recover_state(files):
-    with contextlib.closing(Store(files)) as store:
-        return store.recover()
-
-
-def fail_operation(disk, index, error):
-    indexes = itertools.count()
-
-    def before_operation(_):
-        if next(indexes) == index:
-            raise error
-
-    disk.before_operation = before_operation
 
 
 @pytest.mark.parametrize("policy", [None, FREQUENT_SNAPSHOTS])
@@ -200,7 +180,7 @@ def test_snapshots_bound_disk_use_and_add_little_to_the_bytes_written(tmp_path):
         store.create(state)
         for _ in range(update_count):
             store.save(apply_update(state), state)
-            assert (tmp_path / STATE_NAME).stat().st_size < 9.5 * 8 * size
+            assert (tmp_path / STATE_NAME).stat().st_size < 9.5 * STATE_BYTES_PER_PARAMETER * size
     assert store.counters["disk_bytes_written"] < 1.15 * 4 * size * update_count
 
 
@@ -213,7 +193,7 @@ def test_recovery_memory_does_not_grow_with_the_log(tmp_path):
         peak_bytes = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
-    assert peak_bytes < 2 * 8 * size
+    assert peak_bytes < (STATE_BYTES_PER_PARAMETER + 8) * size
 
 
 @settings(derandomize=True, max_examples=300, deadline=None)
@@ -229,4 +209,4 @@ def test_fuzzed_snapshot_with_a_valid_checksum_is_decoded_or_refused(offset, siz
         state = read_state(disk)
     except CorruptDataError:
         return
-    assert state.compute_weight() == 3 * 2**64
+    assert state.holding.weight == 3 * 2**64
