@@ -9,6 +9,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | Exactness | [Exchange protocol](exchange-protocol.md) | How does a share arrive exactly once? |
 | | [Number formats](number-formats.md) | How are weight and mass represented? |
 | | [Storage](storage.md) | What is logged, and how is damage told from a torn tail? |
+| | [Migration](migration.md) | How does a directory of format 1 open whole? |
 | | [Ledger and old disks](ledger-and-old-disks.md) | How is weight audited, and a restored backup caught? |
 | | [Staleness](staleness.md) | How old is a share, without a wall clock? |
 | Convergence | [Membership](membership.md) | Whom does a peer know, and how does a partition heal? |
