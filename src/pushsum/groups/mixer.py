@@ -186,7 +186,9 @@ class Mixer:
         elif (fraction := self._choose_deferred_fraction(origin, purpose, abs(block.scale))) > 0:
             # That part waits in an outbox to this peer itself, which is delivered once a round.
             credit(Location.PENDING)
-            self._transfers.commit(self._contact, MassShare(Purpose.RETURN, replace(block, scale=fraction * block.scale)))
+            self._transfers.commit(
+                self._contact, MassShare(Purpose.RETURN, replace(block, scale=fraction * block.scale))
+            )
         elif sender is None or purpose is Purpose.RETURN:
             credit(Location.PENDING)
         elif purpose is Purpose.GOSSIP:

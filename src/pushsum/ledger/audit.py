@@ -79,7 +79,9 @@ def build_ledger_report(
         ),
         joins={format_peer_id(peer_id): weight for peer_id, weight in joins.items() if weight},
         open_share_counts=dict(+open_share_counts),
-        inherited_inboxes={key: replace(each, cursors={}) for key, each in ledger.inboxes.items() if key != each.holder_incarnation},
+        inherited_inboxes={
+            key: replace(each, cursors={}) for key, each in ledger.inboxes.items() if key != each.holder_incarnation
+        },
     )
     if not state.has_left:
         return report
@@ -104,7 +106,9 @@ class _Totals:
                     self.credited[other, own] = credited
         # Weight that is on its way to a leaver, whose successor will credit it.
         self.inherited_in_flight = 0
-        for receiver, inbox in {key: each for report in reports for key, each in report.inherited_inboxes.items()}.items():
+        for receiver, inbox in {
+            key: each for report in reports for key, each in report.inherited_inboxes.items()
+        }.items():
             if receiver in self.incarnations:
                 self._pass_through(receiver, inbox)
                 continue

@@ -201,7 +201,9 @@ def _add_estate(state: PeerState, estate: Estate, holder_incarnation: int) -> No
     for channel, outbox in estate.outboxes.items():
         known = state.outboxes.get(channel)
         if known is None or known.last_number < outbox.last_number:
-            state.outboxes[channel] = _join_outboxes(known, replace(outbox, committed_at=now, waiting_since=now + outbox.waiting_since))
+            state.outboxes[channel] = _join_outboxes(
+                known, replace(outbox, committed_at=now, waiting_since=now + outbox.waiting_since)
+            )
         else:
             state.outboxes[channel] = _join_outboxes(outbox, known)
     for incarnation, inbox in estate.inboxes.items():

@@ -82,9 +82,7 @@ class Adoption:
             stripes = tuple(
                 encode_exact(stripe.select(state.holding.estimate), stripe.bounds) for stripe in state.stripes
             )
-        mixed_at = (
-            clock.to_swarm_time(clock.mixed_at) if is_current and clock.mixed_at is not None else None
-        )
+        mixed_at = clock.to_swarm_time(clock.mixed_at) if is_current and clock.mixed_at is not None else None
         self._connections.send(connection, EstimateReply(stripes, mixed_at))
 
     def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:

@@ -16,7 +16,7 @@ from pushsum.ledger.estate import Estate, encode_estate
 from pushsum.ledger.ledger import Incarnation, Liability
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import Contact, WeightShare
+from pushsum.ledger.shares import Contact
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connections
 from pushsum.protocol.membership import Membership
@@ -165,7 +165,16 @@ class Handover:
     def _commit_estate(self, successor: Contact) -> None:
         state, ledger, load_blob = self._state, self._state.ledger, self._writer.archive.load_blob
         estates = [
-            Estate(outboxes={channel: replace(outbox, shares=detach_shares(state, outbox, load_blob), archived=None, waiting_since=outbox.waiting_since - self._clock.local_time)})
+            Estate(
+                outboxes={
+                    channel: replace(
+                        outbox,
+                        shares=detach_shares(state, outbox, load_blob),
+                        archived=None,
+                        waiting_since=outbox.waiting_since - self._clock.local_time,
+                    )
+                }
+            )
             for channel, outbox in state.outboxes.items()
             if channel != (ledger.head.incarnation, successor.incarnation)
         ]

@@ -16,7 +16,7 @@ from pushsum.groups.mixer import Mixer
 from pushsum.ledger import records
 from pushsum.ledger.estate import decode_estate
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import Contact, EstateShare, MassShare, PublishShare, Share
+from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share
 from pushsum.ledger.state import PeerState
 from pushsum.protocol import messages, tuning
 from pushsum.protocol.adoption import Adoption
@@ -300,9 +300,7 @@ class Router:
     def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
         self.transfers.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
 
-    def _handle_share(
-        self, origin: Origin, share: Share, credit: Callable[[Location], None]
-    ) -> None:
+    def _handle_share(self, origin: Origin, share: Share, credit: Callable[[Location], None]) -> None:
         if isinstance(share, MassShare | PublishShare) and self.mixer is not None:
             self.mixer.handle_share(origin, share, credit)
         elif isinstance(share, EstateShare):

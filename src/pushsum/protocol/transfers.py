@@ -197,7 +197,11 @@ class Transfers:
         channel, number, missing_stripes = delivery.channel, None, []
         if can_credit and (inbox := self._state.ledger.inboxes.get(channel[1])) is not None:
             is_direct = channel == (connection.contact.incarnation, self._state.ledger.head.incarnation)
-            origin = Origin(connection.contact, is_direct, self._clock.swarm_time - delivery.committed_at > self._clock.staleness_limit_s)
+            origin = Origin(
+                connection.contact,
+                is_direct,
+                self._clock.swarm_time - delivery.committed_at > self._clock.staleness_limit_s,
+            )
             missing_stripes = self._credit_shares(origin, channel, delivery.first_number, delivery.shares)
             number = inbox.cursors.get(channel[0], 0)
         self._connections.send(
@@ -289,7 +293,11 @@ class Transfers:
             return
         sent = tuple(self._prepare_share(share, attempts) for share in shares[:_MAX_DELIVERY_SHARE_COUNT])
         attempts.sent_number = number + len(sent) - 1
-        self._connections.ask(connection, Delivery(channel, number, sent, self._clock.to_swarm_time(outbox.waiting_since), self._writer.sequence), channel)
+        self._connections.ask(
+            connection,
+            Delivery(channel, number, sent, self._clock.to_swarm_time(outbox.waiting_since), self._writer.sequence),
+            channel,
+        )
 
     def _prepare_share(self, share: Share, attempts: _Attempts) -> Share:
         """Return the share as it is sent, and count its bytes."""

@@ -68,7 +68,13 @@ class ConvergenceConfig:
             raise InvalidInputError(
                 f"peer_count * parameter_count must be at most {_MAX_VALUE_COUNT}, got {value_count}"
             )
-        for name in ("slow_fraction", "dial_only_fraction", "home_nat_fraction", "symmetric_nat_fraction", "punch_failure_fraction"):
+        for name in (
+            "slow_fraction",
+            "dial_only_fraction",
+            "home_nat_fraction",
+            "symmetric_nat_fraction",
+            "punch_failure_fraction",
+        ):
             if not 0 <= getattr(self, name) <= 1:
                 raise InvalidInputError(f"{name} must be between 0 and 1, got {getattr(self, name)}")
         for name in (
@@ -151,9 +157,15 @@ def create_swarm(config: ConvergenceConfig) -> Swarm:
         name, is_dial_only = f"host{index}", index > 0 and swarm.rng.random() < config.dial_only_fraction
         seeds = swarm.rng.sample(listeners, min(config.seeds_per_peer, len(listeners))) or listeners[:1]
         fractions = config.home_nat_fraction, config.symmetric_nat_fraction
-        (nat_kind,) = swarm.rng.choices(("home", "symmetric", "none"), (*fractions, max(0, 1 - sum(fractions)))) if index else ("none",)
+        (nat_kind,) = (
+            swarm.rng.choices(("home", "symmetric", "none"), (*fractions, max(0, 1 - sum(fractions))))
+            if index
+            else ("none",)
+        )
         swarm.traversal.punch_failure_fraction = config.punch_failure_fraction
-        swarm.add_host(name, seeds, nat_kind=nat_kind, is_dial_only=is_dial_only, slowdown=config.slowdown if is_slow else 1.0)
+        swarm.add_host(
+            name, seeds, nat_kind=nat_kind, is_dial_only=is_dial_only, slowdown=config.slowdown if is_slow else 1.0
+        )
         if index < config.peer_count:
             listeners += [] if is_dial_only or nat_kind != "none" else [name]
             swarm.scheduler.call_at(period_s * index / config.peer_count, swarm.add_peer, name)

@@ -18,7 +18,9 @@ class NatTraversal:
     def open(self, socket: Socket, opening: Punch | Tunnel | Relay, own_sockets: dict[int, Socket]) -> None:
         if isinstance(opening, Relay):
             self._relays[opening.token] = socket
-            self._attach(socket, [own_sockets.get(opening.first_connection_id), own_sockets.get(opening.second_connection_id)])
+            self._attach(
+                socket, [own_sockets.get(opening.first_connection_id), own_sockets.get(opening.second_connection_id)]
+            )
             return
         if isinstance(opening, Tunnel):
             socket.relay = self._relays.get(opening.token)

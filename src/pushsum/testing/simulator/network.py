@@ -146,7 +146,11 @@ class Network:
     def dial(self, process: Process, host: Host, dial: Dial) -> Socket:
         """Start a connection. An unreachable or powered-off host never answers."""
         socket = Socket(host, self.hosts[dial.address.rpartition(":")[0]], process, dial.connection_id)
-        port = _PUNCH_PORT if dial.from_punch_port and host.nat_kind != "symmetric" else self._rng.randrange(30_000, 60_000)
+        port = (
+            _PUNCH_PORT
+            if dial.from_punch_port and host.nat_kind != "symmetric"
+            else self._rng.randrange(30_000, 60_000)
+        )
         host.counters["dials"] += 1
         host.counters["dead_dials"] += socket.remote_host.listener is None
         self._scheduler.call_later(_HANDSHAKE_ROUND_TRIP_COUNT * self.links.round_trip_s, self._connect, socket, port)
@@ -222,7 +226,9 @@ class Network:
             self._deliver(socket, None)
             return
         source.counters["handshakes"] += 1
-        socket.remote = Socket(destination, source, destination.listener, remote=socket, is_sending=False, remote_port=port)
+        socket.remote = Socket(
+            destination, source, destination.listener, remote=socket, is_sending=False, remote_port=port
+        )
         destination.listener.handle_connected(socket.remote)
         socket.process.handle_connected(socket)
         self._send_queued(socket)
@@ -289,7 +295,10 @@ class Network:
             return
         if has_progressed and remote.process is not None:
             remote.process.handle_progress(remote)
-        rate = min(*(each.bytes_per_s / each.upload_count for each in socket.list_senders()), destination.bytes_per_s / destination.download_count)
+        rate = min(
+            *(each.bytes_per_s / each.upload_count for each in socket.list_senders()),
+            destination.bytes_per_s / destination.download_count,
+        )
         moved_bytes = min(packet.remaining_bytes, rate * self.links.progress_interval_s)
         packet.remaining_bytes -= moved_bytes
         self._scheduler.call_later(moved_bytes / rate, self._transfer, socket, packet, True)

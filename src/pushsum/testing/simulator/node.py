@@ -9,10 +9,10 @@ from typing import Protocol, TypeVar
 from pushsum.ledger.state import PeerState
 from pushsum.protocol.core import PeerCore
 from pushsum.protocol.effects import Archive, Dial, Effects
-from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.protocol.messages import Message
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.history import require
+from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.testing.simulator.network import Host, Network, Socket, format_address
 from pushsum.testing.simulator.scheduler import Scheduler
 

@@ -14,8 +14,8 @@ from pushsum.testing.simulator.device import Device
 from pushsum.testing.simulator.disk import SimulatedDisk
 from pushsum.testing.simulator.history import Client, History, Version
 from pushsum.testing.simulator.marked_workload import find_marker_indexes
-from pushsum.testing.simulator.network import Host, LinkModel, Network, format_address
 from pushsum.testing.simulator.nat import NatTraversal
+from pushsum.testing.simulator.network import Host, LinkModel, Network, format_address
 from pushsum.testing.simulator.node import NodeConfig, World
 from pushsum.testing.simulator.oracle import Oracle
 from pushsum.testing.simulator.scheduler import Scheduler
@@ -57,13 +57,23 @@ class Swarm:
         # Called for a device that has stopped and can be started again.
         self.on_stop: Callable[[Device], None] = lambda device: None
         self.traversal = NatTraversal(self.network)
-        self._world = World(scheduler, self.network, self.traversal, self.rng, config.settings, config.max_batch_delay_s)
+        self._world = World(
+            scheduler, self.network, self.traversal, self.rng, config.settings, config.max_batch_delay_s
+        )
         scheduler.log_event("swarm", config, self.schema)
 
     def add_host(
-        self, name: str, seed_names: Sequence[str], *, is_dial_only: bool = False, slowdown: float = 1.0, nat_kind: str = "none"
+        self,
+        name: str,
+        seed_names: Sequence[str],
+        *,
+        is_dial_only: bool = False,
+        slowdown: float = 1.0,
+        nat_kind: str = "none",
     ) -> None:
-        self.scheduler.log_event(name, f"seeds={seed_names} is_dial_only={is_dial_only} slowdown={slowdown} nat={nat_kind}")
+        self.scheduler.log_event(
+            name, f"seeds={seed_names} is_dial_only={is_dial_only} slowdown={slowdown} nat={nat_kind}"
+        )
         host = self.network.hosts[name] = Host(name, self.config.links.bytes_per_s / slowdown)
         host.nat_kind = nat_kind
         self.hosts[name] = NodeConfig(host, tuple(map(format_address, seed_names)), is_dial_only, slowdown)
