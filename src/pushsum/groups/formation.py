@@ -17,7 +17,7 @@ from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.membership import Membership
-from pushsum.protocol.messages import CoordinatorReport, MemberReport, Redirect
+from pushsum.protocol.messages import CoordinatorReport, MemberReport, Redirect, Resignation
 from pushsum.protocol.writer import StateWriter
 
 _REPORT = "report"
@@ -46,7 +46,7 @@ class Formation:
         self._max_size = max_size
         self._describe_self = describe_self
         # This peer's own coordinator role, or the peer that it reports to.
-        self._leader: Coordinator | Contact
+        self._leader: Coordinator | Contact | None = None
         self._followed_at = self._answered_at = self._report_at = self._sample_at = self._merge_at = clock.now
         self._sample_interval_s = 0.0
         self._reported: tuple[Member, int] | None = None
@@ -138,12 +138,19 @@ class Formation:
     def _is_leader(self, connection: Connection) -> bool:
         return isinstance(self._leader, Contact) and self._leader.peer_id == connection.contact.peer_id
 
+    def _resign(self) -> None:
+        """Tell the previous coordinator, so that two groups do not count this peer's weight until a timeout."""
+        if isinstance(self._leader, Contact) and (connection := self._connections.find(self._leader.peer_id)):
+            self._connections.send(connection, Resignation())
+
     def _follow(self, contact: Contact) -> None:
+        self._resign()
         self._leader, self._leader_digest, self._merge_candidate = contact, None, None
         self._followed_at = self._answered_at = self._report_at = self._clock.now
         self._clock.schedule(self._clock.now)
 
     def _coordinate(self, others: list[Member], owner_ids: list[int | None]) -> None:
+        self._resign()
         self._leader = Coordinator(
             self._writer,
             self._clock,

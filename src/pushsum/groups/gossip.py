@@ -96,9 +96,8 @@ class Gossip:
     def is_busy(self) -> bool:
         return self._clock.swarm_time < self._busy_until
 
-    @property
-    def lacks_partners(self) -> bool:
-        return any(len(owned.partners) < tuning.SAMPLE_COUNT for owned in self._owned.values())
+    def lacks_partners(self, count: int) -> bool:
+        return any(len(owned.partners) < count for owned in self._owned.values())
 
     def measure_swarm(self) -> tuple[float, float]:
         """Return the weight and the number of the connected peers."""
@@ -145,7 +144,12 @@ class Gossip:
     def handle_offer(self, connection: Connection, offer: GossipOffer, *, may_gossip: bool) -> None:
         configuration, index = self._configuration, offer.stripe_index
         owned = self._owned.get(index)
-        is_possible = may_gossip and configuration.weight > 0 and offer.group_id != configuration.group_id
+        is_possible = (
+            may_gossip
+            and configuration.weight > 0
+            and offer.group_id != configuration.group_id
+            and connection.contact.peer_id not in configuration.by_peer_id
+        )
         if is_possible:
             self._observe(offer)
             self.add_partner(index, connection.contact, may_replace=False)

@@ -122,6 +122,8 @@ class Mixer:
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
             self.pace.observe_upload(duration_s)
         self.uploader.start_turn()
+        if self.gossip.lacks_partners(1):
+            self._membership.sample(1, self.configuration.by_peer_id, may_retry=False)
 
     def advance(self) -> None:
         self._is_synced |= self.replica.is_synced
@@ -167,6 +169,8 @@ class Mixer:
         if shuffle.group is not None:
             self.formation.observe_group(connection, shuffle.group)
         may_replace = shuffle.is_reconnect or self._rng.random() < tuning.PARTNER_REPLACEMENT_PROBABILITY
+        for index in shuffle.owned_stripes:
+            self.gossip.add_partner(index, connection.contact, may_replace=False)
         for index, contact in shuffle.owners:
             self.gossip.add_partner(index, connection.resolve(contact), may_replace=may_replace)
 
@@ -274,7 +278,7 @@ class Mixer:
         self.uploader.reconfigure(new, moved_stripes)
         self.gossip.reconfigure(new)
         has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
-        if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners:
+        if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):
             self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)
         self._clock.schedule(self._clock.now)
 

@@ -137,11 +137,11 @@ class Publisher:
 
     def _is_congested(self) -> bool:
         """Whether most members lack the previous publish, which means that this peer's own link is full."""
-        members = self._configuration.members
+        members = [each for each in self._configuration.members if each.contact.peer_id != self._state.ledger.peer_id]
         late_count = sum(
             self._transfers.count_unacknowledged(each.contact) > len(self._owned_stripes) for each in members
         )
-        return 2 * late_count >= len(members)
+        return 2 * late_count > len(members)
 
     def _publish_round(self) -> None:
         state, configuration = self._state, self._configuration

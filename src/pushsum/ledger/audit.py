@@ -145,13 +145,14 @@ def compute_audit(
     departed = outside_joined + sum(report.retired_outflow for report in reports)
     departed += sum(total for (_, receiver), total in totals.debited.items() if receiver not in totals.incarnations)
     departed -= sum(total for (sender, _), total in totals.credited.items() if sender not in totals.incarnations)
+    departed -= totals.inherited_in_flight
+    in_flight += totals.inherited_in_flight
     if departed < 0:
         mismatches.append(f"the audited peers hold {to_float(-departed):g} more weight than is known to have joined")
     live = sum(report.held_weight for report in reports) + in_flight
     open_counts = [item for report in reports for item in report.open_share_counts.items()]
-    in_doubt = sum(
-        weight for (_, receiver), weight in totals.unacknowledged.items() if receiver not in totals.incarnations
-    )
+    absent_receivers = {receiver for receiver, _ in open_counts} - totals.incarnations
+    in_doubt = sum(weight for (_, receiver), weight in totals.unacknowledged.items() if receiver in absent_receivers)
     return AuditReport(
         peer_count=len(reports),
         joined_weight=to_float(joined),

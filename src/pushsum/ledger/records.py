@@ -127,6 +127,8 @@ class SharesAcknowledged:
     channel: Channel
     number: int
     acknowledger_incarnation: int
+    # Whether all shares that remain were committed after these were sent.
+    is_caught_up: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -26,7 +26,7 @@ class DiskTotals:
         self._weight += state.holding.weight
         for channel, outbox in state.outboxes.items():
             for number, share in enumerate(detach_shares(state, outbox, load_blob), outbox.first_number):
-                self._shares[channel, number] = share
+                self._add_share(channel, number, share)
         self._add_receivers(state.ledger.inboxes, state.staged, load_blob)
 
     def compute_totals(self) -> tuple[Float64Array, int]:
@@ -40,7 +40,7 @@ class DiskTotals:
                 self._add_receivers(estate.inboxes, estate.staged, estate.blobs.__getitem__)
                 for channel, outbox in estate.outboxes.items():
                     for number, share in enumerate(outbox.shares, outbox.first_number):
-                        self._shares[channel, number] = share
+                        self._add_share(channel, number, share)
         for ((sender, _), _), share in self._list_in_flight():
             blocks, weight = self._first.list_share_blocks(share), get_weight(share)
             if isinstance(share, StagedShare):
@@ -49,6 +49,9 @@ class DiskTotals:
             self._first.sum_blocks(blocks, self._mass)
             self._weight += weight
         return self._mass, self._weight
+
+    def _add_share(self, channel: Channel, number: int, share: Share) -> None:
+        self._shares[channel, -share.number if isinstance(share, StagedShare) else number] = share
 
     def _add_receivers(
         self, inboxes: dict[int, Inbox], staged: dict[tuple[int, int], StagedMass], load_blob: Callable[[str], Buffer]
@@ -62,5 +65,6 @@ class DiskTotals:
         return [
             (((sender, receiver), number), share)
             for ((sender, receiver), number), share in self._shares.items()
-            if receiver in self._cursors and number > self._cursors[receiver].get(sender, 0)
+            if isinstance(share, StagedShare)
+            or (receiver in self._cursors and number > self._cursors[receiver].get(sender, 0))
         ]

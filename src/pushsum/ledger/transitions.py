@@ -38,7 +38,7 @@ def _start_incarnation(state: PeerState, record: records.Started) -> None:
         # Nothing has joined under the old id, and a copy of this disk must not share the new one.
         chain.clear()
         ledger.inboxes.clear()
-    elif len(chain) > 1 and chain[-1].sequence == 0:
+    elif len(chain) > 1 and chain[-1].sequence == 0 and len(chain[-1].resumed) <= 1:
         ledger.inboxes.pop(chain.pop().incarnation, None)
     resumed = [ResumedMass(record.blob_name, state.holding.weight, len(chain) - 1)] if chain else []
     for inbox in ledger.inboxes.values():

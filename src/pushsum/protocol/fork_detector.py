@@ -15,7 +15,7 @@ from dataclasses import replace
 
 from pushsum.ledger import records
 from pushsum.ledger.ledger import Incarnation, PeerObservation, build_lineage, list_debts
-from pushsum.ledger.lineage import Lineage, choose_lineage, find_fork
+from pushsum.ledger.lineage import Lineage, LineageEntry, choose_lineage, find_fork
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
@@ -173,6 +173,14 @@ class ForkDetector:
                 self._roll_back(key, chain, depth)
                 self.add_observation(PeerObservation(evidence, 0, None, self._clock.local_time))
                 self._announce(evidence, None)
+        head = self._ledger.head
+        if (
+            not self.is_fenced
+            and LineageEntry(head.incarnation, head.sequence, head.started_at) in evidence.entries[:-1]
+        ):
+            # A copy has resumed exactly the present state. It loses only once this peer has gone on from there.
+            self._writer.write(records.Activated(), sync=True)
+            self._announce(build_lineage(self._ledger.chain), None)
 
     def _can_activate(self) -> bool:
         clock, started_at = self._clock, self._started_at

@@ -71,12 +71,13 @@ class Membership:
     def list_contacts(self) -> list[Contact]:
         return [contact for contact, _ in self._view.values()]
 
-    def sample(self, count: int, excluded_ids: Container[int] = ()) -> None:
+    def sample(self, count: int, excluded_ids: Container[int] = (), *, may_retry: bool = True) -> None:
         """Shuffle with up to `count` random contacts. Where there are too few, turn to seeds and lost addresses."""
         candidates = [contact for contact in self.list_contacts() if contact.peer_id not in excluded_ids]
         for contact in self._rng.sample(candidates, min(count, len(candidates))):
             self._shuffle_with(contact.address, contact.peer_id)
-        self._retry_addresses(count - len(candidates))
+        if may_retry:
+            self._retry_addresses(count - len(candidates))
 
     def advance(self) -> None:
         clock = self._clock

@@ -185,6 +185,11 @@ class Redirect:
 
 
 @dataclass(frozen=True, slots=True)
+class Resignation:
+    """The sender is no longer a member of the receiver's group."""
+
+
+@dataclass(frozen=True, slots=True)
 class StripeStatus:
     stripe_index: int
     digest: int
@@ -366,6 +371,7 @@ Message = (
     | RouteReply
     | IntroductionRequest
     | Introduction
+    | Resignation
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES)
 

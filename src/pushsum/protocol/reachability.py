@@ -16,6 +16,7 @@ from pushsum.protocol.hosts import is_ipv6, is_wildcard, join_address, split_add
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.messages import Addresses, DialBackRequest, Hello, RouteRequest
 
+_DIAL_BACK = "dial back"
 _KEEPALIVE = ("route", 0)
 _logger = logging.getLogger(__name__)
 
@@ -67,6 +68,8 @@ class Reachability:
     def handle_probe(self, connection: Connection, hello: Hello) -> None:
         """An inbound probe is a dial-back, or shows a neighbor's IPv6 address."""
         if self._dial_back is not None and self._dial_back[0] == hello.lineage.peer_id:
+            if (asked := self._connections.find(hello.lineage.peer_id)) is not None:
+                self._connections.fulfil(asked, _DIAL_BACK)
             self._dial_back, self._failed_dial_back_count = None, 0
             self._dial_back_at = self._clock.now + tuning.DIAL_BACK_ROUNDS * self._clock.period_s
             self._set_public(True)
@@ -88,12 +91,13 @@ class Reachability:
 
     def _advance_dial_back(self, port: int) -> None:
         clock = self._clock
+        asked = self._dial_back and self._connections.find(self._dial_back[0])
+        # The request has no reply, so it stays open until a ping shows that it has been read.
+        if asked is not None and _DIAL_BACK in asked.requests:
+            self._dial_back = asked.contact.peer_id, clock.now + self._connections.timeout_s
         if self._dial_back is not None and clock.is_due(self._dial_back[1]):
-            # The silence of a peer that has failed says nothing about this one.
-            asked = self._connections.find(self._dial_back[0])
-            if asked is not None and not self._connections.confirm_alive(asked):
-                return
             self._dial_back = None
+            # The silence of a peer that has failed says nothing about this one.
             if asked is not None:
                 self._failed_dial_back_count += 1
                 rounds = min(4 ** min(self._failed_dial_back_count, 8), tuning.DIAL_BACK_ROUNDS)
@@ -103,7 +107,7 @@ class Reachability:
             connection = dialed[-1]
             self._dial_back = connection.contact.peer_id, clock.now + self._connections.timeout_s
             clock.schedule(self._dial_back[1])
-            self._connections.send(connection, DialBackRequest(port))
+            self._connections.ask(connection, DialBackRequest(port), _DIAL_BACK)
 
     def _keep_rendezvous(self) -> None:
         clock, connections, connection = self._clock, self._connections, self._rendezvous

@@ -218,6 +218,7 @@ class Router:
             messages.MemberReport: mixer.formation.handle_member_report,
             messages.CoordinatorReport: mixer.formation.handle_coordinator_report,
             messages.Redirect: mixer.formation.handle_redirect,
+            messages.Resignation: lambda connection, _: mixer.formation.remove_member(connection.contact.peer_id),
             messages.OwnerReport: mixer.handle_owner_report,
             messages.SyncRequest: mixer.publisher.handle_sync_request,
             messages.GossipOffer: mixer.handle_gossip_offer,

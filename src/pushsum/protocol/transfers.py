@@ -64,7 +64,9 @@ class _Attempts:
 
     failing_since: float | None = None
     retry_at: float = 0.0
+    # The last share sent, and the last one committed at that time.
     sent_number: int = 0
+    committed_number: int = 0
     missing_stripes: frozenset[int] = frozenset()
     # An incarnation that has said that it does not answer for the receiver.
     refuser_incarnation: int | None = None
@@ -204,6 +206,8 @@ class Transfers:
             )
             missing_stripes = self._credit_shares(origin, channel, delivery.first_number, delivery.shares)
             number = inbox.cursors.get(channel[0], 0)
+            if any(isinstance(share, StagedShare) for share in delivery.shares):
+                number = min(number, delivery.first_number + len(delivery.shares) - 1)
         self._connections.send(
             connection, Acknowledgment(channel, number, tuple(missing_stripes), self._writer.sequence)
         )
@@ -225,7 +229,10 @@ class Transfers:
         if number is not None and number >= _get_next_number(outbox, incarnation):
             if isinstance(first := outbox.shares[0], MassShare) and first.purpose.has_update:
                 self._fastest_upload_s = min(duration_s, self._fastest_upload_s or duration_s)
-            self._writer.write(records.SharesAcknowledged(channel, min(number, outbox.last_number), incarnation))
+            is_caught_up = number >= attempts.committed_number and duration_s < self._clock.staleness_limit_s / 4
+            self._writer.write(
+                records.SharesAcknowledged(channel, min(number, outbox.last_number), incarnation, is_caught_up)
+            )
             self.durations_s.append(duration_s)
             attempts.failing_since, attempts.missing_stripes = None, missing_stripes
         elif missing_stripes <= attempts.missing_stripes:
@@ -292,7 +299,7 @@ class Transfers:
             self._postpone(attempts, max_rounds=1)
             return
         sent = tuple(self._prepare_share(share, attempts) for share in shares[:_MAX_DELIVERY_SHARE_COUNT])
-        attempts.sent_number = number + len(sent) - 1
+        attempts.sent_number, attempts.committed_number = number + len(sent) - 1, outbox.last_number
         self._connections.ask(
             connection,
             Delivery(channel, number, sent, self._clock.to_swarm_time(outbox.waiting_since), self._writer.sequence),
