@@ -171,10 +171,7 @@ def test_two_copies_that_migrate_together_count_once(name):
         assert audit_disks([*disks.values(), backup]).is_balanced
 
 
-SKIPPED_SHARE_BUG = pytest.mark.xfail(strict=True, reason="the cursor skips a StagedShare; see journal/migration.md")
-
-
-@pytest.mark.parametrize("name", ["in_flight", pytest.param("stripes", marks=SKIPPED_SHARE_BUG), "dial_only"])
+@pytest.mark.parametrize("name", ["in_flight", "stripes", "dial_only"])
 def test_older_copy_that_delivers_first_does_not_displace_the_shares_of_its_original(name):
     for disk_name, original in load_live_disks(name).items():
         outboxes, copies = read_state(original).outboxes, {}

@@ -330,7 +330,11 @@ class Transfers:
         """Credit the shares that are next on `channel`. Return the stripes that the first uncredited one lacks."""
         state = self._state
         credited_count = state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) - first_number + 1
-        for share in shares[credited_count:] if credited_count >= 0 else ():
+        for index, share in enumerate(shares if credited_count >= 0 else ()):
+            # Copies of a format 1 disk number their shares independently, so the staged mass decides, not the cursor.
+            is_staged = isinstance(share, StagedShare) and (channel[0], share.number) in state.staged
+            if index < credited_count and not is_staged:
+                continue
             if isinstance(share, WeightShare):
                 differing = (
                     each.index for each in state.stripes if state.holding.get_digest(each) != share.digests[each.index]
