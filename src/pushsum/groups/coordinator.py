@@ -25,6 +25,8 @@ from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.messages import CoordinatorReport, MemberReport
 from pushsum.protocol.writer import StateWriter
 
+_CHECKS_PER_TIMEOUT = 6
+
 
 @dataclass(slots=True)
 class _Entry:
@@ -32,6 +34,8 @@ class _Entry:
     member: Member
     reported_at: float
     estimate_digest: int | None = None
+    # The pings since its last report.
+    ping_count: int = 0
 
 
 class Coordinator:
@@ -99,17 +103,15 @@ class Coordinator:
 
     def _remove_silent_members(self) -> None:
         clock, timeout_s = self._clock, self._connections.timeout_s
-        self._check_at = clock.now + timeout_s / 6
+        self._check_at = clock.now + timeout_s / _CHECKS_PER_TIMEOUT
         clock.schedule(self._check_at)
         for peer_id, entry in list(self._entries.items()):
-            connection = self._connections.find(peer_id)
-            silence_s = clock.now - max(
-                entry.reported_at, connection.progressed_at if connection else entry.reported_at
-            )
-            # A member that answers pings but sends no reports has moved to another group.
-            if silence_s > (2 * timeout_s if connection else timeout_s):
+            connection, silence_s = self._connections.find(peer_id), clock.now - entry.reported_at
+            # A payload delays reports and pings alike, so a member that answers only pings is in another group.
+            if entry.ping_count > _CHECKS_PER_TIMEOUT or (connection is None and silence_s > timeout_s):
                 self.remove_member(peer_id)
             elif connection is not None and silence_s > timeout_s / 3:
+                entry.ping_count += connection.ping_sent_at is None
                 self._connections.ping(connection, silent_since=connection.heard_at)
         for peer_id in [peer_id for peer_id, until in self._demoted_until.items() if until < clock.now]:
             del self._demoted_until[peer_id]

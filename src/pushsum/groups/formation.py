@@ -6,7 +6,7 @@ coordinator fails, its members turn to the next in a fixed order. A peer that fi
 
 import math
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 
 from pushsum.groups.configuration import GroupConfiguration, GroupSummary, Member, get_min_size
@@ -47,12 +47,15 @@ class Formation:
         self._describe_self = describe_self
         # This peer's own coordinator role, or the peer that it reports to.
         self._leader: Coordinator | Contact | None = None
-        self._followed_at = self._answered_at = self._report_at = self._sample_at = self._merge_at = clock.now
+        self._answered_at = self._report_at = self._sample_at = self._merge_at = clock.now
+        self._followed_at = clock.now
         self._sample_interval_s = 0.0
         self._reported: tuple[Member, int] | None = None
         self._leader_digest: int | None = None
         # Since when the configuration's coordinator has been known to have failed.
         self._failover_at: float | None = None
+        # The successors that have not been tried since then. Each is tried once, so a failover ends.
+        self._successors: Iterator[Contact] = iter(())
         self._merge_candidate: GroupSummary | None = None
         self.may_merge = True
         self.restart()
@@ -177,16 +180,17 @@ class Formation:
 
     def _advance_member(self, leader: Contact, unreachable_owner_ids: tuple[int, ...]) -> None:
         clock, connections = self._clock, self._connections
-        if connections.has_failed(leader, min(self._answered_at, self._failover_at or math.inf)):
+        if connections.has_failed(leader, max(self._answered_at, self._followed_at)):
             self._fail_over(leader)
             return
         connection = connections.connect(leader)
-        answered_at = max(self._answered_at, connection.progressed_at) if connection else self._answered_at
-        if clock.is_due(answered_at + 2 * connections.timeout_s):
+        # An open request has its own deadline, which a payload extends.
+        is_request_open = connection is not None and _REPORT in connection.requests
+        if not is_request_open and clock.is_due(self._answered_at + 2 * connections.timeout_s):
             self.restart()
         elif connection is not None:
             self._send_excess_weight(leader)
-            if _REPORT not in connection.requests:
+            if not is_request_open:
                 self._report_if_due(connection, unreachable_owner_ids)
 
     def _report_if_due(self, connection: Connection, unreachable_owner_ids: tuple[int, ...]) -> None:
@@ -197,7 +201,7 @@ class Formation:
         self._reported = own, configuration.group_id
         # Weight moves soonest if the two digests are compared often.
         is_balanced = own.weight == configuration.by_peer_id[self._own_id].target_weight
-        self._report_at = clock.now + (self._connections.timeout_s / 4 if is_balanced else 2 * clock.retry_s)
+        self._report_at = clock.now + (self._connections.min_timeout_s / 4 if is_balanced else 2 * clock.retry_s)
         clock.schedule(self._report_at)
         outflow = self._writer.state.ledger.compute_outflow(connection.contact.incarnation)
         report = MemberReport(
@@ -225,13 +229,13 @@ class Formation:
         others.sort(key=lambda each: (not each.is_synced, -each.capability, each.contact.peer_id))
         candidates = [each.contact for each in (coordinator, *others) if each.capability]
         if self._failover_at is None:
-            self._failover_at = self._answered_at
+            self._failover_at, self._successors = self._answered_at, iter(candidates)
             # All candidates are tried at once, since a partition may have taken most of them.
             for contact in candidates if failed.peer_id == coordinator.contact.peer_id else ():
                 if contact.peer_id != self._own_id and (connection := connections.connect(contact)) is not None:
                     connections.ping(connection)
         since = self._failover_at
-        successor = next((each for each in candidates if not connections.has_failed(each, since)), None)
+        successor = next((each for each in self._successors if not connections.has_failed(each, since)), None)
         if successor is None:
             self.restart()
         elif successor.peer_id == self._own_id:

@@ -155,7 +155,7 @@ class Publisher:
                 self._transfers.write_commits(StripePublished(publish), [each.contact for each in state.counted])
             is_mixed = configuration.is_mixed or (distances is not None and len(configuration.members) == 1)
             if is_mixed:
-                self._replica.record_mix([index], self._clock.swarm_time)
+                self._replica.record_own_publish(index)
             self._on_own_report(index, swarm_weight, swarm_size, math.inf if is_mixed else None)
         inbox = state.ledger.inboxes[state.ledger.head.incarnation]
         self._unreported = {each.contact: inbox.cursors.get(each.contact.incarnation, 0) for each in state.counted}

@@ -50,6 +50,8 @@ class Replica:
         # For each stripe, the local time at which it last mixed since this start.
         self._mixed_at: list[float | None] = [None] * writer.state.stripe_count
         self._has_mixed = False
+        # When the latest message from a member or a gossip partner was sent.
+        self._heard_at = clock.now
         self._retry_at: dict[int, float] = {}
         self._check_at = clock.now
         self._disconnected_since: dict[int, float] = {}
@@ -94,6 +96,14 @@ class Replica:
         self._has_mixed = len(times) == len(self._mixed_at)
         if self._has_mixed:
             clock.mixed_at = min(times)
+
+    def observe_partner(self, swarm_time: float) -> None:
+        self._heard_at = max(self._heard_at, self._clock.now - (self._clock.swarm_time - swarm_time))
+
+    def record_own_publish(self, index: int) -> None:
+        """An owner that resumes after a pause publishes what it gathered before, which is not a new mix."""
+        age_s = max(0.0, self._clock.now - self._heard_at - self._connections.min_timeout_s)
+        self.record_mix([index], self._clock.swarm_time - age_s)
 
     def can_install(self, sender: Contact, publish: Publish) -> bool:
         is_owner = self._configuration.owner_ids[publish.stripe_index] == sender.peer_id

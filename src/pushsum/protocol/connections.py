@@ -18,6 +18,7 @@ from pushsum.protocol.effects import Dial, Effects, Punch, Relay, Tunnel
 from pushsum.protocol.messages import Addresses, Hello, Introduction, Message, Ping, Progress
 
 _ROUND_TRIP_DECAY = 0.9
+_BACKOFF_FACTOR = 4 / 3
 _MAX_OUTCOME_COUNT = 1024
 _MAX_NAMED_COUNT = 256
 
@@ -112,6 +113,8 @@ class Connections:
         self._waiting: dict[Connection, None] = {}
         self._next_id = 1
         self._slowest_round_trip_s = 0.0
+        # The timeout grows while nobody answers, until the next measured round trip.
+        self._backoff_timeout_s = 0.0
 
     def __iter__(self) -> Iterator[Connection]:
         """Iterate over one established connection for each peer."""
@@ -121,9 +124,14 @@ class Connections:
         return len(self._by_peer_id)
 
     @property
+    def min_timeout_s(self) -> float:
+        """No peer's timeout is shorter, so the intervals of heartbeats are derived from this one."""
+        return max(tuning.MIN_TIMEOUT_S, tuning.TIMEOUT_ROUNDS * self._clock.period_s)
+
+    @property
     def timeout_s(self) -> float:
-        measured_s = min(tuning.TIMEOUT_ROUND_TRIP_FACTOR * self._slowest_round_trip_s, tuning.MAX_MEASURED_TIMEOUT_S)
-        return max(tuning.MIN_TIMEOUT_S, tuning.TIMEOUT_ROUNDS * self._clock.period_s, measured_s)
+        measured_s = max(tuning.TIMEOUT_ROUND_TRIP_FACTOR * self._slowest_round_trip_s, self._backoff_timeout_s)
+        return max(self.min_timeout_s, min(measured_s, tuning.MAX_MEASURED_TIMEOUT_S))
 
     @property
     def is_dialing(self) -> bool:
@@ -249,8 +257,11 @@ class Connections:
 
     def fulfil(self, connection: Connection, key: Hashable) -> float | None:
         """End a request and return its duration, or None if the reply is a duplicate or comes too late."""
-        sent_at = connection.requests.pop(key, None)
-        return None if sent_at is None else self._clock.now - sent_at
+        if (sent_at := connection.requests.pop(key, None)) is None:
+            return None
+        # The duration may include a payload, so it can only lower the estimate.
+        self._observe_round_trip(min(self._clock.now - sent_at, self._slowest_round_trip_s))
+        return self._clock.now - sent_at
 
     def confirm_alive(self, connection: Connection) -> bool:
         """Return whether the other end has just been heard. If not, ping it, so that it soon will have been."""
@@ -336,7 +347,7 @@ class Connections:
                 self._counters["timeouts"] += 1
                 # If nobody else has answered either, it may be this peer's own link that is slow.
                 if all(each.heard_at <= connection.silent_since for each in self):
-                    self._slowest_round_trip_s = timeout_s / (tuning.TIMEOUT_ROUND_TRIP_FACTOR - 1)
+                    self._backoff_timeout_s = _BACKOFF_FACTOR * timeout_s
                 self.close(connection, f"no answer within {timeout_s:.3g} s")
             elif connection.requests and clock.is_due(min(connection.requests.values()) + timeout_s / 2):
                 self.ping(connection)
@@ -381,6 +392,7 @@ class Connections:
 
     def _observe_round_trip(self, duration_s: float) -> None:
         self._slowest_round_trip_s = max(self._slowest_round_trip_s * _ROUND_TRIP_DECAY, duration_s)
+        self._backoff_timeout_s = 0.0
 
     def _record_outcome(self, address: str | int, outcome: DialOutcome) -> None:
         self._outcomes.pop(address, None)

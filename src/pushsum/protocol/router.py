@@ -235,6 +235,8 @@ class Router:
         if (handler := self._handlers.get(type(message))) is not None:
             handler(connection, message)
         elif self.mixer is not None and (handler := self._group_handlers.get(type(message))) is not None:
+            if swarm_time is not None:
+                self.mixer.replica.observe_partner(swarm_time)
             handler(connection, message)
             self.mixer.apply_configuration()
 
