@@ -2,9 +2,11 @@ import ml_dtypes
 import numpy as np
 import pytest
 
+from pushsum.codec.vectors import encode_exact, is_coarsely_rounded
 from pushsum.errors import InvalidInputError
 from pushsum.training.adapters import NumpyAdapter, copy_shared_tensors
 from pushsum.training.local_model import LocalModel
+from pushsum.training.rounding import UPDATE_STEP_RATIO
 
 
 def create_local_model(model):
@@ -18,8 +20,8 @@ def test_loading_an_estimate_keeps_the_progress():
     model["w"] += 1
     local_model.load_estimate({"w": np.array([10, 20], np.float32)}, keep_progress=True)
     assert model["w"].tolist() == [11, 21]
-    assert local_model.take_step(2.0, 1.0)["w"].tolist() == [2, 2]
-    assert local_model.take_step(2.0, 1.0)["w"].tolist() == [0, 0]
+    assert local_model.take_step(2.0, 0.0)["w"].tolist() == [2, 2]
+    assert local_model.take_step(2.0, 0.0)["w"].tolist() == [0, 0]
 
 
 @pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16])
@@ -30,7 +32,7 @@ def test_rounding_to_16_bits_is_neither_progress_nor_loses_progress(dtype):
     # At 1000.1 the progress is far below the spacing of both dtypes.
     local_model.load_estimate({"w": np.array([1000.1], np.float32)}, keep_progress=True)
     assert model["w"].dtype == dtype
-    assert local_model.take_step(1.0, 1.0)["w"].tolist() == [2**-10]
+    assert local_model.take_step(1.0, 0.0)["w"].tolist() == [2**-10]
 
 
 def test_an_estimate_beyond_float16_is_clipped():
@@ -39,25 +41,27 @@ def test_an_estimate_beyond_float16_is_clipped():
     assert model["w"].tolist() == [65504]
 
 
-def test_drift_correction_cancels_a_step_that_mixing_always_undoes():
-    model = {"w": np.zeros(1)}
-    local_model = create_local_model(model)
-    for _ in range(100):
-        model["w"] += 1
-        step = local_model.take_step(1.0, 1.0)
-        local_model.update_drift({"w": np.zeros(1)}, 0.1)
-        local_model.load_estimate({"w": np.zeros(1)}, keep_progress=True)
-    assert abs(step["w"][0]) < 1e-3
+def test_rounded_steps_take_a_few_bits_in_the_log_and_lose_nothing():
+    rng = np.random.default_rng(0)
+    model = {"w": np.zeros(50_000, np.float32)}
+    local_model, total = create_local_model(model), 0
+    for _ in range(5):
+        model["w"] += rng.standard_t(3, 50_000)
+        step = local_model.take_step(1.0, UPDATE_STEP_RATIO)["w"]
+        assert is_coarsely_rounded(step, (0, 50_000))
+        assert len(encode_exact(step, (0, 50_000))) < 50_000 * 4.5 / 8
+        total += step
+    np.testing.assert_allclose(total + local_model.take_step(1.0, 0.0)["w"], model["w"], atol=1e-4)
 
 
-def test_statistics_are_not_extrapolated():
-    model = {"norm.running_mean": np.zeros(1), "w": np.zeros(1)}
+def test_statistics_are_neither_rounded_nor_offset():
+    values = np.random.default_rng(0).lognormal(0, 5, 1000)
+    model = {"running_var": np.ones(1000), "w": np.ones(1000)}
     local_model = create_local_model(model)
-    for values in model.values():
-        values += 1
-    local_model.update_drift({name: np.full(1, -1.0) for name in model}, 0.5)
-    step = local_model.take_step(2.0, 1.0)
-    assert (step["norm.running_mean"][0], step["w"][0]) == (1.0, 1.5)
+    local_model.load_estimate(dict.fromkeys(model, values), keep_progress=False, offset=dict.fromkeys(model, values))
+    assert np.array_equal(model["running_var"], values) and np.array_equal(model["w"], 2 * values)
+    model["running_var"] *= 2
+    assert np.array_equal(local_model.take_step(1.0, UPDATE_STEP_RATIO)["running_var"], values)
 
 
 def test_a_negative_variance_keeps_its_local_value_and_is_repaired():
@@ -66,7 +70,7 @@ def test_a_negative_variance_keeps_its_local_value_and_is_repaired():
     estimate = {"running_var": np.array([0.75, -0.125])}
     local_model.load_estimate(estimate, keep_progress=True)
     assert model["running_var"].tolist() == [0.75, 0.25]
-    assert (estimate["running_var"] + local_model.take_step(1.0, 1.0)["running_var"]).tolist() == [0.75, 0.25]
+    assert (estimate["running_var"] + local_model.take_step(1.0, 0.0)["running_var"]).tolist() == [0.75, 0.25]
 
 
 def test_tied_arrays_are_shared_once_and_integers_not_at_all():

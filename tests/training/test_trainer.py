@@ -166,40 +166,19 @@ def test_a_new_peer_adopts_the_swarms_model(tmp_path, swarm):
         assert model["w"] == pytest.approx(2)
 
 
-def test_overlapped_steps_start_from_half_of_the_unmixed_step_and_lose_nothing(lone_peer):
-    peer, model = FaultyPeer(lone_peer, contact_count=1, mixed_update_index=0), create_model()
-    trainer = Trainer(peer, model, dataclasses.replace(UNPACED, overlap_threshold_rounds=0, drift_gain=0))
-    take_steps(trainer, model, 5)
-    assert model["w"] == pytest.approx(2.5)
-    assert trainer.mixed_estimate.tensors["w"] == pytest.approx(0)
-    peer.status_overrides["mixed_update_index"] = 10
-    take_steps(trainer, model, 5)
-    assert model["w"] == pytest.approx(10)
-    assert trainer.mixed_estimate.tensors["w"] == pytest.approx(10 * (1 - UNPACED.estimate_smoothing))
-    trainer.synchronize()
-    assert trainer.mixed_estimate.tensors["w"] == pytest.approx(10)
-
-
-def test_a_step_that_is_pending_outside_the_estimate_is_not_repeated(lone_peer):
-    class DeferringPeer(FaultyPeer):
+def test_steps_start_from_half_of_an_unpublished_update_and_do_not_pile_up_behind_it(lone_peer):
+    class UnpublishingPeer(FaultyPeer):
         def get_estimate(self):
             return dataclasses.replace(self.peer.get_estimate(), tensors=create_model())
 
-    peer, model = DeferringPeer(lone_peer, contact_count=1, mixed_update_index=0, rounds_since_mix=10), create_model()
-    trainer = Trainer(peer, model, UNPACED)
-    for _ in range(30):
-        model["w"] -= 0.5 * (model["w"] - 1)
-        trainer.step()
-    assert trainer.counters["updates"] == 6
-    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(1)
-
-
-def test_a_step_from_the_estimate_of_a_tiny_weight_barely_moves_a_large_one(lone_peer):
-    peer, model = FaultyPeer(lone_peer, contact_count=1, rounds_since_mix=10, weight=0.003), create_model()
-    trainer = Trainer(peer, model, UNPACED)
-    del peer.status_overrides["weight"]
-    take_steps(trainer, model, 5, 100.0)
-    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(2)
+    peer, model = UnpublishingPeer(lone_peer, contact_count=1, mixed_update_index=0), create_model()
+    trainer = Trainer(peer, model, dataclasses.replace(UNPACED, mix_timeout_rounds=0))
+    take_steps(trainer, model, 5)
+    assert model["w"] == pytest.approx(2.5)
+    take_steps(trainer, model, 20)
+    assert model["w"] == pytest.approx(22.5)
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx(0)
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(5)
 
 
 def test_suspending_inside_the_with_block_hands_over_the_progress(tmp_path, swarm):
@@ -223,23 +202,10 @@ def test_training_continues_when_the_only_partner_disappears(tmp_path, swarm):
         model = create_model()
         with Trainer(peer, model, TrainerSettings(steps_per_update=5)) as trainer:
             take_steps(trainer, model, 20_000)
-        assert model["w"] == pytest.approx(peer.get_estimate().tensors["w"])
-        assert model["w"] == pytest.approx(20_000)
-
-
-def test_a_stale_peer_is_rebased_exactly_once(lone_peer):
-    class StalePeer(FaultyPeer):
-        def fetch_partner_estimate(self, timeout_s):
-            return dataclasses.replace(self.peer.get_estimate(), tensors=create_model(50.0))
-
-    model = create_model()
-    trainer = Trainer(StalePeer(lone_peer, is_stale=True, connection_count=1, rounds_since_mix=100), model, UNPACED)
-    take_steps(trainer, model, 5)
-    assert model["w"] == pytest.approx(50)
-    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(50)
-    take_steps(trainer, model, 5)
-    assert lone_peer.get_estimate().tensors["w"] == pytest.approx(55)
-    assert trainer.counters["rebases"] == 1
+        resumed_model = create_model()
+        assert Trainer(peer, resumed_model).step_count == 20_000
+    # The first update may have been saved before the peer noticed the loss, and is then unpublished.
+    assert 19_995 <= resumed_model["w"][0] <= model["w"][0] <= 20_000
 
 
 def test_a_peer_back_from_a_long_absence_hardly_biases_the_average(tmp_path, swarm_factory):

@@ -20,7 +20,7 @@ _NO_CONTENT = Response(status=HTTPStatus.NO_CONTENT)
 # Room for a checkpoint after the delta: four float64 copies of the model, such as optimizer state, and a fixed part.
 _CHECKPOINT_BYTES_PER_PARAMETER = 32
 _CHECKPOINT_FIXED_SIZE_BYTES = 64 * 2**20
-_UPDATE_PARAMETER_NAMES = ("update_id", "base_round_index", "as_step", "checkpoint_size_bytes")
+_UPDATE_PARAMETER_NAMES = ("update_id", "base_round_index", "as_step", "step_weight", "checkpoint_size_bytes")
 
 
 class ApiServer:
@@ -88,6 +88,7 @@ class ApiServer:
             base=None if base_round_index is None else Estimate({}, base_round_index, is_current=True),
             as_step=bool(_parse_parameter(request, "as_step", bool)),
             checkpoint=checkpoint,
+            step_weight=_parse_parameter(request, "step_weight", float, int),
         )
         return create_json_response(dataclasses.asdict(receipt))
 

@@ -18,7 +18,7 @@ from pushsum.arrays import Buffer, Tensors
 from pushsum.errors import PeerUnavailableError
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport
 from pushsum.peer.api_formats import decode_estimate, decode_join_receipt
-from pushsum.peer.config import check_path, check_timeout, check_type
+from pushsum.peer.config import check_path, check_step_weight, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
 from pushsum.peer.unix_socket import connect_unix_socket
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
@@ -63,14 +63,18 @@ class Client(PeerInterface):
         base: Estimate | None = None,
         as_step: bool = False,
         checkpoint: bytes | None = None,
+        step_weight: float | None = None,
     ) -> Receipt:
         check_type("update_id", update_id, str)
         check_type("as_step", as_step, bool)
+        check_step_weight(step_weight, as_step)
         parameters = {"update_id": update_id, "as_step": json.dumps(as_step)}
         parts = encode_safetensors(delta)
         if base is not None:
             check_type("base", base, Estimate)
             parameters["base_round_index"] = str(base.round_index)
+        if step_weight is not None:
+            parameters["step_weight"] = json.dumps(float(step_weight))
         if checkpoint is not None:
             check_type("checkpoint", checkpoint, bytes)
             parameters["checkpoint_size_bytes"] = str(len(checkpoint))

@@ -9,6 +9,7 @@ import numpy as np
 
 from pushsum.arrays import Tensors
 from pushsum.errors import InvalidInputError
+from pushsum.ledger.weights import MAX_JOINED_WEIGHT, MIN_JOINED_WEIGHT
 from pushsum.network.addresses import parse_address
 from pushsum.network.shaping import Shaping
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
@@ -78,6 +79,17 @@ def check_path(name: str, path: object) -> None:
 def check_timeout(name: str, timeout_s: float) -> None:
     if not _is_number(timeout_s) or not timeout_s >= 0:
         raise InvalidInputError(f"{name} must be a non-negative number of seconds, got {timeout_s!r:.100}")
+
+
+def check_step_weight(step_weight: float | None, as_step: bool) -> None:
+    if step_weight is None:
+        return
+    if not _is_number(step_weight) or not MIN_JOINED_WEIGHT <= step_weight <= MAX_JOINED_WEIGHT:
+        raise InvalidInputError(
+            f"step_weight must be from {MIN_JOINED_WEIGHT:g} to {MAX_JOINED_WEIGHT:g}, got {step_weight!r:.100}"
+        )
+    if not as_step:
+        raise InvalidInputError("step_weight needs as_step=True")
 
 
 def check_type(name: str, value: object, expected_type: type, *, is_optional: bool = False) -> None:

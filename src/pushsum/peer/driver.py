@@ -24,7 +24,7 @@ from pushsum.network.transport import Transport
 from pushsum.peer import startup
 from pushsum.peer.batch import PENDING, BatchProcessor, Pending
 from pushsum.peer.batch_loop import BatchLoop
-from pushsum.peer.config import PeerConfig, check_timeout, check_type
+from pushsum.peer.config import PeerConfig, check_step_weight, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
@@ -95,10 +95,12 @@ class PeerDriver:
         base: Estimate | None = None,
         as_step: bool = False,
         checkpoint: bytes | None = None,
+        step_weight: float | None = None,
     ) -> Receipt:
         check_type("update_id", update_id, str)
         check_type("base", base, Estimate, is_optional=True)
         check_type("as_step", as_step, bool)
+        check_step_weight(step_weight, as_step)
         check_type("checkpoint", checkpoint, bytes, is_optional=True)
         base_round_index = None if base is None else base.round_index
         check_type("base.round_index", base_round_index, int, is_optional=True)
@@ -106,7 +108,13 @@ class PeerDriver:
         flat_delta = await self._worker.run(self.schema.flatten, delta)
         return await self._batches.submit_call(
             lambda core, now: core.submit_update(
-                flat_delta, update_id, now, base_round_index=base_round_index, as_step=as_step, checkpoint=checkpoint
+                flat_delta,
+                update_id,
+                now,
+                base_round_index=base_round_index,
+                as_step=as_step,
+                checkpoint=checkpoint,
+                step_weight=step_weight,
             )
         )
 

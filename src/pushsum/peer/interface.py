@@ -29,12 +29,14 @@ class PeerInterface(Protocol):
         base: Estimate | None = None,
         as_step: bool = False,
         checkpoint: bytes | None = None,
+        step_weight: float | None = None,
     ) -> Receipt:
         """Add `delta` to the peer's contribution, and return once it is on disk.
 
         A repeated `update_id` returns the first receipt, or raises `UpdateConflictError` if the data differs.
         `StaleUpdateError` is raised if `base`, the estimate that `delta` was computed from, is too old.
-        With `as_step`, `delta` is scaled so that it moves the estimate by `delta`; see `Receipt.scale`.
+        With `as_step`, `delta` is scaled so that one step of every training member moves the estimate by their mean,
+        weighted by `step_weight`: the current amount of local data, by default the joined weight.
         `checkpoint` is saved atomically with the update, and replaces the previous one.
         """
 

@@ -4,20 +4,21 @@ import asyncio
 import os
 import threading
 from collections.abc import Callable, Coroutine, Mapping, Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from typing import Any, Self, TypeVar
 
 from pushsum.arrays import Tensors
-from pushsum.errors import PeerUnavailableError
+from pushsum.errors import PeerTimeoutError, PeerUnavailableError
 from pushsum.escaping import escape_library_logs
 from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
-from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
+from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig, check_type
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 
 T = TypeVar("T")
+_INTERRUPT_CHECK_INTERVAL_S = 0.2
 
 
 class Peer(PeerInterface):
@@ -37,6 +38,7 @@ class Peer(PeerInterface):
         join_timeout_s: How long an adopting peer waits for that estimate before raising `PeerTimeoutError`.
         shaping: Emulates a slow device or link.
         constants: A digest for each tensor that is left out of `model`. Peers whose digests differ refuse each other.
+        interrupt_event: Once it is set, a constructor that is still waiting raises `PeerTimeoutError`.
     """
 
     def __init__(
@@ -53,7 +55,9 @@ class Peer(PeerInterface):
         join_timeout_s: float = DEFAULT_TIMEOUT_S,
         shaping: Shaping | None = None,
         constants: Mapping[str, str] | None = None,
+        interrupt_event: threading.Event | None = None,
     ) -> None:
+        check_type("interrupt_event", interrupt_event, threading.Event, is_optional=True)
         config = PeerConfig(
             data_directory,
             credentials,
@@ -70,7 +74,7 @@ class Peer(PeerInterface):
         escape_library_logs()
         self._loop_thread = _LoopThread()
         try:
-            self._driver = self._loop_thread.run(lambda: PeerDriver.open(config))
+            self._driver = self._loop_thread.run(lambda: PeerDriver.open(config), interrupt_event)
         except BaseException:
             self._loop_thread.stop()
             raise
@@ -95,10 +99,11 @@ class Peer(PeerInterface):
         base: Estimate | None = None,
         as_step: bool = False,
         checkpoint: bytes | None = None,
+        step_weight: float | None = None,
     ) -> Receipt:
         return self._loop_thread.run(
             lambda: self._driver.submit_update(
-                delta, update_id=update_id, base=base, as_step=as_step, checkpoint=checkpoint
+                delta, update_id=update_id, base=base, as_step=as_step, checkpoint=checkpoint, step_weight=step_weight
             )
         )
 
@@ -153,11 +158,16 @@ class _LoopThread:
         self._thread = threading.Thread(target=self._run_loop, name="pushsum-loop", daemon=True)
         self._thread.start()
 
-    def run(self, create_coroutine: Callable[[], Coroutine[Any, Any, T]]) -> T:
+    def run(
+        self, create_coroutine: Callable[[], Coroutine[Any, Any, T]], interrupt_event: threading.Event | None = None
+    ) -> T:
         with self._lock:
             if self._is_stopping:
                 raise PeerUnavailableError("the peer is closed")
             future: Future[T] = asyncio.run_coroutine_threadsafe(create_coroutine(), self._loop)
+        while interrupt_event is not None and not wait([future], _INTERRUPT_CHECK_INTERVAL_S).done:
+            if interrupt_event.is_set():
+                raise PeerTimeoutError("interrupt_event was set before the peer had opened")
         return future.result()
 
     def stop(self, create_cleanup: Callable[[], Coroutine[Any, Any, None]] | None = None) -> None:

@@ -13,9 +13,9 @@ from pushsum.training.selection import TensorSelection
 
 
 class TensorRole(enum.Enum):
-    # Changed by gradient steps. Its steps are scaled and corrected for drift.
+    # Changed by gradient steps. Its updates are rounded.
     PARAMETER = enum.auto()
-    # A running statistic. Its steps are never scaled above 1, since extrapolating a statistic can invalidate it.
+    # A running statistic. It is neither rounded nor offset, since either can invalidate it.
     STATISTIC = enum.auto()
     # A statistic that must stay positive.
     VARIANCE = enum.auto()

@@ -1,40 +1,85 @@
-"""The trainer state that is saved atomically with each update. It is small, because every update writes it."""
+"""The trainer state that is saved atomically with each update: a line of JSON, then any deferred progress."""
 
 import json
+from dataclasses import asdict, dataclass, field
+from itertools import accumulate
 from typing import Any
 
-from pushsum.errors import InvalidInputError
+import numpy as np
+
+from pushsum.arrays import Bounds, Tensors
+from pushsum.codec.vectors import decode_vector, encode_exact
+from pushsum.errors import InvalidInputError, ProtocolError
 
 MAX_CHECKPOINT_SIZE_BYTES = 4096
 _FORMAT = "pushsum-trainer-1"
 
 
-def encode_checkpoint(step_count: int, user_state: dict[str, Any]) -> bytes:
+@dataclass(frozen=True, slots=True)
+class Deferral:
+    """Describes progress that has not been submitted, because the peer could not mix it."""
+
+    # The `round_index` of the estimate that it started from.
+    base_round_index: int
+    # How many updates it would have been.
+    interval_count: int = 0
+    # The peer was cut off with an unpublished update, which already stands for what it trained alone.
+    is_redundant: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Checkpoint:
+    step_count: int = 0
+    user_state: dict[str, Any] = field(default_factory=dict)
+    weight: float | None = None
+    deferral: Deferral | None = None
+    deferred_progress: Tensors = field(default_factory=dict)
+
+
+def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
+    step_count, user_state, progress = checkpoint.step_count, checkpoint.user_state, checkpoint.deferred_progress
     # `decode_checkpoint` would refuse anything else, and no trainer could then resume on this peer.
     if not isinstance(step_count, int) or not isinstance(user_state, dict):
         raise InvalidInputError(
             "step_count must be an int and user_state a dict, "
             f"got {type(step_count).__name__} and {type(user_state).__name__}"
         )
+    header: dict[str, Any] = {"format": _FORMAT, "step_count": step_count, "user_state": user_state}
     try:
-        checkpoint = json.dumps({"format": _FORMAT, "step_count": step_count, "user_state": user_state}).encode()
+        size_bytes = len(json.dumps(header))
     except (TypeError, ValueError) as error:
         raise InvalidInputError(f"user_state must be JSON-serializable: {error}") from error
-    if len(checkpoint) > MAX_CHECKPOINT_SIZE_BYTES:
+    if size_bytes > MAX_CHECKPOINT_SIZE_BYTES:
         raise InvalidInputError(
-            f"user_state makes the checkpoint {len(checkpoint)} bytes; the limit is {MAX_CHECKPOINT_SIZE_BYTES}"
+            f"user_state makes the checkpoint {size_bytes} bytes; the limit is {MAX_CHECKPOINT_SIZE_BYTES}"
         )
-    return checkpoint
+    header["weight"] = checkpoint.weight
+    if checkpoint.deferral is None:
+        return json.dumps(header).encode()
+    sizes = {name: values.size for name, values in progress.items() if values.size}
+    header |= {"deferral": asdict(checkpoint.deferral), "sizes": sizes}
+    vector = np.concatenate([values.ravel() for values in progress.values()])
+    return json.dumps(header).encode() + b"\n" + encode_exact(vector, _compute_bounds(sizes))
 
 
-def decode_checkpoint(checkpoint: bytes | None) -> tuple[int, dict[str, Any]]:
-    """Return the step count and the user state; a peer without a checkpoint starts from zero."""
-    if checkpoint is None:
-        return 0, {}
+def decode_checkpoint(data: bytes | None) -> Checkpoint:
+    """A peer without a checkpoint starts from zero. The tensors of `deferred_progress` come back flat."""
+    if data is None:
+        return Checkpoint()
+    line, _, payload = data.partition(b"\n")
     try:
-        match json.loads(checkpoint):
+        match header := json.loads(line):
             case {"format": name, "step_count": int(step_count), "user_state": dict(user_state)} if name == _FORMAT:
-                return step_count, user_state
-    except ValueError:
+                if "deferral" not in header:
+                    return Checkpoint(step_count, user_state, header.get("weight"))
+                bounds = _compute_bounds(header["sizes"])
+                vectors = np.split(decode_vector(payload, bounds), bounds[1:-1])
+                progress = dict(zip(header["sizes"], vectors, strict=True))
+                return Checkpoint(step_count, user_state, header["weight"], Deferral(**header["deferral"]), progress)
+    except (ValueError, KeyError, TypeError, ProtocolError):
         pass
     raise InvalidInputError(f"the peer's checkpoint is not in the format {_FORMAT!r}, so a trainer did not write it")
+
+
+def _compute_bounds(sizes: dict[str, int]) -> Bounds:
+    return tuple(accumulate(sizes.values(), initial=0))

@@ -15,6 +15,7 @@ from pushsum.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.adapters import ModelAdapter, TensorRole
 from pushsum.training.model_guard import ModelGuard
+from pushsum.training.rounding import compute_norm, round_tensor
 
 
 class LocalModel:
@@ -27,10 +28,6 @@ class LocalModel:
         self._roles = {name: roles[name] for name in estimate if roles[name] is not TensorRole.LOCAL}
         self._local_shapes = {name: values.shape for name, values in estimate.items() if name not in self._roles}
         self._origin: Tensors = {}
-        # The estimate that the peer would hold had it not mixed since the last load.
-        self._unmixed: Tensors = {}
-        # Running mean of what mixing removed from this peer's steps: the part that only its own data asks for.
-        self._drift: Tensors = {}
         self.load_estimate(estimate, keep_progress=False)
 
     def load_estimate(self, estimate: Tensors, *, keep_progress: bool, offset: Tensors | None = None) -> None:
@@ -42,15 +39,15 @@ class LocalModel:
         progress = self._compute_progress() if keep_progress else {}
         for name, role in self._roles.items():
             current = self._adapter.read_tensor(name)
-            self._unmixed[name] = np.asarray(estimate[name], dtype=current.dtype)
-            values = self._unmixed[name] + progress[name] if keep_progress else self._unmixed[name]
+            base = np.asarray(estimate[name], dtype=current.dtype)
+            values = base + progress[name] if keep_progress else base
             if offset and role is TensorRole.PARAMETER:
                 values = values + offset[name]
             if role is TensorRole.VARIANCE:
                 # Quantization noise can push a small variance below zero. Keep the local value there, and count
                 # the difference as progress, so that the next step repairs the estimate.
                 valid_values = _repair_variance(values, current)
-                progress[name] = valid_values - self._unmixed[name]
+                progress[name] = valid_values - base
                 values = valid_values
             self._adapter.write_tensor(name, np.asarray(values))
         # Read back only after every write, because tied names share storage.
@@ -85,27 +82,30 @@ class LocalModel:
                     self._origin[name] = current - values
 
     def measure_progress(self) -> float:
-        """Return the L2 norm of the parameters' progress since the last step."""
-        progress = self._compute_progress()
-        vectors = [progress[name].ravel() for name, role in self._roles.items() if role is TensorRole.PARAMETER]
-        return math.sqrt(sum(np.einsum("i,i", vector, vector, dtype=np.float64) for vector in vectors))
+        """Return the L2 norm of the progress since the last step."""
+        return math.hypot(*map(compute_norm, self._compute_progress().values()))
 
-    def take_step(self, scale: float, drift_decay: float) -> Tensors:
-        """Return the scaled, drift-corrected progress as a delta for the peer, and start a new step.
+    def round_progress(self, step_ratio: float) -> Tensors:
+        """Return the progress with its parameters rounded, or raise InvalidInputError if it is not finite."""
+        return self._round_parameters(self._compute_finite_progress(), step_ratio)
+
+    def add_progress(self, progress: Tensors) -> None:
+        """Move the model as training would. The tensors of `progress` may be flat."""
+        for name in progress.keys() & self._roles.keys():
+            origin = self._origin[name]
+            self._adapter.write_tensor(name, np.asarray(origin + progress[name].reshape(origin.shape), origin.dtype))
+
+    def take_step(self, scale: float, step_ratio: float) -> Tensors:
+        """Return `scale` times the progress as a delta for the peer. What rounding takes off stays as progress.
 
         Raises InvalidInputError, and changes nothing, if training has produced NaN or infinity.
         """
-        step = self._compute_progress()
-        for name, values in step.items():
-            if not np.isfinite(values).all():
-                raise InvalidInputError(f"tensor {name!r} contains NaN or infinity after training")
-        for name, role in self._roles.items():
-            step[name] *= scale if role is TensorRole.PARAMETER else min(scale, 1.0)
-            if name in self._drift:
-                step[name] -= self._drift[name]
-                self._drift[name] *= drift_decay
-            self._origin[name] = np.array(self._adapter.read_tensor(name))
-            self._unmixed[name] = self._unmixed[name] + step[name]
+        progress = self._compute_finite_progress()
+        if scale != 1:
+            progress = {name: np.asarray(scale * values) for name, values in progress.items()}
+        step = self._round_parameters(progress, step_ratio)
+        for name in self._roles:
+            self._origin[name] = self._adapter.read_tensor(name) - (progress[name] - step[name])
         return self._add_local_zeros(step)
 
     def compute_difference(self, target: Tensors, estimate: Tensors, scale: float) -> Tensors:
@@ -117,25 +117,21 @@ class LocalModel:
             }
         )
 
-    def interpolate(self, start: Tensors, end: Tensors, fraction: float) -> Tensors:
-        """Return `start` with its shared tensors moved `fraction` of the way to `end`, in the dtypes of `start`."""
-        return start | {
-            name: np.asarray((1 - fraction) * start[name] + fraction * end[name], start[name].dtype)
-            for name in self._roles
+    def create_zero_delta(self) -> Tensors:
+        return self._add_local_zeros({name: np.zeros(each.shape, each.dtype) for name, each in self._origin.items()})
+
+    def _round_parameters(self, tensors: Tensors, step_ratio: float) -> Tensors:
+        return {
+            name: round_tensor(values, step_ratio) if self._roles[name] is TensorRole.PARAMETER else values
+            for name, values in tensors.items()
         }
 
-    def update_drift(self, estimate: Tensors, gain: float) -> None:
-        """Account for the mixing between the last load and `estimate`. Call it before loading `estimate`."""
-        for name, role in self._roles.items():
-            if role is TensorRole.PARAMETER:
-                change = self._unmixed[name] - estimate[name]
-                change *= gain
-                if name in self._drift:
-                    change += self._drift[name]
-                self._drift[name] = change
-
-    def clear_drift(self) -> None:
-        self._drift.clear()
+    def _compute_finite_progress(self) -> Tensors:
+        progress = self._compute_progress()
+        for name, values in progress.items():
+            if not np.isfinite(values).all():
+                raise InvalidInputError(f"tensor {name!r} contains NaN or infinity after training")
+        return progress
 
     def _compute_progress(self) -> Tensors:
         return {name: np.asarray(self._adapter.read_tensor(name) - origin) for name, origin in self._origin.items()}

@@ -10,23 +10,19 @@ from pushsum.errors import InvalidInputError
 class TrainerSettings:
     # Local steps between updates. More steps need fewer rounds, but fit the peer's own data more.
     steps_per_update: int = 200
-    # Steps are scaled in proportion to the peer's joined weight, up to this factor. A higher cap follows the data
-    # sizes more closely, but leaves the heaviest peers further from the average. 1 gives every peer the same step.
+    # These four have no effect. Programs written for version 0.1 pass them.
     max_step_scale: float = 1.5
-    # Fraction of each mixing correction that is subtracted from later steps. 0 saves one model-sized buffer.
     drift_gain: float = 0.05
-    # Factor by which that correction decays with each update.
     drift_decay: float = 0.95
-    # Share of the previous value in `mixed_estimate`. It damps the noise of single exchanges, and delays progress by
-    # about an update. Training does not depend on it.
     estimate_smoothing: float = 0.6
-    # Shortest time between updates, which bounds flash writes. A faster loop sleeps in `step()`.
+    # Shortest time between updates, which bounds traffic and flash writes. A faster loop sleeps in `step()`.
     min_update_interval_rounds: float = 1.0
-    # If an update's local steps take at least this long, the next ones overlap with its mixing instead of waiting.
-    overlap_threshold_rounds: float = 1.0
-    # A peer that has not mixed for this long is taken to be cut off, and the trainer stops waiting for it.
+    # Local steps that take this long can miss their round's upload phase, so the next ones start from the next
+    # published estimate, whether or not it has the update.
+    overlap_threshold_rounds: float = 0.3
+    # Longest wait for the peer to mix. After it, the trainer goes on alone.
     mix_timeout_rounds: float = 5.0
-    # Replace an outdated estimate with a partner's after a long absence. It costs one uncompressed download.
+    # After a long absence, cancel the pull of this peer's outdated estimate on the swarm's average.
     rebase: bool = True
 
     def __post_init__(self) -> None:

@@ -1,7 +1,10 @@
 """The trainer: turns local training progress into the updates that a peer averages.
 
-It runs on the caller's thread and starts none of its own; the peer gossips in the background meanwhile. Everything it
-does to the swarm is an ordinary, receipted update, so receipts still define the target. Every wait is bounded.
+The model is the peer's estimate, plus half of this trainer's unpublished updates, plus the progress since the last one.
+An interval is the local steps of one update. While the peer cannot mix, progress is deferred: it stays in the model and
+the checkpoint, and only the mean of its intervals is submitted later.
+
+Everything that the trainer does to the swarm is an ordinary update with a receipt. Every wait is bounded.
 """
 
 import abc
@@ -9,21 +12,26 @@ import contextlib
 import logging
 import os
 import secrets
-import time
+import threading
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, MutableMapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import Any, Generic, Self, TypeVar
 
 from pushsum.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError, StaleUpdateError
-from pushsum.peer.interface import PeerInterface
+from pushsum.ledger.weights import to_units
+from pushsum.peer.config import check_path, check_timeout, check_type
+from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, PeerInterface
 from pushsum.peer.peer import Peer
 from pushsum.results import Estimate, Receipt
+from pushsum.storage.store import STATE_NAME
 from pushsum.training.adapters import ModelAdapter, NumpyAdapter, copy_shared_tensors
-from pushsum.training.checkpoint import decode_checkpoint, encode_checkpoint
+from pushsum.training.checkpoint import Checkpoint, Deferral, decode_checkpoint, encode_checkpoint
+from pushsum.training.interruption import CallInterruptedError, Waiter
 from pushsum.training.local_model import LocalModel
-from pushsum.training.scaling import StepLimiter, compute_step_scale
+from pushsum.training.peer_monitor import POLL_INTERVAL_ROUNDS, PeerMonitor, UnpublishedUpdate
+from pushsum.training.rounding import CHECKPOINT_STEP_RATIO, UPDATE_STEP_RATIO
 from pushsum.training.selection import TensorSelection
 from pushsum.training.settings import TrainerSettings
 
@@ -32,16 +40,9 @@ logger = logging.getLogger(__name__)
 Model = TypeVar("Model")
 UpdateCallback = Callable[[Tensors, Receipt], None]
 
-_POLL_INTERVAL_ROUNDS = 0.1
-_MAX_READ_COUNT = 5
-# A leaf's step is many rounds old, and is merged whole into a single partner.
-_LEAF_STEP_SCALE = 0.5
-_LEAF_INTERVAL_ROUNDS = 5
-_MAX_WEIGHT_GROWTH = 4
-_MIN_WEIGHT_RATIO = 0.05
-_UNMIXED_STEP_FRACTION = 0.5
-# Training this many times `steps_per_update` without mixing makes the estimate as harmful as a stale one.
-_MAX_UNMIXED_INTERVAL_COUNT = 8
+# Steps that start from none of an unpublished update repeat it. Steps that start from all of it undo the part that
+# averaging is about to remove.
+_UNPUBLISHED_FRACTION = 0.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,10 +50,12 @@ class _Update:
     """Kept until the peer answers, because a retry must repeat the same id and the same data."""
 
     delta: Tensors
-    update_id: str
-    base: Estimate | None
-    as_step: bool
     checkpoint: bytes
+    base: Estimate | None = None
+    # None unless the update is a step.
+    step_weight: float | None = None
+    # Random, because a request of a crashed trainer may still be saved after its successor has read the checkpoint.
+    update_id: str = field(default_factory=lambda: f"trainer-{secrets.token_hex(8)}")
 
 
 class BaseTrainer(abc.ABC, Generic[Model]):
@@ -61,6 +64,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     The constructor loads the peer's estimate into `model`, and restores `step_count` and `user_state` as of the last
     saved update. `on_update(delta, receipt)` is called once for each update that the peer has saved.
     `include` lists frozen parameters to average, and `exclude` tensors to keep on this peer; see `TensorSelection`.
+    Setting `interrupt_event` is the same as calling `interrupt`, and also works before the constructor has returned.
     """
 
     def __init__(
@@ -72,38 +76,69 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         on_update: UpdateCallback | None = None,
         include: Collection[str] = (),
         exclude: Collection[str] = (),
+        interrupt_event: threading.Event | None = None,
     ) -> None:
+        check_type("interrupt_event", interrupt_event, threading.Event, is_optional=True)
         self._process_id = os.getpid()
         self.peer = peer
         self.settings = settings or TrainerSettings()
-        # Event totals: updates, stale_updates, rebases, mix_timeouts and peer_unavailable.
+        # Event totals: updates, deferred_updates, stale_updates, rebases, mix_timeouts and peer_unavailable.
         self.counters: Counter[str] = Counter()
-        # `user_state` is a small JSON-serializable dict for the caller, such as the position in its data.
-        self.step_count, self.user_state = decode_checkpoint(peer.get_checkpoint())
         self._on_update = on_update
-        self._owns_peer = False
-        self._status = peer.get_status()
-        estimate = peer.get_estimate()
+        self._owns_peer = self._is_suspended = False
+        self._waiter = Waiter(interrupt_event or threading.Event())
+        with self._waiter.finish_calls_if_interrupted():
+            checkpoint = decode_checkpoint(self._waiter.run_call(peer.get_checkpoint))
+            self._monitor = PeerMonitor(peer, self._waiter, self.counters)
+        # `user_state` is a small JSON-serializable dict for the caller, such as the position in its data.
+        self.step_count, self.user_state = checkpoint.step_count, checkpoint.user_state
+        self._weight = checkpoint.weight or self._monitor.status.joined_weight
+        estimate = self._monitor.estimate
         self._adapter = self.create_adapter(model, TensorSelection(include, exclude))
         prefixed_adapter = self._adapter.create_prefixed_adapter()
         if prefixed_adapter and estimate.tensors.keys() <= prefixed_adapter.get_roles().keys():
             self._adapter = prefixed_adapter
         self._local_model = LocalModel(self._adapter, estimate.tensors)
-        # The model to serve or evaluate: a moving average of estimates that held no unmixed step of this peer.
-        self.mixed_estimate = estimate
-        self._base = _drop_tensors(estimate)
-        self._base_weight = self._status.weight
-        self._step_limiter = StepLimiter()
+        self._local_model.add_progress(checkpoint.deferred_progress)
+        self._loaded_estimate: Estimate | None = estimate
         self._unsaved_update: _Update | None = None
-        self._unmixed_receipt: Receipt | None = None
-        # The delta and the scale of the last step, from its submission until the next load.
-        self._last_step: tuple[Tensors, float] | None = None
-        self._cycle_step_count = self._submitted_step_count = self._mixed_step_count = self.step_count
-        self._needs_rebase = self._status.is_stale
+        self._deferral = checkpoint.deferral
+        # The norm of the progress when an interval was last added to `_deferral`.
+        self._deferred_norm = self._local_model.measure_progress() if self._deferral else 0.0
+        # The updates that were unpublished while the peer was stale.
+        self._stale_updates: list[UnpublishedUpdate] = []
         self._next_poll_time = self._next_update_time = 0.0
-        if self._status.contact_count and not estimate.is_current:
-            self._catch_up()
-        self._training_start_time = time.monotonic()
+        self._start_interval()
+        if not self._monitor.can_submit or self._deferral:
+            # A resumed peer gets a few rounds to reach the swarm, so that the first steps start from a current model.
+            with self._tolerate_unavailable_peer():
+                self._monitor.wait_until(lambda: self._monitor.can_submit, self.settings.mix_timeout_rounds)
+                self._follow_peer()
+        self._start_interval()
+
+    @property
+    def mixed_estimate(self) -> Estimate:
+        """The model to serve or evaluate: the peer's estimate when it was last read. Any thread may read it."""
+        return self._monitor.estimate
+
+    @property
+    def swarm_round_index(self) -> int:
+        """The swarm's round count, which is equal on all connected peers however late they joined."""
+        return self._monitor.status.swarm_round_index
+
+    @property
+    def weight(self) -> float:
+        """The amount of local data. Assign to it when that changes, and the next update is weighted by it."""
+        return self._weight
+
+    @weight.setter
+    def weight(self, weight: float) -> None:
+        to_units(weight)
+        self._weight = float(weight)
+
+    @property
+    def is_interrupted(self) -> bool:
+        return self._waiter.interrupt_event.is_set()
 
     @staticmethod
     @abc.abstractmethod
@@ -136,25 +171,30 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         settings: TrainerSettings | None = None,
         include: Collection[str] = (),
         exclude: Collection[str] = (),
+        interrupt_event: threading.Event | None = None,
         **peer_arguments: Any,
     ) -> Self:
         """Open a `Peer`, which `close` closes, and return its trainer. Joining again resumes.
 
-        `weight` is the amount of local data. A new peer with `seeds` adopts the swarm's model unless `adopt` is False.
-        `peer_arguments`, such as `listen`, are passed to `Peer`.
+        `weight` is the current amount of local data. A new peer with `seeds` adopts the swarm's model unless `adopt` is
+        False. `peer_arguments`, such as `listen`, are passed to `Peer`.
         """
         adapter = cls.create_adapter(model, TensorSelection(include, exclude))
+        check_path("data_directory", data_directory)
+        is_resumed = os.path.exists(os.path.join(data_directory, STATE_NAME))
         peer = _open_peer(
             adapter,
             data_directory=data_directory,
             credentials=credentials,
-            weight=weight,
+            weight=None if is_resumed else weight,
             seeds=seeds,
             adopt=bool(seeds) if adopt is None else adopt,
+            interrupt_event=interrupt_event,
             **peer_arguments,
         )
         try:
-            trainer = cls(peer, model, settings, include=include, exclude=exclude)
+            trainer = cls(peer, model, settings, include=include, exclude=exclude, interrupt_event=interrupt_event)
+            trainer.weight = weight
         except BaseException:
             peer.close()
             raise
@@ -165,24 +205,52 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         """Call after each optimizer step. It may change the model in place, so not between forward and backward."""
         self._check_process()
         self.step_count += 1
-        if self.step_count - self._cycle_step_count >= self.settings.steps_per_update:
-            self._run_update_cycle()
-        elif time.monotonic() >= self._next_poll_time:
+        if self.step_count - self._interval_step_count >= self.settings.steps_per_update:
+            self._finish_interval()
+        elif self._waiter.read_clock() >= self._next_poll_time and not self.is_interrupted:
             self._poll_peer()
 
     def synchronize(self) -> bool:
-        """Submit the progress so far, wait for it to mix, and load the estimate. Return whether it was saved.
+        """Submit the progress so far, wait until it is published, and load the estimate. Return whether it was saved.
 
         False means that the peer is unavailable, and the next call retries, or that the progress was stale.
         """
         self._check_process()
-        with self._tolerate_unavailable_peer():
-            self._refresh_status()
-            is_saved = self._submit_progress()
-            self._last_step = None
-            self.mixed_estimate = self._load_estimate(self._wait_for_mix())
-            self._training_start_time = time.monotonic()
-            return is_saved
+        is_saved = False
+        with self._waiter.finish_calls_if_interrupted(), self._tolerate_unavailable_peer():
+            is_saved = self._save_progress(0.0, self.settings.mix_timeout_rounds)
+            self._monitor.wait_until_published(self.settings.mix_timeout_rounds)
+            self._monitor.refresh_state(must_read_estimate=True)
+            self._follow_peer()
+        self._start_interval()
+        return is_saved
+
+    def interrupt(self) -> None:
+        """End the current wait and skip later ones. Call it from any thread or from a signal handler.
+
+        From then on `step` leaves the peer alone, and `synchronize` and `suspend` still save the progress.
+        """
+        self._waiter.interrupt_event.set()
+
+    def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> bool:
+        """Save the progress, hand the peer's mass to the swarm, and close. Return whether the mass was handed over.
+
+        Otherwise it stays on the peer's disk. Joining again resumes in both cases.
+        """
+        self._check_process()
+        check_timeout("timeout_s", timeout_s)
+        monitor, waiter, deadline = self._monitor, self._waiter, self._waiter.read_clock() + timeout_s
+        self._is_suspended = True
+        with contextlib.closing(self), waiter.finish_calls_if_interrupted(), self._tolerate_unavailable_peer():
+            timeout_rounds = min(self.settings.mix_timeout_rounds, timeout_s / 2 / monitor.status.round_period_s)
+            self._save_progress(0.0, timeout_rounds if monitor.status.connection_count else 0.0)
+            is_offline = not monitor.status.connection_count and not monitor.is_alone
+            remaining_s = 0.0 if is_offline else max(0.0, deadline - waiter.read_clock())
+            try:
+                waiter.run_call(lambda: self.peer.suspend(remaining_s))
+                return True
+            except PeerTimeoutError as error:
+                logger.info("the mass stays on the peer's disk: %s", error)
         return False
 
     def close(self) -> None:
@@ -196,7 +264,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
         """Synchronize, unless an exception may have interrupted an optimizer step, then close."""
         try:
-            if exception_type is None and not self._is_forked():
+            if exception_type is None and not self._is_forked() and not self._is_suspended:
                 self.synchronize()
         finally:
             self.close()
@@ -212,235 +280,207 @@ class BaseTrainer(abc.ABC, Generic[Model]):
                 f"{os.getpid()}; create it in the process that trains"
             )
 
-    def _catch_up(self) -> None:
-        """Give a resumed peer a few rounds to reach the swarm, so that the first steps start from a current model."""
-        deadline = time.monotonic() + self._get_mix_timeout_rounds() * self._status.round_period_s
-        with self._tolerate_unavailable_peer():
-            # A peer learns only from its first partner how long it was away.
-            while not (self._status.is_current or self._needs_rebase) and time.monotonic() < deadline:
-                time.sleep(_POLL_INTERVAL_ROUNDS * self._status.round_period_s)
-                self._refresh_status()
-            if not (self._needs_rebase and self._rebase()):
-                self._reset_model(self.peer.get_estimate())
+    def _start_interval(self) -> None:
+        self._interval_step_count = self.step_count
+        self._interval_start_time = self._waiter.read_clock()
+        self._interval_mix_time = self._monitor.mix_time
+        self._base_round_index = self._monitor.estimate.round_index
 
-    def _run_update_cycle(self) -> None:
-        self._cycle_step_count = self.step_count
-        if self._is_alone() and time.monotonic() < self._next_update_time:
+    def _finish_interval(self) -> None:
+        monitor, now = self._monitor, self._waiter.read_clock()
+        self._interval_step_count = self.step_count
+        # A peer with no contacts trains at full speed, and saves only as often as any other.
+        if self.is_interrupted or (monitor.is_isolated and now < self._next_update_time):
+            self._defer_interval()
             return
-        training_duration_s = time.monotonic() - self._training_start_time
-        period_s = self._status.round_period_s
-        # A leaf's step counts as much as a fast peer's although it holds almost no weight, so its rate is limited.
-        interval_rounds = max(self.settings.min_update_interval_rounds, _LEAF_INTERVAL_ROUNDS * self._status.is_leaf)
-        self._next_update_time = time.monotonic() + interval_rounds * period_s
+        duration_s, period_s = now - self._interval_start_time, monitor.status.round_period_s
+        self._next_update_time = now + self.settings.min_update_interval_rounds * period_s
         with self._tolerate_unavailable_peer():
-            self._refresh_status()
-            # At most one update is unmixed, so a fast loop cannot diverge from the swarm.
-            if estimate := self._wait_for_mix():
-                self._update_mixed_estimate(estimate)
-            self._submit_progress()
-        if not self._is_alone():
-            # Idle before the next steps, not after them, so that they start from the freshest estimate.
-            time.sleep(max(0.0, self._next_update_time - training_duration_s - time.monotonic()))
-        is_overlapped = training_duration_s >= self.settings.overlap_threshold_rounds * period_s
-        with self._tolerate_unavailable_peer():
-            self._refresh_status()
-            self._load_estimate(None if is_overlapped else self._wait_for_mix())
-        self._training_start_time = time.monotonic()
+            self._save_progress(UPDATE_STEP_RATIO, self.settings.mix_timeout_rounds)
+            monitor.refresh_state()
+            if not (self._deferral or monitor.is_alone):
+                self._wait_for_base(duration_s / period_s)
+            self._follow_peer()
+        if (self._deferral or self._unsaved_update) and not monitor.is_isolated:
+            self._waiter.sleep_until(self._next_update_time - duration_s)
+        self._start_interval()
+
+    def _wait_for_base(self, duration_rounds: float) -> None:
+        """Wait for the estimate from which the next interval starts."""
+        monitor, settings = self._monitor, self.settings
+        if duration_rounds < settings.overlap_threshold_rounds or monitor.status.is_leaf:
+            monitor.wait_until_published(settings.mix_timeout_rounds)
+        interval_rounds = settings.min_update_interval_rounds
+        monitor.wait_until(
+            lambda: monitor.has_mixed_since(self._interval_mix_time, interval_rounds),
+            interval_rounds + settings.mix_timeout_rounds,
+        )
 
     def _poll_peer(self) -> None:
+        status, now = self._monitor.status, self._waiter.read_clock()
+        self._next_poll_time = now + POLL_INTERVAL_ROUNDS * status.round_period_s
+        if now - self._interval_start_time >= status.staleness_limit_rounds / 2 * status.round_period_s:
+            # Otherwise a loop that takes over K rounds for an interval would only produce stale updates.
+            self._finish_interval()
+            return
         with self._tolerate_unavailable_peer():
-            self._refresh_status()
-            if self._status.round_index - self._base.round_index >= self._status.staleness_limit_rounds / 2:
-                # Submit early, or a loop that takes over K rounds per update would only produce stale updates.
-                self._submit_progress()
-                self._load_estimate()
-            elif self._unmixed_receipt and self._has_mixed():
-                self._load_estimate()
+            self._refresh_state()
+            self._follow_peer()
 
     @contextlib.contextmanager
     def _tolerate_unavailable_peer(self) -> Iterator[None]:
         """Let training continue without the peer, and try it again in a round."""
         try:
             yield
+        except CallInterruptedError:
+            pass
         except PeerUnavailableError as error:
-            logger.warning("the peer is unavailable, so training continues locally: %s", error)
+            if self._unsaved_update or self._local_model.measure_progress():
+                logger.warning("the peer is unavailable, so the progress is not saved yet: %s", error)
             self.counters["peer_unavailable"] += 1
-            self._next_poll_time = time.monotonic() + self._status.round_period_s
+            self._next_poll_time = self._waiter.read_clock() + self._monitor.status.round_period_s
 
-    def _refresh_status(self) -> None:
-        """Settle an update whose outcome is unknown, then read the status."""
+    def _refresh_state(self) -> None:
+        """Settle an update whose outcome is unknown, then read the peer's state."""
         if self._unsaved_update:
             self._save_update(self._unsaved_update)
-        was_stale, self._status = self._status.is_stale, self.peer.get_status()
-        self._next_poll_time = time.monotonic() + _POLL_INTERVAL_ROUNDS * self._status.round_period_s
-        unmixed_step_count = self._submitted_step_count - self._mixed_step_count
-        has_diverged = unmixed_step_count > _MAX_UNMIXED_INTERVAL_COUNT * self.settings.steps_per_update
-        if has_diverged or (self._status.is_stale and not was_stale):
-            self._needs_rebase = True
+        self._monitor.refresh_state()
 
-    def _has_mixed(self) -> bool:
-        return self._unmixed_receipt is None or self._status.mixed_update_index >= self._unmixed_receipt.update_index
+    def _follow_peer(self) -> None:
+        """Act on the state that was last read: settle an absence that has ended, and load a new estimate."""
+        monitor = self._monitor
+        if monitor.is_stale:
+            self._stale_updates = list(monitor.unpublished)
+        elif monitor.stale_holding and monitor.estimate.is_current:
+            (estimate, weight), monitor.stale_holding = monitor.stale_holding, None
+            self._rebase(estimate, weight)
+        if self._deferral and monitor.can_submit:
+            self._submit_step(UPDATE_STEP_RATIO)
+            monitor.refresh_state()
+        if monitor.estimate is not self._loaded_estimate:
+            self._load_estimate(keep_progress=True)
 
-    def _get_mix_timeout_rounds(self) -> float:
-        # A leaf exchanges many times less often than once a round.
-        return self._status.staleness_limit_rounds / 2 if self._status.is_leaf else self.settings.mix_timeout_rounds
-
-    def _is_alone(self) -> bool:
-        return not self._status.contact_count and not self._status.connection_count
-
-    def _is_cut_off(self) -> bool:
-        return self._is_alone() or self._status.rounds_since_mix >= self._get_mix_timeout_rounds()
-
-    def _wait_for_mix(self) -> Estimate | None:
-        """Return the estimate if the last update mixes during the call."""
-        if self._has_mixed() or self._is_cut_off():
-            return None
-        timeout_s = (self._get_mix_timeout_rounds() - self._status.rounds_since_mix) * self._status.round_period_s
-        try:
-            return self.peer.wait_for_estimate(mixed_after=self._unmixed_receipt, timeout_s=timeout_s)
-        except PeerTimeoutError:
-            self.counters["mix_timeouts"] += 1
-            return None
-        finally:
-            self._refresh_status()
-
-    def _submit_progress(self) -> bool:
-        """Return False if the progress was discarded as outdated."""
+    def _save_progress(self, step_ratio: float, timeout_rounds: float) -> bool:
+        """End an interval. Return False if the progress was discarded as stale."""
+        monitor = self._monitor
         self._local_model.check_model()
-        # Both show that a partner is reachable; a peer learns that it is stale from one.
-        if self._needs_rebase and (self._status.is_stale or not self._is_cut_off()) and self._rebase():
-            return False
-        checkpoint = encode_checkpoint(self.step_count, self.user_state)
-        scale = 1.0 if self._is_alone() else self._choose_step_scale()
-        if self._status.is_leaf or self._is_cut_off():
-            self._local_model.clear_drift()
-        self._cycle_step_count = self._submitted_step_count = self.step_count
         try:
-            delta = self._local_model.take_step(scale, self.settings.drift_decay)
-            self._last_step = delta, scale
-            # With no other peer the estimate has not moved, so the base is never outdated.
-            base = None if self._is_alone() else self._base
-            return self._save_update(_Update(delta, _create_update_id(), base, True, checkpoint))
+            self._refresh_state()
+            monitor.wait_until(lambda: monitor.can_submit, timeout_rounds)
+        except PeerUnavailableError:
+            self._defer_interval()
+            raise
+        if monitor.can_submit:
+            return self._submit_step(step_ratio, is_checked=True)
+        self._defer_interval()
+        with self._undo_invalid_progress():
+            progress = self._local_model.round_progress(CHECKPOINT_STEP_RATIO)
+        self._save_update(_Update(self._local_model.create_zero_delta(), self._encode_checkpoint(progress)))
+        self.counters["deferred_updates"] += 1
+        return True
+
+    def _defer_interval(self) -> None:
+        """Count the training since the last call as one interval, if there was any."""
+        monitor = self._monitor
+        if monitor.is_alone:
+            return
+        deferral = self._deferral or Deferral(self._base_round_index)
+        previous_norm, self._deferred_norm = self._deferred_norm, self._local_model.measure_progress()
+        self._deferral = replace(
+            deferral,
+            interval_count=deferral.interval_count + (self._deferral is None or self._deferred_norm != previous_norm),
+            is_redundant=deferral.is_redundant or (bool(monitor.unpublished) and not monitor.is_mixing),
+        )
+
+    def _submit_step(self, step_ratio: float, *, is_checked: bool = False) -> bool:
+        if not is_checked:
+            self._local_model.check_model()
+        checkpoint, scale, base_round_index = self._encode_checkpoint(), 1.0, self._base_round_index
+        if self._deferral and not self._monitor.is_alone:
+            self._defer_interval()
+            scale = 0.0 if self._deferral.is_redundant else 1 / self._deferral.interval_count
+            base_round_index = self._deferral.base_round_index
+        # With no other peer the estimate has not moved, so the base is never outdated.
+        base = None if self._monitor.is_alone else Estimate({}, base_round_index, is_current=True)
+        self._deferral = self._loaded_estimate = None
+        self._base_round_index = self._monitor.estimate.round_index
+        with self._undo_invalid_progress():
+            delta = self._local_model.take_step(scale, step_ratio)
+            return self._save_update(_Update(delta, checkpoint, base, self._weight))
+
+    @contextlib.contextmanager
+    def _undo_invalid_progress(self) -> Iterator[None]:
+        """Reset the model if the progress is not finite or is over max_update_norm, so that the caller can go on."""
+        try:
+            yield
         except InvalidInputError:
-            # The progress is non-finite or over max_update_norm. Undo it, so that the caller can continue.
-            self._reset_model(self.peer.get_estimate())
+            self._load_estimate(keep_progress=False)
             raise
 
-    def _choose_step_scale(self) -> float:
-        status, settings = self._status, self.settings
-        scale = compute_step_scale(status.joined_weight, status.partner_joined_weights, settings.max_step_scale)
-        # Steps pile up while the peer is unavailable, and should not outweigh the other peers' steps.
-        scale /= max(1.0, (self.step_count - self._submitted_step_count) / settings.steps_per_update / 2)
-        if status.is_leaf:
-            scale *= _LEAF_STEP_SCALE
-        elif status.weight < _MIN_WEIGHT_RATIO * status.mean_partner_weight:
-            # The peer would save the step at its partners' weight, and later merge it into its own, far smaller one.
-            scale *= status.weight / status.mean_partner_weight
-        elif status.weight > _MAX_WEIGHT_GROWTH * self._base_weight:
-            # A small weight magnifies noise in the estimate. A step from there must not move a much larger weight.
-            scale *= _MAX_WEIGHT_GROWTH * self._base_weight / status.weight
-        return scale * self._step_limiter.compute_scale(self._local_model.measure_progress())
+    def _encode_checkpoint(self, deferred_progress: Tensors | None = None) -> bytes:
+        checkpoint = Checkpoint(self.step_count, self.user_state, self._weight)
+        if deferred_progress:
+            checkpoint = replace(checkpoint, deferral=self._deferral, deferred_progress=deferred_progress)
+        return encode_checkpoint(checkpoint)
 
     def _save_update(self, update: _Update) -> bool:
         """Return False if the peer refused `update` as stale. After PeerUnavailableError it stays unsaved."""
-        self._unsaved_update = None
+        self._unsaved_update = update
         try:
-            receipt = self.peer.submit_update(
-                update.delta,
-                update_id=update.update_id,
-                base=update.base,
-                as_step=update.as_step,
-                checkpoint=update.checkpoint,
+            receipt = self._waiter.run_call(
+                lambda: self.peer.submit_update(
+                    update.delta,
+                    update_id=update.update_id,
+                    base=update.base,
+                    as_step=update.step_weight is not None,
+                    checkpoint=update.checkpoint,
+                    step_weight=update.step_weight,
+                )
             )
-        except PeerUnavailableError:
-            self._unsaved_update = update
-            raise
-        except StaleUpdateError as error:
+        except (InvalidInputError, StaleUpdateError) as error:
+            self._unsaved_update = None
+            if isinstance(error, InvalidInputError):
+                raise
             logger.warning("discarded the local progress: %s", error)
             self.counters["stale_updates"] += 1
-            self._reset_model(self.peer.get_estimate())
+            self._load_estimate(keep_progress=False)
             return False
-        self._unmixed_receipt = receipt
+        self._unsaved_update = None
+        if update.step_weight is not None:
+            self._monitor.unpublished.append(UnpublishedUpdate(update.delta, receipt, self._interval_mix_time))
         self.counters["updates"] += 1
         if self._on_update:
             self._on_update(update.delta, receipt)
         return True
 
-    def _load_estimate(self, estimate: Estimate | None = None) -> Estimate:
-        """Move the model by whatever mixing has changed, keeping the progress since the last update."""
-        estimate = estimate or self.peer.get_estimate()
-        if self._has_mixed():
-            self._unmixed_receipt = None
-            self._mixed_step_count = self._submitted_step_count
-        # A leaf's steps are pending outside its estimate.
-        if self._has_mixed() or self._is_cut_off() or self._status.is_leaf:
-            self._update_mixed_estimate(estimate)
-        last_step, self._last_step = self._last_step, None
-        is_delayed = self._status.is_leaf or (self._is_cut_off() and not self._is_alone())
-        if self._unmixed_receipt and is_delayed:
-            # The step may be pending outside the estimate. Training from there would submit the same step again and
-            # again, and the sum would overshoot, so the model stays where it is.
-            self._base = _drop_tensors(estimate)
-            return estimate
-        # After a gap the estimate has moved mostly by the swarm's progress, which is not this peer's drift.
-        is_consecutive = estimate.round_index - self._base.round_index <= self.settings.mix_timeout_rounds
-        if self.settings.drift_gain and is_consecutive and self._base.is_current and not self._status.is_leaf:
-            self._local_model.update_drift(estimate.tensors, self.settings.drift_gain)
-        offset = None
-        if self._unmixed_receipt and last_step and not self._is_alone():
-            # Mixing is about to dilute this peer's last step. Steps that start from all of it would undo what is no
-            # longer there, and oscillate; steps that start from none of it would repeat it.
-            step, scale = last_step
-            offset = {name: (_UNMIXED_STEP_FRACTION / max(scale, 1.0) - 1) * values for name, values in step.items()}
-        self._local_model.load_estimate(estimate.tensors, keep_progress=True, offset=offset)
-        self._base, self._base_weight = _drop_tensors(estimate), self._status.weight
-        return estimate
+    def _load_estimate(self, *, keep_progress: bool) -> None:
+        offset: Tensors = {}
+        for update in self._monitor.unpublished:
+            offset = {name: _UNPUBLISHED_FRACTION * each + offset.get(name, 0) for name, each in update.delta.items()}
+        self._local_model.load_estimate(self._monitor.estimate.tensors, keep_progress=keep_progress, offset=offset)
+        self._loaded_estimate = self._monitor.estimate
+        if not keep_progress:
+            self._deferral = None
 
-    def _update_mixed_estimate(self, estimate: Estimate) -> None:
-        previous, smoothing = self.mixed_estimate, self.settings.estimate_smoothing
-        is_recent = estimate.round_index - previous.round_index <= self._status.staleness_limit_rounds / 2
-        if smoothing and previous.is_current and is_recent and not self._is_cut_off():
-            tensors = self._local_model.interpolate(estimate.tensors, previous.tensors, smoothing)
-            estimate = Estimate(tensors, estimate.round_index, estimate.is_current)
-        self.mixed_estimate = estimate
-
-    def _reset_model(self, estimate: Estimate) -> None:
-        self._local_model.load_estimate(estimate.tensors, keep_progress=False)
-        self._local_model.clear_drift()
-        self._last_step = None
-        self.mixed_estimate = estimate
-        self._base, self._base_weight = _drop_tensors(estimate), self._status.weight
-        self._submitted_step_count = self._mixed_step_count = self.step_count
-
-    def _rebase(self) -> bool:
-        """Move the peer's estimate to a partner's, so that an outdated model does not bias the average."""
-        self._needs_rebase = False
-        # A leaf, or a peer that handed over its weight, causes no bias, and its next share replaces its estimate.
-        if not self.settings.rebase or self._status.is_leaf or not self._status.weight:
-            return False
-        checkpoint = encode_checkpoint(self.step_count, self.user_state)
+    def _rebase(self, stale_estimate: Estimate, weight: float) -> None:
+        """Move the mass that the peer held during its absence to the swarm's estimate, which it would pull back."""
+        monitor, local_model = self._monitor, self._local_model
+        stale_updates, self._stale_updates = self._stale_updates, []
+        if not self.settings.rebase or not weight or monitor.is_alone:
+            return
+        local_model.check_model()
+        scale = weight / monitor.status.joined_weight
+        delta = local_model.compute_difference(monitor.estimate.tensors, stale_estimate.tensors, scale)
+        for update in stale_updates:
+            for name, values in delta.items():
+                values -= update.receipt.scale * update.delta[name]
         try:
-            partner = self.peer.fetch_partner_estimate(self._get_mix_timeout_rounds() * self._status.round_period_s)
-            own, weight = self._read_holding()
-            # Loaded first, so that the model and the peer also agree if only a later retry saves the update.
-            self._reset_model(partner)
-            # Scaled here, not by the peer: a share that arrives before the save is current, and needs no correction.
-            scale = weight / self._status.joined_weight
-            delta = self._local_model.compute_difference(partner.tensors, own.tensors, scale)
-            self._save_update(_Update(delta, _create_update_id(), None, False, checkpoint))
-        except (PeerTimeoutError, InvalidInputError) as error:
-            logger.info("skipped the rebase, so mixing alone updates the estimate: %s", error)
-            return False
-        self.counters["rebases"] += 1
-        return True
-
-    def _read_holding(self) -> tuple[Estimate, float]:
-        """Return the peer's estimate and the weight that it held at the same time."""
-        for _ in range(_MAX_READ_COUNT):
-            weight, estimate = self.peer.get_status().weight, self.peer.get_estimate()
-            if self.peer.get_status().weight == weight:
-                return estimate, weight
-        raise PeerTimeoutError(f"the peer's weight changed during each of {_MAX_READ_COUNT} reads of its estimate")
+            progress = local_model.round_progress(CHECKPOINT_STEP_RATIO) if self._deferral else None
+            self._save_update(_Update(delta, self._encode_checkpoint(progress)))
+        except InvalidInputError as error:
+            logger.info("skipped the rebase: %s", error)
+        else:
+            self.counters["rebases"] += 1
 
 
 class Trainer(BaseTrainer[MutableMapping[str, Array]]):
@@ -453,20 +493,12 @@ class Trainer(BaseTrainer[MutableMapping[str, Array]]):
 
 def _open_peer(adapter: ModelAdapter, **arguments: Any) -> Peer:
     """Open a peer with the model's plain names, unless its data directory or its swarm has the wrappers' prefixes."""
+    constants = adapter.compute_constants()
     try:
-        return Peer(model=copy_shared_tensors(adapter), **arguments)
+        return Peer(model=copy_shared_tensors(adapter), constants=constants, **arguments)
     except InvalidInputError:
         # Version 0.1 kept the prefixes, and a swarm's tensor names never change.
         if prefixed_adapter := adapter.create_prefixed_adapter():
             with contextlib.suppress(InvalidInputError):
-                return Peer(model=copy_shared_tensors(prefixed_adapter), **arguments)
+                return Peer(model=copy_shared_tensors(prefixed_adapter), constants=constants, **arguments)
         raise
-
-
-def _create_update_id() -> str:
-    # Random, because a request of a crashed trainer may still be saved after its successor has read the checkpoint.
-    return f"trainer-{secrets.token_hex(8)}"
-
-
-def _drop_tensors(estimate: Estimate) -> Estimate:
-    return Estimate({}, estimate.round_index, estimate.is_current)

@@ -1,0 +1,132 @@
+"""What the trainer knows about its peer: its status, which updates are unpublished, and bounded waits for both."""
+
+import contextlib
+import math
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from pushsum.arrays import Tensors
+from pushsum.errors import PeerTimeoutError
+from pushsum.peer.interface import PeerInterface
+from pushsum.results import Estimate, Receipt
+from pushsum.training.interruption import Waiter
+
+POLL_INTERVAL_ROUNDS = 0.1
+# A long poll returns as soon as the update is published, so the status is read less often meanwhile.
+_LONG_POLL_ROUNDS = 0.5
+# An update that misses its round's upload phase is still unpublished when the next one is saved.
+_MAX_UNPUBLISHED_COUNT = 2
+# Publishes are a round apart, and their times are measured with the jitter of a call to the peer.
+_JITTER_ROUNDS = 0.5
+
+
+@dataclass(frozen=True, slots=True)
+class UnpublishedUpdate:
+    delta: Tensors
+    receipt: Receipt
+    # When the estimate that it started from had mixed.
+    base_mix_time: float
+
+
+class PeerMonitor:
+    def __init__(self, peer: PeerInterface, waiter: Waiter, counters: Counter[str]) -> None:
+        self._peer = peer
+        self._waiter = waiter
+        self._counters = counters
+        self.unpublished: list[UnpublishedUpdate] = []
+        self._has_timed_out = False
+        # The estimate and the weight with which the peer became stale. The trainer clears it.
+        self.stale_holding: tuple[Estimate, float] | None = None
+        self._read_status()
+        # Any of an earlier trainer's updates may be unpublished.
+        self._initial_update_count = self.status.update_count
+        self._record_estimate(waiter.run_call(peer.get_estimate))
+
+    @property
+    def is_alone(self) -> bool:
+        """Whether the peer is its swarm's only member, whose updates enter its estimate at once."""
+        return self.status.is_current and self.is_isolated
+
+    @property
+    def is_isolated(self) -> bool:
+        return not self.status.contact_count and not self.status.connection_count
+
+    @property
+    def is_stale(self) -> bool:
+        # Unlike `Status.is_stale`, this includes a peer that stopped before it had saved the time of its first mix.
+        return self.status.rounds_since_mix > self.status.staleness_limit_rounds
+
+    @property
+    def is_mixing(self) -> bool:
+        return self.status.is_current and not self.status.is_waiting_for_weight
+
+    @property
+    def can_submit(self) -> bool:
+        """Whether another update would mix, and not pile up behind earlier ones."""
+        if not self.is_mixing or self.status.mixed_update_index < self._initial_update_count:
+            return False
+        return len(self.unpublished) < _MAX_UNPUBLISHED_COUNT and all(
+            self.has_mixed_since(update.base_mix_time) for update in self.unpublished
+        )
+
+    def has_mixed_since(self, mix_time: float, round_count: float = 1.0) -> bool:
+        """Return whether the peer's last mix is at least `round_count` rounds after the one at `mix_time`."""
+        return self.mix_time - mix_time > (math.ceil(round_count) - _JITTER_ROUNDS) * self.status.round_period_s
+
+    def refresh_state(self, *, must_read_estimate: bool = False, estimate: Estimate | None = None) -> None:
+        """Read the status, and the estimate if it has changed and the caller has not just read it."""
+        self._read_status()
+        has_changed = (
+            self.status.is_current != self.estimate.is_current
+            or self.status.mixed_update_index != self._estimate_update_index
+            or (self.is_stale and self.stale_holding is None)
+            or (self.has_mixed_since(self._estimate_mix_time) and not self.is_alone)
+        )
+        if estimate or has_changed or must_read_estimate:
+            self._record_estimate(estimate or self._waiter.run_call(self._peer.get_estimate))
+        if self.can_submit and not self.unpublished:
+            self._has_timed_out = False
+
+    def wait_until(self, predicate: Callable[[], bool], timeout_rounds: float) -> None:
+        self._wait(predicate, timeout_rounds, POLL_INTERVAL_ROUNDS)
+
+    def wait_until_published(self, timeout_rounds: float) -> None:
+        self._wait(lambda: not self.unpublished, timeout_rounds, _LONG_POLL_ROUNDS)
+
+    def _wait(self, predicate: Callable[[], bool], timeout_rounds: float, poll_interval_rounds: float) -> None:
+        """After one timeout, no call waits until the peer mixes again."""
+        waiter, period_s, start_time = self._waiter, self.status.round_period_s, self._waiter.read_clock()
+        while not (predicate() or self._has_timed_out or self.is_isolated or waiter.interrupt_event.is_set()):
+            # A slow peer uploads many times less often than once a round.
+            limit_rounds = max(timeout_rounds, self.status.is_leaf * self.status.staleness_limit_rounds / 2)
+            timeout_s = min(start_time + limit_rounds * period_s - waiter.read_clock(), poll_interval_rounds * period_s)
+            if timeout_s <= 0:
+                self._has_timed_out = True
+                self._counters["mix_timeouts"] += 1
+            else:
+                self.refresh_state(estimate=self._poll_estimate(timeout_s))
+
+    def _poll_estimate(self, timeout_s: float) -> Estimate | None:
+        """Wait for `timeout_s`, or return the estimate as soon as the last unpublished update is in it."""
+        if not self.unpublished:
+            self._waiter.sleep_until(self._waiter.read_clock() + timeout_s)
+            return None
+        wait = partial(self._peer.wait_for_estimate, mixed_after=self.unpublished[-1].receipt, timeout_s=timeout_s)
+        with contextlib.suppress(PeerTimeoutError):
+            return self._waiter.run_call(wait)
+        return None
+
+    def _read_status(self) -> None:
+        self.status = self._waiter.run_call(self._peer.get_status)
+        # When the estimate last mixed, on the waiter's clock.
+        self.mix_time = self._waiter.read_clock() - self.status.rounds_since_mix * self.status.round_period_s
+
+    def _record_estimate(self, estimate: Estimate) -> None:
+        status = self.status
+        self.estimate = estimate
+        self._estimate_mix_time, self._estimate_update_index = self.mix_time, status.mixed_update_index
+        self.unpublished = [each for each in self.unpublished if each.receipt.update_index > status.mixed_update_index]
+        if self.is_stale and self.stale_holding is None:
+            self.stale_holding = estimate, status.weight

@@ -1,0 +1,21 @@
+import pytest
+
+from pushsum.errors import InvalidInputError
+from pushsum.training.settings import TrainerSettings
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"steps_per_update": 0},
+        {"steps_per_update": 2.5},
+        {"steps_per_update": True},
+        {"max_step_scale": 0.5},
+        {"drift_gain": float("nan")},
+        {"mix_timeout_rounds": float("inf")},
+        {"rebase": "no"},
+    ],
+)
+def test_invalid_settings_are_named(arguments):
+    with pytest.raises(InvalidInputError, match=next(iter(arguments))):
+        TrainerSettings(**arguments)

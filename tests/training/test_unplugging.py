@@ -1,0 +1,116 @@
+"""Interrupts and `suspend`. Every wait here would outlast the test's timeout unless the interrupt ended it."""
+
+import signal
+import threading
+
+import numpy as np
+import pytest
+
+from pushsum import InvalidInputError, Peer, PeerTimeoutError, Trainer, TrainerSettings
+
+LISTEN = "127.0.0.1:0"
+NO_TIMEOUT = TrainerSettings(steps_per_update=1, mix_timeout_rounds=1e6)
+
+
+def create_model():
+    return {"w": np.ones(4)}
+
+
+@pytest.fixture
+def join_phone(tmp_path, swarm_factory):
+    """Return a function that joins a model through the peer `join_phone.partner`, always from one data directory."""
+    swarm = swarm_factory(staleness_limit_rounds=10**6)
+    arguments = {"credentials": swarm.enroll_device(), "weight": 1.0, "listen": LISTEN, "settings": NO_TIMEOUT}
+
+    def join_model(model, **overrides):
+        return Trainer.join(tmp_path / "phone", model, **arguments | {"seeds": [partner.address]} | overrides)
+
+    with Peer(tmp_path / "partner", credentials=swarm.enroll_device(), model=create_model(), listen=LISTEN) as partner:
+        join_model.partner = partner
+        yield join_model
+
+
+@pytest.mark.parametrize("method_name", ["step", "synchronize"])
+@pytest.mark.parametrize("uses_signal", [False, True])
+def test_an_interrupt_ends_a_wait_and_the_progress_is_saved(tmp_path, swarm_factory, method_name, uses_signal):
+    swarm, model = swarm_factory(round_period_s=3600), create_model()
+    arguments = {"credentials": swarm.enroll_device(), "weight": 1.0, "listen": LISTEN, "settings": NO_TIMEOUT}
+    with Trainer.join(tmp_path / "a", model, **arguments) as trainer:
+        seeds = [trainer.peer.address]
+        previous_handler = signal.signal(signal.SIGUSR1, lambda *_: trainer.interrupt())
+        with Peer(tmp_path / "b", credentials=swarm.enroll_device(), model=model, listen=LISTEN, seeds=seeds):
+            thread_id = threading.get_ident()
+            interrupt = (lambda: signal.pthread_kill(thread_id, signal.SIGUSR1)) if uses_signal else trainer.interrupt
+            threading.Timer(0.3, interrupt).start()
+            model["w"] += 1
+            getattr(trainer, method_name)()
+        assert trainer.is_interrupted
+    signal.signal(signal.SIGUSR1, previous_handler)
+    event, model = threading.Event(), create_model()
+    event.set()
+    with Peer(tmp_path / "a", credentials=arguments["credentials"], listen=LISTEN) as peer:
+        Trainer(peer, model, interrupt_event=event)
+        assert peer.get_status().update_count >= 1
+
+
+def test_an_interrupt_abandons_a_call_to_a_stalled_peer_and_the_update_applies_once(join_phone, monkeypatch):
+    model, is_released = create_model(), threading.Event()
+    trainer = join_phone(model)
+    submit_update = trainer.peer.submit_update
+
+    def stall_response(*arguments, **options):
+        monkeypatch.undo()
+        submit_update(*arguments, **options)
+        trainer.interrupt()
+        is_released.wait()
+
+    monkeypatch.setattr(trainer.peer, "submit_update", stall_response)
+    model["w"] += 1
+    trainer.step()
+    is_released.set()
+    assert trainer.suspend()
+    assert join_phone.partner.get_estimate().tensors["w"] == pytest.approx(2, rel=1e-3)
+
+
+def test_an_interrupt_ends_the_wait_for_adoption_and_releases_the_directory(join_phone, unreachable_address):
+    event = threading.Event()
+    arguments = {"seeds": [unreachable_address], "join_timeout_s": 1e6, "interrupt_event": event}
+    threading.Timer(0.3, event.set).start()
+    with pytest.raises(PeerTimeoutError, match="interrupt_event"):
+        join_phone(create_model(), **arguments)
+    join_phone(create_model()).close()
+
+
+def test_suspend_saves_hands_over_and_closes_without_a_warning(join_phone, caplog):
+    model = create_model()
+    with join_phone(model) as trainer:
+        trainer.interrupt()
+        model["w"] += 1
+        trainer.step()
+        assert trainer.suspend()
+    assert join_phone.partner.get_status().weight == 2
+    assert join_phone.partner.get_estimate().tensors["w"] == pytest.approx(2, rel=1e-3)
+    with join_phone(model, weight=7.0) as trainer:
+        assert (trainer.step_count, trainer.weight) == (1, 7.0)
+    assert not caplog.records
+
+
+def test_suspend_without_a_reachable_peer_keeps_the_progress_on_disk(join_phone, unreachable_address, caplog):
+    model = create_model()
+    arguments = {"seeds": [unreachable_address], "adopt": False, "settings": TrainerSettings()}
+    with join_phone(model, **arguments) as trainer:
+        model["w"] += 1
+        assert not trainer.suspend(timeout_s=1e6)
+    model = create_model()
+    join_phone(model, **arguments).close()
+    assert model["w"] == pytest.approx(2)
+    assert not [record for record in caplog.records if record.name.startswith("pushsum.training")]
+
+
+@pytest.mark.parametrize("weight", [0, -1, float("nan"), "3", True])
+def test_an_invalid_amount_of_data_is_refused(join_trainer, weight):
+    trainer = join_trainer(create_model(), trainer_class=Trainer)
+    with pytest.raises(InvalidInputError, match="weight"):
+        trainer.weight = weight
+    with pytest.raises(InvalidInputError, match="step_weight"):
+        trainer.peer.submit_update(create_model(), update_id="step", as_step=True, step_weight=weight)
