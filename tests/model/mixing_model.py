@@ -68,7 +68,7 @@ class MixingModel:
             owner = state.peers[owner_index]
             if peer.announced is not None:
                 yield f"{name} adopts the configuration", None, Transaction.adopt_configuration, index
-            may_sync = not peer.is_synced or peer.estimate != owner.estimate
+            may_sync = not peer.is_synced or peer.is_recounted or peer.estimate != owner.estimate
             if Variant.RESYNC_AFTER_WEIGHT in self.variants:
                 may_sync &= (index, peer.incarnation, peer.weight) in owner.configuration.members
             if may_sync and is_counted(state, index) and not has_open_share(state, owner_index, index):
@@ -197,6 +197,8 @@ class MixingModel:
     def _can_take_updates(self, state, index):
         """GroupConfiguration.can_take_updates"""
         configuration = state.peers[index].configuration
+        if Variant.UPLOAD_NEEDS_HELD_WEIGHT in self.variants and configuration.weight < self.scenario.weights[index]:
+            return False
         joined = {
             each.index: 0 if state.peers[each.index].is_releasing else self.scenario.get_joined_weight(each.index)
             for each in configuration.members
