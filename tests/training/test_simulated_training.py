@@ -18,6 +18,13 @@ def open_phone(monkeypatch, swarm):
     return partial(Phone, monkeypatch, swarm)
 
 
+def wait_for_others_to_idle(swarm, *phones):
+    """Submit zero steps for K rounds, after which the other peers no longer count as training."""
+    for _ in range(swarm.config.settings.staleness_limit_rounds + 2):
+        for phone in phones:
+            phone.take_steps(1, 0.0)
+
+
 def read_settled_value(swarm):
     swarm.run_rounds(30)
     values = [device.get_estimate().tensors["w"][0] for device in swarm.devices.values()]
@@ -27,6 +34,7 @@ def read_settled_value(swarm):
 
 def test_one_update_a_round_moves_the_estimate_in_full_although_five_peers_do_not_train(swarm, open_phone):
     phone = open_phone("a")
+    wait_for_others_to_idle(swarm, phone)
     first_round_index = phone.trainer.swarm_round_index
     phone.take_steps(10)
     assert phone.trainer.swarm_round_index - first_round_index in (10, 11)
@@ -36,7 +44,9 @@ def test_one_update_a_round_moves_the_estimate_in_full_although_five_peers_do_no
 
 @pytest.mark.parametrize("duration_rounds", [0.6, 1.0, 2.5])
 def test_long_intervals_overlap_with_mixing_and_lose_nothing(swarm, open_phone, duration_rounds):
-    phone, start_time = open_phone("a"), swarm.scheduler.now
+    phone = open_phone("a")
+    wait_for_others_to_idle(swarm, phone)
+    start_time = swarm.scheduler.now
     phone.take_steps(10, duration_rounds=duration_rounds)
     assert (swarm.scheduler.now - start_time) / swarm.period_s == pytest.approx(10 * max(1, duration_rounds), abs=1.5)
     assert_converges_to(swarm, 11)
@@ -68,7 +78,7 @@ def test_all_that_a_phone_trained_alone_is_worth_at_most_one_update(
     assert not phone.trainer.mixed_estimate.is_current
     swarm.network.heal()
     phone.take_steps(30, 0.0, duration_rounds=1)
-    assert 1 - 1e-3 <= read_settled_value(swarm) <= 2 + 2e-3
+    assert 1 - 1e-3 <= read_settled_value(swarm) <= 1 + 1 / 6 + 1e-3
     assert phone.model["w"] == pytest.approx(device.get_estimate().tensors["w"], rel=1e-3)
 
 
@@ -83,14 +93,15 @@ def test_a_short_absence_counts_as_the_mean_of_its_intervals_once(swarm, open_ph
     for _ in range(2):
         restart_peer(swarm, "f")
         open_phone("f").take_steps(5, 0.0)
-    assert_converges_to(swarm, 5)
+    assert_converges_to(swarm, 1 + (1 + 2 + 9) / 3 / 6)
 
 
 @pytest.mark.parametrize(("rebase", "min_value", "max_value"), [(False, 50.9, 51.1), (True, 59, 61)])
 def test_a_peer_back_from_a_long_absence_hardly_pulls_the_average_back(swarm, open_phone, rebase, min_value, max_value):
     swarm.devices["f"].stop()
-    swarm.run_rounds(5)
-    open_phone("a").take_steps(60)
+    other_phone = open_phone("a")
+    wait_for_others_to_idle(swarm, other_phone)
+    other_phone.take_steps(60)
     swarm.devices["f"].start()
     phone = open_phone("f", rebase=rebase)
     phone.take_steps(20, 0.0)
@@ -100,8 +111,7 @@ def test_a_peer_back_from_a_long_absence_hardly_pulls_the_average_back(swarm, op
 
 def test_the_next_update_is_weighted_by_the_new_amount_of_data(swarm, open_phone):
     first, second = open_phone("a"), open_phone("b")
-    first.take_steps(2, 0.0)
-    second.take_steps(2, 0.0)
+    wait_for_others_to_idle(swarm, first, second)
     second.trainer.weight = 3
     second.take_steps(1, 8.0)
     first.take_steps(1, 4.0)
@@ -112,5 +122,6 @@ def test_the_next_update_is_weighted_by_the_new_amount_of_data(swarm, open_phone
 def test_a_late_joiner_reads_the_swarms_round_count(swarm, open_phone):
     swarm.run_rounds(60)
     add_peer(swarm, "g")
+    swarm.run_rounds(0.1)
     late_round_index = open_phone("g").trainer.swarm_round_index
     assert late_round_index == open_phone("a").trainer.swarm_round_index >= 60

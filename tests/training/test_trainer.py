@@ -219,6 +219,7 @@ def test_a_peer_back_from_a_long_absence_hardly_biases_the_average(tmp_path, swa
     with open_peer(0, []) as first, open_peer(1, [first.address]) as second:
         with open_peer(2, [first.address]) as absent:
             absent.wait_for_estimate()
+        wait_until(lambda: first.get_status().group_size == second.get_status().group_size == 2)
         first.submit_update(create_model(3.0), update_id="progress")
         resume_round = first.get_status().round_index + 32
         wait_until(lambda: first.get_status().round_index > resume_round)

@@ -26,8 +26,7 @@ _JITTER_ROUNDS = 0.5
 class UnpublishedUpdate:
     delta: Tensors
     receipt: Receipt
-    # When the estimate that it started from had mixed.
-    base_mix_time: float
+    save_time: float
 
 
 class PeerMonitor:
@@ -67,8 +66,9 @@ class PeerMonitor:
         """Whether another update would mix, and not pile up behind earlier ones."""
         if not self.is_mixing or self.status.mixed_update_index < self._initial_update_count:
             return False
+        # Only a later mix proves that the peer was not already cut off while an update was trained.
         return len(self.unpublished) < _MAX_UNPUBLISHED_COUNT and all(
-            self.has_mixed_since(update.base_mix_time) for update in self.unpublished
+            self.mix_time > update.save_time for update in self.unpublished
         )
 
     def has_mixed_since(self, mix_time: float, round_count: float = 1.0) -> bool:

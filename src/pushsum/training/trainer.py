@@ -447,7 +447,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             return False
         self._unsaved_update = None
         if update.step_weight is not None:
-            self._monitor.unpublished.append(UnpublishedUpdate(update.delta, receipt, self._interval_mix_time))
+            self._monitor.unpublished.append(UnpublishedUpdate(update.delta, receipt, self._waiter.read_clock()))
         self.counters["updates"] += 1
         if self._on_update:
             self._on_update(update.delta, receipt)
