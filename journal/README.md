@@ -9,6 +9,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | Exactness | [Exchange protocol](exchange-protocol.md) | How does a share arrive exactly once? |
 | | [Number formats](number-formats.md) | How are weight and mass represented? |
 | | [Storage](storage.md) | What is logged, and how is damage told from a torn tail? |
+| | [Migration](migration.md) | How does a directory of format 1 open whole? |
 | | [Ledger and old disks](ledger-and-old-disks.md) | How is weight audited, and a restored backup caught? |
 | | [Staleness](staleness.md) | How old is a share, without a wall clock? |
 | Convergence | [Membership](membership.md) | Whom does a peer know, and how does a partition heal? |
@@ -34,6 +35,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | Evidence | [Simulator](simulator.md) | What did seeded faults find? |
 | | [Model check](model-check.md) | Which orders of messages magnify an update? |
 | | [Promise checker](promise-checker.md) | How are real runs judged? |
+| | [One runner](one-runner.md) | Can the benchmark and the demo be scenarios? |
 | | [Process launcher](process-launcher.md) | How are 1,000 processes started and observed? |
 | | [Independent check](independent-check.md) | What did a separate harness find? |
 | | [Design review](design-review.md) | What did a separate reading find? |
