@@ -1,6 +1,5 @@
 import asyncio
 import contextlib
-import functools
 import random
 import socket
 import time
@@ -8,85 +7,13 @@ import time
 import pytest
 
 from pushsum.identity.authority import open_authority
-from pushsum.identity.credentials import load_credentials
 from pushsum.network import framing, transport
 from pushsum.network.addresses import format_address, open_listener, parse_address
 from pushsum.network.dialing import connect_socket
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
 from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
 from pushsum.network.shaping import Shaping
-from pushsum.network.transport import Transport
-
-MAX_FRAME_SIZE_BYTES = 4 * 2**20
-TIMEOUT_S = 30
-
-
-class Endpoint:
-    """A listening transport that keeps its events."""
-
-    def __init__(self, credentials, listener, **options):
-        self.credentials = credentials
-        self.address = format_address(*listener.getsockname()[:2])
-        self.events = []
-        self.event_count = 0
-        self._has_events = asyncio.Event()
-        options.setdefault("max_first_frame_size_bytes", MAX_FRAME_SIZE_BYTES)
-        self.transport = Transport(
-            credentials, max_frame_size_bytes=MAX_FRAME_SIZE_BYTES, on_event=self._handle_event, **options
-        )
-        self.transport.start_accepting(listener)
-
-    def _handle_event(self):
-        self.event_count += 1
-        self._has_events.set()
-
-    async def take_event(self, event_type):
-        while True:
-            self._has_events.clear()
-            self.events += self.transport.take_events()
-            for index, event in enumerate(self.events):
-                if isinstance(event, event_type):
-                    return self.events.pop(index)
-            await self._has_events.wait()
-
-    def send_to(self, address, *frames, connection_id=1):
-        self.transport.dial(connection_id, address)
-        self.transport.send_frames((connection_id, [frame]) for frame in frames)
-
-
-@pytest.fixture
-def open_endpoint(swarm):
-    endpoints = []
-
-    async def open_one(credentials_path=None, host="127.0.0.1", **options):
-        credentials = load_credentials(credentials_path or swarm.enroll_device())
-        endpoints.append(Endpoint(credentials, await open_listener(host, 0), **options))
-        return endpoints[-1]
-
-    open_one.endpoints = endpoints
-    return open_one
-
-
-def run_async(test):
-    """Run a coroutine test, fail it on any error in a loop callback, and close its endpoints."""
-
-    @functools.wraps(test)
-    def wrapper(**arguments):
-        callback_errors = []
-
-        async def main():
-            asyncio.get_running_loop().set_exception_handler(lambda _, context: callback_errors.append(context))
-            try:
-                async with asyncio.timeout(TIMEOUT_S):
-                    await test(**arguments)
-            finally:
-                for endpoint in arguments["open_endpoint"].endpoints:
-                    await endpoint.transport.close()
-
-        asyncio.run(main())
-        assert not callback_errors
-
-    return wrapper
+from tests.network.support import MAX_FRAME_SIZE_BYTES, TIMEOUT_S, run_async
 
 
 @contextlib.asynccontextmanager
@@ -120,7 +47,8 @@ async def test_frames_arrive_intact_and_in_order_in_both_directions(open_endpoin
     rng = random.Random(0)
     frames = [rng.randbytes(size) for size in (1, 16_376, 16_384, 16_385, 7, MAX_FRAME_SIZE_BYTES, 300_000)]
     client.send_to(server.address, *frames)
-    assert await server.take_event(Connected) == Connected(-1, "127.0.0.1")
+    _, client_port = parse_address((await client.take_event(Connected)).local_address)
+    assert await server.take_event(Connected) == Connected(-1, "127.0.0.1", client_port, server.address)
     for frame in frames:
         received = (await server.take_event(FrameReceived)).frame
         server.transport.send_frames([(-1, [received[:5], b"", received[5:]])])
@@ -153,8 +81,18 @@ async def test_counters_equal_the_bytes_that_a_relay_sees(open_endpoint):
         await client.take_event(Disconnected)
         await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
     assert totals["up"] > 100_500 and totals["down"] > 500
-    assert client.transport.counters == {"bytes_sent": totals["up"], "bytes_received": totals["down"], "handshakes": 1}
-    assert server.transport.counters == {"bytes_sent": totals["down"], "bytes_received": totals["up"], "handshakes": 1}
+    assert client.transport.counters == {
+        "bytes_sent": totals["up"],
+        "bytes_received": totals["down"],
+        "handshakes": 1,
+        "relay_bytes_sent": 0,
+    }
+    assert server.transport.counters == {
+        "bytes_sent": totals["down"],
+        "bytes_received": totals["up"],
+        "handshakes": 1,
+        "relay_bytes_sent": 0,
+    }
 
 
 @run_async
@@ -191,7 +129,8 @@ async def test_source_port_of_a_dial_can_be_listened_on(open_endpoint):
 async def test_host_names_are_resolved(open_endpoint):
     client, server = await open_endpoint(), await open_endpoint()
     client.send_to(server.address.replace("127.0.0.1", "localhost"))
-    assert await client.take_event(Connected) == Connected(1, "127.0.0.1")
+    event = await client.take_event(Connected)
+    assert event == Connected(1, *parse_address(server.address), event.local_address)
 
 
 @pytest.mark.skipif(not has_ipv6(), reason="this machine has no IPv6 loopback")

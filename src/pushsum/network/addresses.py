@@ -45,6 +45,17 @@ def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+def normalize_host(host: str) -> str:
+    """Return the IPv4 form of an IPv4-mapped IPv6 address, and any other `host` unchanged."""
+    return host.removeprefix("::ffff:")
+
+
+def share_port(tcp_socket: socket.socket) -> None:
+    """Let the punch port's reservation, listener and connections bind the same port."""
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+
+
 async def open_listener(host: str, port: int) -> socket.socket:
     """Return a non-blocking listening socket. The host "::" accepts IPv4 too."""
     family, socket_address = (await resolve_address(host, port))[0]

@@ -5,6 +5,7 @@ Plaintext is decrypted straight into the frame's buffer, and encrypted straight 
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 import socket
@@ -16,13 +17,18 @@ from pushsum.arrays import Buffer
 from pushsum.errors import ProtocolError
 from pushsum.identity.credentials import Identity, get_remote_identity
 from pushsum.identity.revocation_gossip import MAX_REVOCATION_FRAME_SIZE_BYTES, is_revocation_frame
+from pushsum.network.addresses import format_address, normalize_host
 from pushsum.network.dialing import DialError, connect_socket
-from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
-from pushsum.network.framing import PREAMBLE, FrameReader, FrameWriter
+from pushsum.network.events import Connected, Disconnected, FrameProgressed
+from pushsum.network.framing import FRAME_HEADER, PREAMBLE, FrameReader, FrameWriter
 from pushsum.network.link import Link
+from pushsum.network.multiplexer import Channel, Multiplexer, is_tunnel_frame
 from pushsum.network.pipe import Pipe
+from pushsum.network.tunnel import TunnelPipe
 
 _RECORD_SIZE_BYTES = 16 * 1024
+# The tunnel payload that can be ahead of a carrier's own frame, both in its pipe and unsent in the kernel.
+_TUNNEL_BURST_BYTES = 32_000
 # How long a closed connection may keep sending what was queued, and then wait for the remote end to close.
 _LINGER_TIMEOUT_S = 2.0
 # The loop's clock stops while a device sleeps, so an idle connection reads the wall clock at least this often.
@@ -50,6 +56,8 @@ class Connection:
         context: ssl.SSLContext,
         handshake_timeout_s: float,
         on_finished: Callable[["Connection"], None],
+        *,
+        is_client: bool,
     ) -> None:
         self.connection_id = connection_id
         self.start_time = link.loop.time()
@@ -62,28 +70,59 @@ class Connection:
         self._on_finished = on_finished
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=connection_id < 0)
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=not is_client)
         # A revocation list may precede the first message.
         self._reader = FrameReader(max(link.max_first_frame_size_bytes, MAX_REVOCATION_FRAME_SIZE_BYTES))
         self._has_first_message = False
         # The Unix time at which the first of the two certificates expires.
         self._expiry_time = math.inf
         self._writer = FrameWriter()
-        self._pipe: Pipe | None = None
+        self._pipe: Pipe | TunnelPipe | None = None
+        self._budget = link.direct_budget
+        self._multiplexer = Multiplexer(link.loop, self.flush)
+        # Bytes of this connection's own frames that were sent while a tunnel frame waited.
+        self._own_frame_bytes = 0
+        self._is_punched = False
         self._dial_task: asyncio.Task[None] | None = None
         self._timer = link.loop.call_later(handshake_timeout_s, self._handle_handshake_timeout)
-        self._remote_host = ""
+        self._remote_host = self._local_address = ""
+        self._remote_port = 0
         self._reserved_size_bytes = 0
         self._next_progress_time = 0.0
         self._is_closing = self._is_finished = self._has_failed = self._is_reported = False
 
-    def dial(self, address: str) -> None:
-        self._dial_task = self._link.loop.create_task(self._connect(address))
+    def dial(self, address: str, source_port: int) -> None:
+        self._dial_task = self._link.loop.create_task(self._connect(address, source_port))
 
     def attach_socket(self, tcp_socket: socket.socket, remote_host: str) -> None:
         """Take ownership of a connected, non-blocking socket."""
-        self._remote_host = remote_host.removeprefix("::ffff:")
-        self._pipe = Pipe(tcp_socket, self._link, self)
+        self._remote_host = normalize_host(remote_host)
+        # These calls fail on a socket that was already reset, which the pipe then reports.
+        with contextlib.suppress(OSError):
+            local_host, local_port = tcp_socket.getsockname()[:2]
+            self._local_address = format_address(normalize_host(local_host), local_port)
+            self._remote_port = tcp_socket.getpeername()[1]
+        self._start_handshake(Pipe(tcp_socket, self._link, self))
+
+    def attach_punched_socket(self, tcp_socket: socket.socket, remote_host: str) -> None:
+        self._is_punched = True
+        self.attach_socket(tcp_socket, remote_host)
+
+    def attach_carrier(self, carrier: "Connection | None", token: int) -> None:
+        """Become a tunnel over `carrier`, or report why that is impossible."""
+        if carrier is None or (channel := carrier.open_channel(token)) is None:
+            self.abort(failure=f"the connection to the relay is not open and direct, or already carries token {token}")
+            return
+        self._local_address = carrier._local_address
+        self._budget = self._link.tunnel_budget
+        self._start_handshake(TunnelPipe(channel, self._link.loop, self))
+
+    def open_channel(self, token: int) -> Channel | None:
+        """Return None unless this is an open direct connection on which `token` is unused."""
+        if self._is_closing or not self._is_reported or not isinstance(self._pipe, Pipe):
+            return None
+        self._pipe.limit_unsent_bytes(_TUNNEL_BURST_BYTES)
+        return self._multiplexer.open_channel(token)
 
     def send_frame(self, parts: list[Buffer]) -> None:
         """Queue a frame. `flush` starts sending it."""
@@ -134,6 +173,7 @@ class Connection:
             self._pipe = None
         self._release_frame()
         self._writer.clear()
+        self._multiplexer.close()
         self._on_finished(self)
 
     def apply_revocation_list(self) -> None:
@@ -146,12 +186,25 @@ class Connection:
             self._send_revocation_frame(self._link.revocations.create_announcement())
 
     def has_output(self) -> bool:
-        return bool(self._outgoing.pending or (self.remote_name is not None and self._writer.queued_bytes))
+        return bool(self._outgoing.pending) or self._has_plaintext()
 
     def take_output(self, max_size_bytes: int) -> bytes:
+        """Encrypt about `max_size_bytes`. After a record's worth of own frames, one tunnel frame has priority."""
         records = [self._outgoing.read()] if self._outgoing.pending else []
-        while self.remote_name is not None and self._writer.queued_bytes and max_size_bytes:
-            piece = self._writer.take_piece(min(_RECORD_SIZE_BYTES, max_size_bytes))
+        writer = self._writer
+        while self._has_plaintext() and max_size_bytes > 0:
+            size_bytes = min(_RECORD_SIZE_BYTES, max_size_bytes)
+            if not self._multiplexer.has_output():
+                piece = writer.take_piece(size_bytes)
+            elif writer.queued_bytes and (writer.is_mid_frame or self._own_frame_bytes < _RECORD_SIZE_BYTES):
+                piece = writer.take_piece(min(size_bytes, writer.get_boundary_offset()))
+                self._own_frame_bytes += len(piece)
+            elif frame := self._multiplexer.take_frame(self._link.piece_size_bytes):
+                piece = FRAME_HEADER.pack(len(frame)) + frame
+                max_size_bytes = min(max_size_bytes, _TUNNEL_BURST_BYTES)
+                self._own_frame_bytes = 0
+            else:
+                continue
             max_size_bytes -= len(piece)
             self._tls.write(piece)
             records.append(self._outgoing.read())
@@ -160,6 +213,8 @@ class Connection:
     def handle_input(self, data: Buffer) -> None:
         self._check_expiry()
         view = memoryview(data)
+        # The server of a punch or tunnel may have queued frames, and no TLS output with which to send them.
+        was_opening = self.connection_id > 0 and self.remote_name is None
         for offset in range(0, len(view), _RECORD_SIZE_BYTES):
             if self._has_failed or self._is_finished or (self._is_closing and self.remote_name is not None):
                 return
@@ -171,16 +226,20 @@ class Connection:
                 self._next_progress_time = now + self._link.progress_period_s
                 self._link.emit_event(FrameProgressed(self.connection_id))
         # The preamble of an inbound connection waits for the first reply, unless the connection is refused.
-        if self._outgoing.pending:
+        if self._outgoing.pending or was_opening:
             self.flush()
 
     def handle_drained(self) -> None:
         if self._is_closing and not self.is_drained and not self._writer.queued_bytes and self._pipe:
             self.is_drained = True
             self._pipe.shut_down_output()
+            self._multiplexer.close()
 
     def handle_end(self) -> None:
         self.abort(failure="connection closed during the TLS handshake")
+
+    def _has_plaintext(self) -> bool:
+        return self.remote_name is not None and (self._writer.queued_bytes > 0 or self._multiplexer.has_output())
 
     def _handle_handshake_timeout(self) -> None:
         self.abort(failure="timeout during the TLS handshake" if self._pipe else "timeout while connecting")
@@ -198,12 +257,12 @@ class Connection:
         self._timer = self._link.loop.call_later(delay_s, self._watch_expiry)
         self._check_expiry()
 
-    async def _connect(self, address: str) -> None:
+    async def _connect(self, address: str, source_port: int) -> None:
         if self._link.delay_s:
             # The kernel's handshake bypasses the emulated link, so its round trip is added here.
             await asyncio.sleep(2 * self._link.delay_s)
         try:
-            tcp_socket, remote_host = await connect_socket(address)
+            tcp_socket, remote_host = await connect_socket(address, source_port)
         except DialError as error:
             _logger.debug("cannot connect to %s: %s", address, error)
             self._dial_task = None
@@ -211,6 +270,9 @@ class Connection:
             return
         self._dial_task = None
         self.attach_socket(tcp_socket, remote_host)
+
+    def _start_handshake(self, pipe: Pipe | TunnelPipe) -> None:
+        self._pipe = pipe
         self._process_input()
         self.flush()
 
@@ -234,6 +296,11 @@ class Connection:
     def _finish_handshake(self) -> None:
         self._link.counters["handshakes"] += 1
         self._remote_identity = get_remote_identity(self._tls)
+        if self._is_punched and self._link.shaping.is_punch_blocked(
+            self._link.identity.name, self._remote_identity.name
+        ):
+            self.abort(failure="punch failed by punch_failure_fraction")
+            return
         self.remote_name = self._remote_identity.name
         revocations = self._link.revocations
         if self.remote_name in self._link.blocked_names:
@@ -246,7 +313,9 @@ class Connection:
         elif not self._is_closing:
             self._send_revocation_frame(revocations.create_announcement())
             self._is_reported = True
-            self._link.emit_event(Connected(self.connection_id, self._remote_host))
+            self._link.emit_event(
+                Connected(self.connection_id, self._remote_host, self._remote_port, self._local_address)
+            )
             self._expiry_time = min(self._link.identity.expires_at, self._remote_identity.expires_at).timestamp()
             self._watch_expiry()
 
@@ -268,14 +337,19 @@ class Connection:
         link = self._link
         self._reserved_size_bytes = 0
         if is_revocation_frame(frame):
-            link.release_frame(len(frame))
+            self._budget.release_frame(len(frame))
             self._send_revocation_frame(link.revocations.handle_frame(frame))
+        elif is_tunnel_frame(frame):
+            self._budget.release_frame(len(frame))
+            if isinstance(self._pipe, TunnelPipe):
+                raise ProtocolError("a tunnel frame is not allowed inside a tunnel")
+            self._multiplexer.handle_frame(frame)
         elif self._has_first_message or len(frame) <= link.max_first_frame_size_bytes:
             self._has_first_message = True
             self._reader.max_frame_size_bytes = link.max_frame_size_bytes
-            link.emit_event(FrameReceived(self.connection_id, frame))
+            link.emit_frame(self.connection_id, frame, self._budget)
         else:
-            link.release_frame(len(frame))
+            self._budget.release_frame(len(frame))
             raise ProtocolError(
                 f"the first frame length must be at most {link.max_first_frame_size_bytes} bytes, got {len(frame)}"
             )
@@ -287,7 +361,7 @@ class Connection:
 
     def _reserve_frame(self) -> None:
         size_bytes = self._reader.pending_size_bytes
-        is_reserved = self._link.reserve_frame(size_bytes, self._resume_reading)
+        is_reserved = self._budget.reserve_frame(size_bytes, self._resume_reading)
         if is_reserved:
             self._reserved_size_bytes = size_bytes
             self._reader.allocate_frame()
@@ -301,7 +375,7 @@ class Connection:
 
     def _release_frame(self) -> None:
         if self._reserved_size_bytes:
-            self._link.release_frame(self._reserved_size_bytes)
+            self._budget.release_frame(self._reserved_size_bytes)
             self._reserved_size_bytes = 0
             self._reader = FrameReader(self._link.max_frame_size_bytes)
 
@@ -312,6 +386,7 @@ class Connection:
         else:
             refused_host = self._remote_host if self.connection_id < 0 and not self._is_reported else None
             self._link.emit_event(Disconnected(self.connection_id, reason, refused_host))
+            self._multiplexer.close()
             self.close()
 
 

@@ -8,13 +8,24 @@ import socket
 from collections.abc import Iterable
 
 from pushsum.descriptors import Headroom, is_within_limit
-from pushsum.network.addresses import Candidate, configure_socket, parse_address, query_resolver, resolve_address
+from pushsum.network.addresses import (
+    Candidate,
+    configure_socket,
+    parse_address,
+    query_resolver,
+    resolve_address,
+    share_port,
+)
 
 # How connecting to an IPv4 address fails on an IPv6-only network.
 _NO_ROUTE_ERRNOS = (errno.ENETUNREACH, errno.EHOSTUNREACH, errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
 # RFC 7050: this name has only IPv4 addresses, so its IPv6 addresses reveal the network's NAT64 prefix.
 _NAT64_DISCOVERY_HOST = "ipv4only.arpa"
 _NAT64_DISCOVERY_ADDRESS = socket.inet_aton("192.0.0.170")
+# How long a dial from the punch port tries only IPv4, whose NAT mapping the remote end is meant to observe.
+_IPV6_DELAY_S = 0.5
+# The waits for an earlier connection between the same two ports to finish closing.
+_PORT_RETRY_DELAYS_S = (0.01, 0.05, 0.2)
 
 
 class DialError(Exception):
@@ -25,15 +36,18 @@ class DialError(Exception):
         super().__init__(", ".join(sorted(set(map(_describe_error, self.errors)))))
 
 
-async def connect_socket(address: str) -> tuple[socket.socket, str]:
-    """Return a non-blocking socket connected to the IP address of `address` that answers first, and that IP address."""
+async def connect_socket(address: str, source_port: int = 0) -> tuple[socket.socket, str]:
+    """Return a non-blocking socket connected to the IP address of `address` that answers first, and that IP address.
+
+    A nonzero `source_port` is used unless an open connection already joins it to the same destination.
+    """
     try:
         host, port = parse_address(address)
         candidates = await resolve_address(host, port)
     except (OSError, ValueError) as error:
         raise DialError([error]) from error
     try:
-        return await _connect_first(candidates)
+        return await _connect_first(candidates, source_port)
     except DialError as failure:
         is_ipv4_only = all(family == socket.AF_INET for family, _ in candidates)
         has_no_route = all(getattr(error, "errno", None) in _NO_ROUTE_ERRNOS for error in failure.errors)
@@ -41,11 +55,24 @@ async def connect_socket(address: str) -> tuple[socket.socket, str]:
         if not (is_ipv4_only and has_no_route and (translated := await _find_nat64_candidates(ipv4_host, port))):
             raise
     # The translated address is valid only on this network, so other peers must not be told about it.
-    return (await _connect_first(translated))[0], ipv4_host
+    return (await _connect_first(translated, source_port))[0], ipv4_host
 
 
-async def _connect_first(candidates: list[Candidate]) -> tuple[socket.socket, str]:
-    tasks = [asyncio.create_task(_connect_candidate(candidate)) for candidate in candidates]
+async def _connect_first(candidates: list[Candidate], source_port: int) -> tuple[socket.socket, str]:
+    async def connect(candidate: Candidate) -> tuple[socket.socket, str]:
+        if source_port:
+            if candidate[0] != candidates[0][0]:
+                await asyncio.sleep(_IPV6_DELAY_S)
+            for delay_s in _PORT_RETRY_DELAYS_S:
+                try:
+                    return await connect_candidate(candidate, source_port)
+                except OSError as error:
+                    if error.errno not in (errno.EADDRINUSE, errno.EADDRNOTAVAIL):
+                        raise
+                await asyncio.sleep(delay_s)
+        return await connect_candidate(candidate, 0)
+
+    tasks = [asyncio.create_task(connect(candidate)) for candidate in candidates]
     pending = set(tasks)
     errors = []
     try:
@@ -65,7 +92,8 @@ async def _connect_first(candidates: list[Candidate]) -> tuple[socket.socket, st
                 task.result()[0].close()
 
 
-async def _connect_candidate(candidate: Candidate) -> tuple[socket.socket, str]:
+async def connect_candidate(candidate: Candidate, source_port: int) -> tuple[socket.socket, str]:
+    """Return a socket connected from `source_port`, or from any port if that is 0, and the remote IP address."""
     family, socket_address = candidate
     tcp_socket = socket.socket(family, socket.SOCK_STREAM)
     try:
@@ -74,6 +102,9 @@ async def _connect_candidate(candidate: Candidate) -> tuple[socket.socket, str]:
         configure_socket(tcp_socket)
         # Without this, the source port of a dial could keep a restarted peer on this machine from listening on it.
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        if source_port:
+            share_port(tcp_socket)
+            tcp_socket.bind(("", source_port))
         await asyncio.get_running_loop().sock_connect(tcp_socket, socket_address)
     except BaseException:
         tcp_socket.close()

@@ -1,4 +1,4 @@
-"""What the transport reports. Dials have the caller's positive ids; inbound connections are -1, -2, ..."""
+"""What the transport reports. Inbound connections have the ids -1, -2, ...; all others have the caller's ids."""
 
 from dataclasses import dataclass
 
@@ -8,7 +8,11 @@ class Connected:
     """The TLS handshake finished. The remote end may still refuse this end's certificate or version."""
 
     connection_id: int
+    # "" and 0 for a tunnel.
     remote_host: str
+    remote_port: int
+    # "host:port" of this end's socket. For a tunnel, that is its carrier's.
+    local_address: str
 
 
 @dataclass(frozen=True, slots=True)

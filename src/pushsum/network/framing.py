@@ -79,23 +79,32 @@ class FrameReader:
 class FrameWriter:
     """Queues one outbound stream by reference, and hands it out in pieces."""
 
-    __slots__ = ("_parts", "queued_bytes")
+    __slots__ = ("_frame_sizes", "_parts", "is_mid_frame", "queued_bytes")
 
     def __init__(self) -> None:
         self._parts: deque[Buffer] = deque([PREAMBLE])
         self.queued_bytes = len(PREAMBLE)
+        # The unsent bytes of each frame. The preamble counts as a started frame, so that nothing precedes it.
+        self._frame_sizes = deque([len(PREAMBLE)])
+        self.is_mid_frame = True
+
+    def get_boundary_offset(self) -> int:
+        """Return the number of bytes up to the end of the first queued frame."""
+        return self._frame_sizes[0]
 
     def add_frame(self, parts: list[Buffer]) -> None:
         """Queue the concatenation of `parts`, which must not change until they are sent."""
         size_bytes = sum(map(len, parts))
         self._parts.append(FRAME_HEADER.pack(size_bytes))
         self._parts.extend(parts)
+        self._frame_sizes.append(FRAME_HEADER.size + size_bytes)
         self.queued_bytes += FRAME_HEADER.size + size_bytes
 
     def take_piece(self, max_size_bytes: int) -> Buffer:
         """Remove and return up to `max_size_bytes`. Only a piece that spans several parts is a copy."""
         remaining_bytes = min(max_size_bytes, self.queued_bytes)
         self.queued_bytes -= remaining_bytes
+        self._advance_frames(remaining_bytes)
         taken = []
         while remaining_bytes:
             part = self._parts.popleft()
@@ -109,4 +118,13 @@ class FrameWriter:
 
     def clear(self) -> None:
         self._parts.clear()
+        self._frame_sizes.clear()
         self.queued_bytes = 0
+
+    def _advance_frames(self, byte_count: int) -> None:
+        while byte_count:
+            self.is_mid_frame = byte_count < self._frame_sizes[0]
+            if self.is_mid_frame:
+                self._frame_sizes[0] -= byte_count
+                return
+            byte_count -= self._frame_sizes.popleft()

@@ -22,6 +22,32 @@ _SMALL_FRAME_ALLOWANCE_BYTES = 1024 * 1024
 _FRAME_OVERHEAD_BYTES = 512
 
 
+class FrameBudget:
+    """Limits the memory of inbound frames, from their header until the caller takes them."""
+
+    def __init__(self, limit_bytes: int, loop: asyncio.AbstractEventLoop) -> None:
+        self._limit_bytes = limit_bytes
+        self._loop = loop
+        self._reserved_bytes = 0
+        self._waiters: list[Callable[[], None]] = []
+
+    def reserve_frame(self, size_bytes: int, on_release: Callable[[], None]) -> bool:
+        """Count a frame against the inbound limit. If it does not fit, `on_release` is called when it might."""
+        allowance_bytes = _SMALL_FRAME_ALLOWANCE_BYTES if size_bytes <= _SMALL_FRAME_SIZE_BYTES else 0
+        reserved_bytes = self._reserved_bytes + size_bytes + _FRAME_OVERHEAD_BYTES
+        if reserved_bytes > self._limit_bytes + allowance_bytes:
+            self._waiters.append(on_release)
+            return False
+        self._reserved_bytes = reserved_bytes
+        return True
+
+    def release_frame(self, size_bytes: int) -> None:
+        self._reserved_bytes -= size_bytes + _FRAME_OVERHEAD_BYTES
+        for waiter in self._waiters:
+            self._loop.call_soon(waiter)
+        self._waiters.clear()
+
+
 class Link:
     """One peer's end of the network. Used only on its event loop."""
 
@@ -41,6 +67,7 @@ class Link:
         self.max_frame_size_bytes = max_frame_size_bytes
         self.buffer_limit_bytes = max(_MAX_BUFFERED_FRAME_COUNT * max_frame_size_bytes, _MIN_BUFFER_LIMIT_BYTES)
         self.progress_period_s = progress_period_s
+        self.shaping = shaping
         self.delay_s = shaping.delay_s
         self.send_limiter = create_rate_limiter(shaping)
         self.receive_limiter = create_rate_limiter(shaping)
@@ -51,11 +78,17 @@ class Link:
         self.receive_buffer = np.empty(self.piece_size_bytes, np.uint8).data
         self.blocked_names: Container[str] = frozenset()
         self.revocations = revocations
-        self.counters = {"bytes_sent": 0, "bytes_received": 0, "handshakes": 0}
+        self.counters = {"bytes_sent": 0, "bytes_received": 0, "handshakes": 0, "relay_bytes_sent": 0}
         self._events: list[NetworkEvent] = []
         self._on_event = on_event
-        self._reserved_bytes = 0
-        self._waiters: list[Callable[[], None]] = []
+        self.direct_budget = FrameBudget(self.buffer_limit_bytes, self.loop)
+        # With one budget, a carrier could wait for memory held by the incomplete frames of its own tunnels.
+        self.tunnel_budget = FrameBudget(self.buffer_limit_bytes, self.loop)
+        self._queued_frames: list[tuple[FrameBudget, int]] = []
+
+    def emit_frame(self, connection_id: int, frame: memoryview, budget: FrameBudget) -> None:
+        self._queued_frames.append((budget, len(frame)))
+        self.emit_event(FrameReceived(connection_id, frame))
 
     def emit_event(self, event: NetworkEvent) -> None:
         self._events.append(event)
@@ -64,23 +97,7 @@ class Link:
     def take_events(self) -> list[NetworkEvent]:
         """Return the queued events. Their frames stop counting against the inbound limit."""
         events, self._events = self._events, []
-        for event in events:
-            if isinstance(event, FrameReceived):
-                self.release_frame(len(event.frame))
+        for budget, size_bytes in self._queued_frames:
+            budget.release_frame(size_bytes)
+        self._queued_frames.clear()
         return events
-
-    def reserve_frame(self, size_bytes: int, on_release: Callable[[], None]) -> bool:
-        """Count a frame against the inbound limit. If it does not fit, `on_release` is called when it might."""
-        allowance_bytes = _SMALL_FRAME_ALLOWANCE_BYTES if size_bytes <= _SMALL_FRAME_SIZE_BYTES else 0
-        reserved_bytes = self._reserved_bytes + size_bytes + _FRAME_OVERHEAD_BYTES
-        if reserved_bytes > self.buffer_limit_bytes + allowance_bytes:
-            self._waiters.append(on_release)
-            return False
-        self._reserved_bytes = reserved_bytes
-        return True
-
-    def release_frame(self, size_bytes: int) -> None:
-        self._reserved_bytes -= size_bytes + _FRAME_OVERHEAD_BYTES
-        for waiter in self._waiters:
-            self.loop.call_soon(waiter)
-        self._waiters.clear()

@@ -1,6 +1,7 @@
 """A non-blocking TCP socket with backpressure, link emulation and byte counters. It moves ciphertext."""
 
 import asyncio
+import contextlib
 import math
 import socket
 from collections import deque
@@ -63,6 +64,11 @@ class Pipe:
         self._schedule_flush(next_time, now)
         if next_time == math.inf:
             self._owner.handle_drained()
+
+    def limit_unsent_bytes(self, limit_bytes: int) -> None:
+        """Keep the kernel's send queue short, where the platform supports that."""
+        with contextlib.suppress(OSError, AttributeError):
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, limit_bytes)
 
     def shut_down_output(self) -> None:
         try:

@@ -1,5 +1,6 @@
 """Emulation of a slow device or link, for benchmarks and fault tests."""
 
+import hashlib
 import math
 import numbers
 from dataclasses import dataclass, fields
@@ -22,6 +23,8 @@ class Shaping:
     # The longest that one piece of a transfer occupies the link, and so the longest that it delays another connection.
     # Each piece wakes both peers, so a machine with many peers needs longer ones.
     piece_duration_s: float = DEFAULT_PIECE_DURATION_S
+    # The fraction of pairs of peers that never get a punched connection.
+    punch_failure_fraction: float = 0.0
 
     def __post_init__(self) -> None:
         for field in fields(self):
@@ -38,6 +41,13 @@ class Shaping:
             raise InvalidInputError(f"delay_s must be a non-negative finite number, got {self.delay_s!r}")
         if not 0 < self.piece_duration_s < math.inf:
             raise InvalidInputError(f"piece_duration_s must be a positive finite number, got {self.piece_duration_s!r}")
+        if not 0 <= self.punch_failure_fraction <= 1:
+            raise InvalidInputError(f"punch_failure_fraction must be from 0 to 1, got {self.punch_failure_fraction!r}")
+
+    def is_punch_blocked(self, first_name: str, second_name: str) -> bool:
+        """Return whether punches fail between two certificate names, in either order and in every process."""
+        digest = hashlib.sha256("\0".join(sorted((first_name, second_name))).encode()).digest()
+        return int.from_bytes(digest[:4], "little") < self.punch_failure_fraction * 2**32
 
 
 class RateLimiter:

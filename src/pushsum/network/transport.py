@@ -1,21 +1,25 @@
-"""All connections of one peer: dialing, accepting within limits, and closing."""
+"""All connections of one peer: dialing, punching, tunnelling, relaying, accepting within limits, and closing."""
 
 import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import socket
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Sequence
 
 from pushsum.arrays import Buffer
 from pushsum.descriptors import Headroom, can_accept_connection
+from pushsum.errors import InvalidInputError
 from pushsum.identity.credentials import Credentials
 from pushsum.identity.revocation_gossip import RevocationGossip
 from pushsum.network.addresses import configure_socket
 from pushsum.network.connection import Connection
-from pushsum.network.events import NetworkEvent
+from pushsum.network.events import Disconnected, NetworkEvent
 from pushsum.network.link import Link
-from pushsum.network.shaping import Shaping
+from pushsum.network.punching import PunchPort
+from pushsum.network.relay import Relay
+from pushsum.network.shaping import RateLimiter, Shaping
 
 # Above either limit, or near the process's descriptor limit, new inbound connections wait in the kernel's backlog.
 MAX_CONNECTION_COUNT = 768
@@ -37,7 +41,8 @@ _logger = logging.getLogger(__name__)
 class Transport:
     """Carries frames over mutual TLS. Used only on its event loop; no method but `close` blocks.
 
-    `on_event` is called whenever `take_events` has something new to return.
+    `on_event` is called whenever `take_events` has something new to return. `relay_bytes_per_s` limits the sum
+    of all relayed traffic; None is unlimited.
     """
 
     def __init__(
@@ -51,7 +56,10 @@ class Transport:
         shaping: Shaping | None = None,
         revocations: RevocationGossip | None = None,
         handshake_timeout_s: float = HANDSHAKE_TIMEOUT_S,
+        relay_bytes_per_s: float | None = None,
     ) -> None:
+        if relay_bytes_per_s is not None and not 0 < relay_bytes_per_s < math.inf:
+            raise InvalidInputError(f"relay_bytes_per_s must be a positive finite number, got {relay_bytes_per_s!r}")
         revocations = revocations or RevocationGossip(credentials)
         revocations.on_change = self._apply_revocation_list
         self._link = Link(
@@ -68,13 +76,19 @@ class Transport:
         self._handshake_timeout_s = handshake_timeout_s
         # In order of creation.
         self._connections: dict[int, Connection] = {}
+        self._punch_port = PunchPort(self._link.loop, self._link.delay_s)
+        self._relays: dict[int, Relay] = {}
+        self._relay_quota = None if relay_bytes_per_s is None else RateLimiter(relay_bytes_per_s)
         self._inbound_ids = itertools.count(-1, -1)
         self._listener: socket.socket | None = None
         self._accept_timer: asyncio.TimerHandle | None = None
 
     @property
     def counters(self) -> dict[str, int]:
-        """bytes_sent and bytes_received count TCP payload, TLS handshakes and record overhead included."""
+        """bytes_sent and bytes_received count TCP payload, TLS handshakes and record overhead included.
+
+        relay_bytes_sent is the part of bytes_sent that is the payload of other peers' tunnels.
+        """
         return self._link.counters
 
     def start_accepting(self, listener: socket.socket) -> None:
@@ -85,9 +99,41 @@ class Transport:
     def take_events(self) -> list[NetworkEvent]:
         return self._link.take_events()
 
-    def dial(self, connection_id: int, address: str) -> None:
-        """Start connecting. `connection_id` must be positive and new. Frames may be sent at once."""
-        self._add_connection(connection_id).dial(address)
+    def dial(self, connection_id: int, address: str, from_punch_port: bool = False) -> None:
+        """Start connecting. `connection_id` must be positive and new. Frames may be sent at once.
+
+        With `from_punch_port`, the remote end observes the punch port's NAT mapping. TCP allows one such connection
+        to a destination, so while an earlier one is open the dial uses another port, as `local_address` shows.
+        """
+        connection = self._add_connection(connection_id, is_client=True)
+        try:
+            connection.dial(address, self._punch_port.reserve_port() if from_punch_port else 0)
+        except OSError as error:
+            connection.abort(failure=f"cannot bind the punch port: {error}")
+
+    def punch(self, connection_id: int, token: int, addresses: Sequence[str], is_client: bool) -> None:
+        """Connect to a peer that calls this at about the same time, with the same `token` and the other role.
+
+        Only numeric `addresses` are used. A failed punch stays open until `close_connection` or the handshake timeout.
+        """
+        connection = self._add_connection(connection_id, is_client=is_client)
+        self._punch_port.start_punch(connection_id, token, addresses, is_client, connection.attach_punched_socket)
+
+    def open_tunnel(self, connection_id: int, token: int, via_connection_id: int, is_client: bool) -> None:
+        """Connect through the relay at the other end of the open direct connection `via_connection_id`."""
+        carrier = self._connections.get(via_connection_id)
+        self._add_connection(connection_id, is_client=is_client).attach_carrier(carrier, token)
+
+    def relay(self, relay_id: int, token: int, first_connection_id: int, second_connection_id: int) -> None:
+        """Forward `token` between two open direct connections. The only event for `relay_id` is `Disconnected`."""
+        carriers = map(self._connections.get, (first_connection_id, second_connection_id))
+        first, second = (carrier.open_channel(token) if carrier else None for carrier in carriers)
+        if first is None or second is None or first is second:
+            self._link.emit_event(Disconnected(relay_id, None))
+            for channel in filter(None, (first, second)):
+                channel.close()
+            return
+        self._relays[relay_id] = Relay(first, second, self._link, self._relay_quota, lambda: self._end_relay(relay_id))
 
     def send_frames(self, frames: Iterable[tuple[int, list[Buffer]]]) -> None:
         """Send (connection_id, parts) pairs. Frames for a connection that has ended are dropped."""
@@ -102,6 +148,10 @@ class Transport:
     def close_connection(self, connection_id: int) -> None:
         if connection := self._connections.get(connection_id):
             connection.close()
+            if self._punch_port.has_punch(connection_id):
+                connection.abort()
+        elif relay := self._relays.pop(connection_id, None):
+            relay.close()
 
     def set_blocked_peers(self, names: Container[str]) -> None:
         """Cut and refuse connections with the peers whose certificates have these names."""
@@ -122,7 +172,10 @@ class Transport:
                 self._listener.shutdown(socket.SHUT_RDWR)
             self._listener.close()
             self._listener = None
-        connections = list(self._connections.values())
+        for relay_id in list(self._relays):
+            self.close_connection(relay_id)
+        # Tunnels close before their carriers, which are older.
+        connections = list(reversed(self._connections.values()))
         try:
             for connection in connections:
                 connection.close()
@@ -132,6 +185,7 @@ class Transport:
         finally:
             for connection in connections:
                 connection.abort()
+            self._punch_port.close()
         # A cancelled dial cancels its attempts in the next iteration of the loop, and they close in the one after.
         for _ in range(2):
             await asyncio.sleep(0)
@@ -140,14 +194,22 @@ class Transport:
         for connection in list(self._connections.values()):
             connection.apply_revocation_list()
 
-    def _add_connection(self, connection_id: int) -> Connection:
-        context = self._server_context if connection_id < 0 else self._client_context
-        connection = Connection(connection_id, self._link, context, self._handshake_timeout_s, self._remove_connection)
+    def _end_relay(self, relay_id: int) -> None:
+        if relay_id in self._relays:
+            self.close_connection(relay_id)
+            self._link.emit_event(Disconnected(relay_id, None))
+
+    def _add_connection(self, connection_id: int, *, is_client: bool) -> Connection:
+        context = self._client_context if is_client else self._server_context
+        connection = Connection(
+            connection_id, self._link, context, self._handshake_timeout_s, self._remove_connection, is_client=is_client
+        )
         self._connections[connection_id] = connection
         return connection
 
     def _remove_connection(self, connection: Connection) -> None:
         del self._connections[connection.connection_id]
+        self._punch_port.end_punch(connection.connection_id)
 
     def _accept_connection(self, listener: socket.socket) -> None:
         if not self._make_room(listener):
@@ -167,7 +229,7 @@ class Transport:
         except OSError:
             tcp_socket.close()
             return
-        self._add_connection(next(self._inbound_ids)).attach_socket(tcp_socket, socket_address[0])
+        self._add_connection(next(self._inbound_ids), is_client=False).attach_socket(tcp_socket, socket_address[0])
 
     def _make_room(self, listener: socket.socket) -> bool:
         """Return whether one more inbound connection is within the limits, evicting a stalled handshake if needed."""

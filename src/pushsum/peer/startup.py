@@ -1,6 +1,7 @@
 """The steps of opening a peer. Arguments are checked before anything is written."""
 
 import contextlib
+import ipaddress
 import logging
 import os
 import socket
@@ -19,6 +20,10 @@ from pushsum.tensors.schema import TensorSchema
 _DEFAULT_WEIGHT = 1.0
 # A hint only: it is never synced, and a missing or damaged file means that any free port is used.
 _PORT_FILE_NAME = "peer.port"
+_IPV4_WILDCARD, _IPV6_WILDCARD = "0.0.0.0", "::"
+_GLOBAL_IPV6_NETWORK = ipaddress.IPv6Network("2000::/3")
+# A documentation address, which matches only the default route.
+_ROUTE_LOOKUP_ADDRESS = ("2001:db8::1", 9)
 
 _logger = logging.getLogger(__name__)
 
@@ -66,6 +71,8 @@ def load_state(config: PeerConfig, credentials: Credentials, schema: TensorSchem
 async def bind_listener(listen: str, data_directory: Path) -> socket.socket:
     """Listen on `listen`. Port 0 means the previous port if it is free, since other peers have saved that one."""
     host, port = parse_address(listen, allow_any_port=True)
+    if host == _IPV4_WILDCARD and socket.has_dualstack_ipv6():
+        host = _IPV6_WILDCARD
     if port == 0:
         with contextlib.suppress(OSError, ValueError):
             previous_address = format_address(host, int((data_directory / _PORT_FILE_NAME).read_bytes()))
@@ -87,9 +94,22 @@ def get_advertised_address(advertise: str | None, listener: socket.socket) -> st
     """Return `advertise`, or the listener's own address. An advertised port 0 stands for the listener's port."""
     host, port = listener.getsockname()[:2]
     if advertise is None:
-        return format_address(host, port)
+        return format_address(_IPV4_WILDCARD if host == _IPV6_WILDCARD else host, port)
     advertised_host, advertised_port = parse_address(advertise, allow_any_port=True)
     return format_address(advertised_host, advertised_port or port)
+
+
+def get_alternate_address(listener: socket.socket) -> str | None:
+    """Return this host's global IPv6 "[host]:port" if `listener` is a wildcard that accepts IPv6."""
+    host, port = listener.getsockname()[:2]
+    if host == _IPV6_WILDCARD:
+        with contextlib.suppress(OSError), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as udp_socket:
+            # Connecting a UDP socket selects a source address and sends nothing.
+            udp_socket.connect(_ROUTE_LOOKUP_ADDRESS)
+            source_host = udp_socket.getsockname()[0]
+            if ipaddress.IPv6Address(source_host) in _GLOBAL_IPV6_NETWORK:
+                return format_address(source_host, port)
+    return None
 
 
 def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSchema | None, state: PeerState) -> None:
