@@ -13,11 +13,13 @@ from pushsum.errors import InvalidInputError
 from pushsum.ledger.audit import compute_audit
 from pushsum.testing.oracle import accounting, history
 from pushsum.testing.oracle.checker import check_summaries
-from pushsum.testing.oracle.disks import decode_report
+from pushsum.testing.oracle.disks import decode_report, read_disk
 from pushsum.testing.oracle.history import Amount
+from pushsum.testing.oracle.projection import Projection
 from pushsum.testing.oracle.summary import MAX_SUMMARY_SIZE_BYTES, read_summary, summarize_history
 from pushsum.testing.scenarios.definition import Checks, Scenario
 from pushsum.testing.scenarios.runner import run_scenario
+from tests.protocol.support import create_swarm, find_non_owner, submit_update
 
 SCENARIO = Scenario(
     peer_count=4,
@@ -170,13 +172,9 @@ def test_summary_that_inflates_to_3_gb_is_refused(tmp_path):
 
 def test_negative_departed_weight_is_unbalanced():
     def create_totals(weight_units):
-        return accounting.DiskTotals(
-            holdings=Amount(mass=np.zeros(1), weight_units=weight_units), staged={}, committed=set()
-        )
+        return accounting.DiskTotals(holdings=Amount(mass=np.zeros(1), weight_units=weight_units))
 
-    balance = accounting.Balance(
-        contributed=create_totals(2).holdings, live=create_totals(3), lost=create_totals(-1), ambiguous={}
-    )
+    balance = accounting.Balance(contributed=create_totals(2).holdings, live=create_totals(3), lost=create_totals(-1))
     (violation,) = accounting.reconcile_balance(balance, (0, 1)).list_violations()
     assert "departed weight is negative" in violation
 
@@ -186,44 +184,110 @@ def test_unwritable_history_path_is_invalid_input(history_path):
         history.HistoryWriter(history_path / "history.jsonl")
 
 
-@pytest.mark.parametrize(("missing_fraction", "is_accepted"), [(0, True), (1, True), (0.5, False), (2, False)])
-def test_ambiguous_share_counts_whole_or_not_at_all(missing_fraction, is_accepted):
-    bounds = (0, 2)
-    share = Amount(mass=np.array([1.0, 2.0]), weight_units=8)
-    contributed = Amount(mass=np.array([10.0, 10.0]), weight_units=80)
-    missing = Amount(mass=share.mass * missing_fraction, weight_units=int(8 * missing_fraction))
-    balance = accounting.Balance(
-        contributed=contributed,
-        live=accounting.DiskTotals(holdings=contributed - missing, staged={}, committed=set()),
-        lost=accounting.sum_disks([], bounds),
-        ambiguous={"a-1": share},
-    )
-    assert (accounting.reconcile_balance(balance, bounds).list_violations() == []) == is_accepted
+def create_amount(mass, weight=0):
+    return Amount(mass=np.array([float(mass)]), weight_units=weight * 2**64)
+
+
+def create_disk(peer, mass, weight=1, rollback_count=0, **channels):
+    holdings = create_amount(mass, weight)
+    return history.Disk(peer=peer, holdings=holdings, last_receipt=None, rollback_count=rollback_count, **channels)
+
+
+def reconcile_disks(disks, lost_disks=(), restored_disk=None):
+    """Reconcile the disks of peers 0 and 1, each of which joined with a weight of 1 and a mass of 10."""
+    book = accounting.ReceiptBook((0, 1))
+    for peer in range(2):
+        book.add_record(history.Joined(peer=peer, weight=1.0, model=np.full(1, 10.0)))
+    for disk in lost_disks:
+        book.add_record(history.DiskLost(disk=disk))
+    if restored_disk:
+        book.add_record(history.DiskCopied(time_s=0, source_peer=restored_disk.peer, disk=restored_disk))
+    return accounting.reconcile_balance(book.build_balance(disks), (0, 1))
+
+
+@pytest.mark.parametrize("credited_fraction", [0, 0.5, 1, 2])
+@pytest.mark.parametrize("cursor", [0, 1])
+def test_share_that_an_overwritten_disk_credited_counts_exactly_as_its_copy_records(cursor, credited_fraction):
+    sender = create_disk(1, 8, committed={"b:a:1": create_amount(2)})
+    restored = create_disk(0, 10 + 2 * credited_fraction, cursors={"b:a": cursor})
+    overwritten, backup = create_disk(0, 12, cursors={"b:a": 1}), create_disk(0, 10, cursors={"b:a": 0})
+    result = reconcile_disks([restored, sender], [overwritten], backup)
+    assert (result.list_violations() == []) == (credited_fraction == cursor)
 
 
 @pytest.mark.parametrize(
-    ("is_original_lost", "clone_units", "rollback_count", "is_accepted"),
+    ("is_delivered", "is_rolled_back", "is_accepted"), [(False, False, True), (True, False, False), (True, True, True)]
+)
+def test_restored_disk_must_roll_back_once_its_original_has_delivered_mass(is_delivered, is_rolled_back, is_accepted):
+    committed = {} if is_delivered else {"a:b:6": create_amount(2)}
+    overwritten = create_disk(0, 8, commit_counts={"a:b": 6}, committed=committed)
+    receiver = create_disk(1, 10 + 2 * is_delivered, cursors={"a:b": 5 + is_delivered})
+    backup = create_disk(0, 10, commit_counts={"a:b": 5})
+    restored = create_disk(0, 0, weight=0, rollback_count=1) if is_rolled_back else backup
+    assert (reconcile_disks([restored, receiver], [overwritten], backup).list_violations() == []) == is_accepted
+
+
+@pytest.mark.parametrize("cursor", [0, 1])
+def test_share_in_an_outbox_to_the_same_disk_counts_once(cursor):
+    disk = create_disk(0, 8 + 2 * cursor, committed={"a:c:1": create_amount(2)}, cursors={"a:c": cursor})
+    assert reconcile_disks([disk, create_disk(1, 10)]).list_violations() == []
+
+
+@pytest.mark.parametrize("is_leaver_lost", [False, True])
+def test_shares_inside_nested_estates_count_with_the_disk_that_holds_them(is_leaver_lost):
+    # The innermost share goes to an inbox that is itself in flight.
+    inner = history.Channels(committed={"a:c:1": create_amount(10, 1)})
+    outer = history.Channels(cursors={"a:c": 0}, estates={"d:b:1": inner})
+    leaver, successor = create_disk(0, 0, weight=0, estates={"a:b:1": outer}), create_disk(1, 10, cursors={"a:b": 0})
+    result = reconcile_disks([successor], [leaver]) if is_leaver_lost else reconcile_disks([leaver, successor])
+    assert (result.list_violations(), result.departed.weight_units) == ([], is_leaver_lost * 2**64)
+
+
+def test_disks_balance_at_every_step_of_a_leave(tmp_path):
+    swarm = create_swarm("abc")
+    projection, estate_cursor_count = Projection(swarm.workload.get_model(0), 16), 0
+    leaver_name = find_non_owner(swarm)
+    devices = list(swarm.devices.values())
+
+    def read_disks():
+        for index, device in enumerate(devices):
+            (directory := tmp_path / device.name).mkdir(exist_ok=True)
+            for name, content in device.disk.get_contents().items():
+                (directory / name).write_bytes(content)
+            yield read_disk(index, directory, projection)
+
+    def check_disks():
+        nonlocal estate_cursor_count
+        totals = accounting.sum_disks(list(read_disks()), projection.bounds)
+        estate_cursor_count += sum(len(estate.cursors) for estate in totals.estates.values())
+        assert totals.compute_total().weight_units == 3 * 2**64
+        np.testing.assert_allclose(totals.compute_total().mass, expected.mass, rtol=0, atol=1e-11)
+        return leaver_name not in swarm.devices
+
+    submit_update(swarm, leaver_name, 3.0)
+    expected = accounting.sum_disks(list(read_disks()), projection.bounds).compute_total()
+    swarm.devices[leaver_name].hand_over(100, is_permanent=True)
+    assert swarm.run_rounds(10, check_disks)
+    assert estate_cursor_count > 0
+
+
+@pytest.mark.parametrize(
+    ("is_original_lost", "clone_weight", "rollback_count", "is_accepted"),
     [
         (False, 0, 1, True),
-        (False, 2**64, 0, False),
+        (False, 1, 0, False),
         (True, 0, 1, True),
-        (True, 2**64, 0, True),
-        (True, 2**64, 1, False),
+        (True, 1, 0, True),
+        (True, 1, 1, False),
     ],
 )
 def test_clone_keeps_its_weight_only_in_place_of_a_lost_original(
-    is_original_lost, clone_units, rollback_count, is_accepted
+    is_original_lost, clone_weight, rollback_count, is_accepted
 ):
-    def create_disk(peer, units, rollback_count=0):
-        holdings = Amount(mass=np.array([units / 2**64]), weight_units=units)
-        return history.Disk(
-            peer=peer, holdings=holdings, staged={}, committed=[], last_receipt=None, rollback_count=rollback_count
-        )
-
     book = accounting.ReceiptBook((0, 1))
     book.add_record(history.Joined(peer=0, weight=1.0, model=np.ones(1)))
-    book.add_record(history.DiskCopied(time_s=0, source_peer=0, disk=create_disk(1, 2**64)))
-    disks = [create_disk(1, clone_units, rollback_count), create_disk(0, 2**64)]
+    book.add_record(history.DiskCopied(time_s=0, source_peer=0, disk=create_disk(1, 1)))
+    disks = [create_disk(1, clone_weight, clone_weight, rollback_count), create_disk(0, 1)]
     if is_original_lost:
         book.add_record(history.DiskLost(disk=disks.pop()))
     result = accounting.reconcile_balance(book.build_balance(disks), (0, 1))

@@ -37,9 +37,7 @@ def create_history(scenario, machine_index, machine_count, samples):
         yield history.UpdateSent(peer=peer, update_id=receipt.update_id, delta=DELTAS[peer])
         yield history.UpdateAcknowledged(time_s=0.1, peer=peer, receipt=receipt)
         holdings = history.Amount(mass=TARGET, weight_units=2**64)
-        disks.append(
-            history.Disk(peer=peer, holdings=holdings, staged={}, committed=[], last_receipt=receipt, rollback_count=0)
-        )
+        disks.append(history.Disk(peer=peer, holdings=holdings, last_receipt=receipt, rollback_count=0))
     yield from (sample for sample in samples if sample.peer in peers)
     estimates = dict.fromkeys(peers, TARGET)
     yield history.Inspected(time_s=10, purpose="final", disks=disks, groups=[list(peers)], estimates=estimates)

@@ -3,7 +3,6 @@
 It imports none of the peer's code, so that a mistake in the peer's ledger cannot cancel itself here.
 """
 
-import itertools
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from fractions import Fraction
@@ -13,43 +12,61 @@ import numpy as np
 from pushsum.arrays import Bounds, Float64Array
 from pushsum.results import Receipt
 from pushsum.testing.oracle import history
-from pushsum.testing.oracle.history import Amount, Disk, Model
+from pushsum.testing.oracle.history import Amount, Channels, Disk, Model
 from pushsum.testing.oracle.projection import compute_norms
 
 UNITS_PER_WEIGHT = 2**64
 MASS_TOLERANCE = 1e-12
-# How many shares may have had the opposite outcome of the one that the remaining disks suggest.
-_MAX_REVERSED_SHARE_COUNT = 3
 
 
-class DiskTotals(Model):
+class DiskTotals(Channels):
     """The sum of some disks, and their open shares."""
 
     holdings: Amount
-    committed: dict[str, Amount]
-    cursors: dict[str, int]
 
     def __add__(self, other: "DiskTotals") -> "DiskTotals":
-        return DiskTotals(
-            holdings=self.holdings + other.holdings,
-            committed=self.committed | other.committed,
-            cursors=_merge_cursors([self.cursors, other.cursors]),
-        )
-
-    def list_in_flight_ids(self) -> set[str]:
-        """Return the shares that one of these disks debited and none has credited."""
-        parts = {share_id: share_id.rpartition(":") for share_id in self.committed}
-        return {key for key, (channel, _, number) in parts.items() if int(number) > self.cursors.get(channel, 0)}
+        return DiskTotals(holdings=self.holdings + other.holdings, **dict(_merge_channels([self, other])))
 
     def compute_total(self) -> Amount:
-        """Return the holdings, with the shares that are in flight to one of these disks."""
-        receivers = {channel.partition(":")[2] for channel in self.cursors}
-        share_ids = [share_id for share_id in sorted(self.list_in_flight_ids()) if share_id.split(":")[1] in receivers]
-        return sum((self.committed[share_id] for share_id in share_ids), self.holdings)
+        """Return the holdings, with the shares that are in flight from one of these disks to the same or another."""
+        channels: Channels = self
+        opened_ids: set[str] = set()
+        # An estate in flight holds outboxes and inboxes, which decide what else is in flight.
+        while estate_ids := _select_in_flight(channels, channels.estates.keys() - opened_ids):
+            opened_ids.update(estate_ids)
+            channels = _merge_channels([channels, *(channels.estates[share_id] for share_id in estate_ids)])
+        share_ids = _select_in_flight(channels, channels.committed)
+        return sum((channels.committed[share_id] for share_id in share_ids), self.holdings)
 
 
-def _merge_cursors(parts: list[dict[str, int]]) -> dict[str, int]:
-    return dict(sorted((item for cursors in parts for item in cursors.items()), key=lambda item: item[1]))
+def _merge_channels(parts: Iterable[Channels]) -> Channels:
+    merged = Channels()
+    for part in parts:
+        merged.committed.update(part.committed)
+        merged.estates.update(part.estates)
+        for channel_id, number in part.cursors.items():
+            merged.cursors[channel_id] = max(number, merged.cursors.get(channel_id, 0))
+    return merged
+
+
+def _select_in_flight(channels: Channels, share_ids: Iterable[str]) -> list[str]:
+    """Return the shares that an inbox of `channels` has yet to credit."""
+    receivers = {channel_id.partition(":")[2] for channel_id in channels.cursors}
+    return sorted(each for each in share_ids if each.split(":")[1] in receivers and not _is_credited(channels, each))
+
+
+def _is_credited(channels: Channels, share_id: str) -> bool:
+    channel_id, _, number = share_id.rpartition(":")
+    return int(number) <= channels.cursors.get(channel_id, 0)
+
+
+def _has_delivered_since(original: Disk, backup: Disk) -> bool:
+    """Return whether another peer has acknowledged a share that `original` committed after `backup` was taken."""
+    return any(
+        f"{channel_id}:{number}" not in original.committed
+        for channel_id, count in original.commit_counts.items()
+        if (number := backup.commit_counts.get(channel_id, 0) + 1) <= count
+    )
 
 
 class Balance(Model):
@@ -58,15 +75,10 @@ class Balance(Model):
     contributed: Amount
     live: DiskTotals
     lost: DiskTotals
-    # Shares that were open with an overwritten disk. Its copy may have settled them, which erases the outcome.
-    ambiguous: dict[str, Amount]
 
     def __add__(self, other: "Balance") -> "Balance":
         return Balance(
-            contributed=self.contributed + other.contributed,
-            live=self.live + other.live,
-            lost=self.lost + other.lost,
-            ambiguous=self.ambiguous | other.ambiguous,
+            contributed=self.contributed + other.contributed, live=self.live + other.live, lost=self.lost + other.lost
         )
 
 
@@ -92,31 +104,11 @@ class Reconciliation:
 
 
 def reconcile_balance(balance: Balance, bounds: Bounds) -> Reconciliation:
-    """Compare the disks with the receipts. An ambiguous share counts whole or not at all, whichever fits."""
-    live = balance.live.compute_total()
-    everything = balance.live + balance.lost
-    departed = everything.compute_total() - live
-    counted_ids = everything.list_in_flight_ids()
-    excess = live + departed - balance.contributed
-    correction = zero = create_zero_amount(bounds)
-    reversals = [zero - share if key in counted_ids else share for key, share in balance.ambiguous.items()]
-
-    def compute_drift(correction: Amount) -> float:
-        norms = compute_norms(excess.mass + correction.mass, bounds)
-        return float(divide_norms(norms, balance.contributed.mass, bounds).max())
-
-    for count in range(_MAX_REVERSED_SHARE_COUNT + 1):
-        candidates = (
-            sum(shares, zero)
-            for shares in itertools.combinations(reversals, count)
-            if sum(share.weight_units for share in shares) == -excess.weight_units
-        )
-        if match := next((candidate for candidate in candidates if compute_drift(candidate) <= MASS_TOLERANCE), None):
-            correction = match
-            break
-    return Reconciliation(
-        live, departed + correction, excess.weight_units + correction.weight_units, compute_drift(correction)
-    )
+    """Compare the disks with the receipts."""
+    live, total = balance.live.compute_total(), (balance.live + balance.lost).compute_total()
+    excess = total - balance.contributed
+    drifts = divide_norms(compute_norms(excess.mass, bounds), balance.contributed.mass, bounds)
+    return Reconciliation(live, total - live, excess.weight_units, float(drifts.max()))
 
 
 def create_zero_amount(bounds: Bounds) -> Amount:
@@ -124,11 +116,8 @@ def create_zero_amount(bounds: Bounds) -> Amount:
 
 
 def sum_disks(disks: Collection[Disk], bounds: Bounds) -> DiskTotals:
-    return DiskTotals(
-        holdings=sum((disk.holdings for disk in disks), create_zero_amount(bounds)),
-        committed={share_id: share for disk in disks for share_id, share in disk.committed.items()},
-        cursors=_merge_cursors([disk.cursors for disk in disks]),
-    )
+    holdings = sum((disk.holdings for disk in disks), create_zero_amount(bounds))
+    return DiskTotals(holdings=holdings, **dict(_merge_channels(disks)))
 
 
 def compute_average(amount: Amount) -> Float64Array:
@@ -154,8 +143,10 @@ class _Copy:
 
     disk: Disk
     peers: set[int]
-    # Nobody has to object once either disk is lost, or if the overwritten disk's weight had not moved.
+    # Nobody has to object once either disk is lost, or if the overwritten disk had delivered nothing since the backup.
     must_be_detected: bool
+    # The original or the clone, whichever was lost first.
+    lost_disk: Disk | None = None
 
 
 class ReceiptBook:
@@ -174,7 +165,6 @@ class ReceiptBook:
         self._last_receipts: dict[int, Receipt] = {}
         self._last_lost_disks: dict[int, Disk] = {}
         self._undetected_copies: list[_Copy] = []
-        self._ambiguous: dict[str, Amount] = {}
 
     def add_record(self, record: history.Record) -> None:
         match record:
@@ -220,7 +210,7 @@ class ReceiptBook:
         for copy in self._undetected_copies:
             if disk.peer in copy.peers:
                 copy.peers.remove(disk.peer)
-                copy.must_be_detected = False
+                copy.must_be_detected, copy.lost_disk = False, copy.lost_disk or disk
 
     def _add_copy(self, record: history.DiskCopied) -> None:
         self._weights[record.disk.peer] = self._weights[record.source_peer]
@@ -229,23 +219,24 @@ class ReceiptBook:
         copy = _Copy(record.disk, {record.source_peer, record.disk.peer}, must_be_detected=True)
         self._undetected_copies.append(copy)
         if record.disk.peer == record.source_peer:
-            overwritten = self._last_lost_disks[record.source_peer]
-            copy.must_be_detected = overwritten.holdings.weight_units != record.disk.holdings.weight_units
-            self._ambiguous |= overwritten.committed
+            copy.lost_disk = self._last_lost_disks[record.source_peer]
+            copy.must_be_detected = _has_delivered_since(copy.lost_disk, record.disk)
 
     def build_balance(self, disks: Sequence[Disk]) -> Balance:
         """Check `disks` against their receipts, and return the balance for them as the only live disks."""
         for disk in disks:
             self._check_disk(disk)
         live = sum_disks(disks, self._bounds)
-        if self._undetected_copies:
-            self._ambiguous |= {key: share for key, share in live.committed.items() if key in self.lost.committed}
         lost = self.lost.model_copy()
         for copy in self._undetected_copies:
-            if not copy.must_be_detected:
-                # The lost disk's mass lives on in the copy.
+            if copy.lost_disk is not None and not copy.must_be_detected:
+                # The other disk also holds the copied mass, and each share that both have credited since.
                 lost.holdings -= copy.disk.holdings
-        return Balance(contributed=self.contributed, live=live, lost=lost, ambiguous=self._ambiguous)
+                for share_id, share in (live.committed | lost.committed).items():
+                    is_repeated = _is_credited(copy.lost_disk, share_id) and _is_credited(live, share_id)
+                    if is_repeated and not _is_credited(copy.disk, share_id):
+                        lost.holdings -= share
+        return Balance(contributed=self.contributed, live=live, lost=lost)
 
     def has_undetected_copy(self) -> bool:
         """Return whether, at the last `build_balance`, an old copy still held mass that exists twice."""

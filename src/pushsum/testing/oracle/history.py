@@ -49,15 +49,24 @@ class Amount(Model):
         return Amount(mass=self.mass - other.mass, weight_units=self.weight_units - other.weight_units)
 
 
-class Disk(Model):
+class Channels(Model):
+    """Outboxes and inboxes. A channel's id is "sender:receiver", and a share's is "sender:receiver:number"."""
+
+    # The shares in outboxes, by share id.
+    committed: dict[str, Amount] = {}
+    # By channel id, the number of the last share credited. Each inbox has at least one entry.
+    cursors: dict[str, int] = {}
+    # The outboxes and inboxes that a leaver has committed to a successor, by the id of the share that carries them.
+    estates: dict[str, "Channels"] = {}
+
+
+class Disk(Channels):
     """The contents of one data directory."""
 
     peer: int
     holdings: Amount
-    # Shares that are debited but not acknowledged, by "sender:receiver:number".
-    committed: dict[str, Amount]
-    # By "sender:receiver", the number of the last share credited.
-    cursors: dict[str, int]
+    # By channel id, how many shares the last incarnation has committed to other peers.
+    commit_counts: dict[str, int] = {}
     last_receipt: Receipt | None
     rollback_count: int
     has_left: bool = False
@@ -178,7 +187,7 @@ class Inspected(Model):
 
     kind: Literal["inspected"] = "inspected"
     time_s: float
-    purpose: Literal["evidence", "inspect", "expect_convergence", "final"]
+    purpose: Literal["inspect", "expect_convergence", "final"]
     disks: list[Disk]
     # The running peers on each side of the partition.
     groups: list[list[int]]

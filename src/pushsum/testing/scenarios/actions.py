@@ -142,10 +142,10 @@ class ActionPerformer:
             case "restore":
                 self._destroy_disk(session)
                 self._get_backup_directory(index).rename(self._cluster.get_data_directory(index))
-                self._start_copy(index, session, records_evidence=True)
+                self._start_copy(index, session)
             case "clone":
                 self._copy_disk(session, self._cluster.get_data_directory(event.peers[1]))
-                self._start_copy(index, self._sessions[event.peers[1]], records_evidence=False)
+                self._start_copy(index, self._sessions[event.peers[1]])
         return 0
 
     def _start_peer(self, index: int, *, adopt: bool = False) -> None:
@@ -202,17 +202,14 @@ class ActionPerformer:
         with self._pause_peers([session]):
             shutil.copytree(self._cluster.get_data_directory(session.index), destination)
 
-    def _start_copy(self, source_index: int, session: PeerSession, *, records_evidence: bool) -> None:
+    def _start_copy(self, source_index: int, session: PeerSession) -> None:
         disk = self._read_disk(session.index)
         record = history.DiskCopied(time_s=self._context.get_time_s(), source_peer=source_index, disk=disk)
         self._context.append_records(record)
         session.set_state("stopped")
-        if records_evidence:
-            # The shares that the overwritten disk committed are now only on their receivers' disks.
-            self._inspect_disks("evidence")
         self._restart_peer(session)
 
-    def _inspect_disks(self, purpose: Literal["evidence", "inspect", "expect_convergence"]) -> None:
+    def _inspect_disks(self, purpose: Literal["inspect", "expect_convergence"]) -> None:
         estimates = self._call_running_peers(PeerSession.fetch_estimate) if purpose == "expect_convergence" else {}
         with self._context.disk_lock, self._pause_peers(self._sessions.values()):
             self._record_inspection(purpose, self._context.get_time_s(), estimates)
