@@ -1,15 +1,12 @@
-import io
-from dataclasses import asdict, fields, replace
+from dataclasses import asdict, fields
 
 import numpy as np
 import pytest
 from click.testing import CliRunner
-from rich.console import Console
 
 from pushsum import InvalidInputError, Peer
 from pushsum.cli.main import main
 from pushsum.cli.output import convert_to_json, format_fields
-from pushsum.cli.status import build_live_view
 from pushsum.identity.credentials import load_credentials
 from pushsum.settings import SwarmSettings
 
@@ -71,18 +68,6 @@ def test_peer_refuses_the_swarm_directory_as_its_data_directory(run_command, tmp
     with pytest.raises(InvalidInputError, match="is a swarm directory"):
         Peer("swarm", credentials="a.credentials", model={"w": np.zeros(3)}, listen=None)
     assert set(tmp_path.rglob("*")) == paths
-
-
-def test_live_status_fits_a_standard_terminal(run_command):
-    run_command("init", "swarm")
-    run_command("enroll", "swarm", "a")
-    with Peer("data", credentials="a.credentials", model={"w": np.zeros(3)}, listen="127.0.0.1:0") as peer:
-        status = replace(peer.get_status(), last_refusal="127.0.0.1:7400: the remote peer's certificate (b) is revoked")
-    console = Console(width=80, file=io.StringIO())
-    console.print(build_live_view(convert_to_json(status)))
-    text = console.file.getvalue()
-    assert len(text.splitlines()) <= 24
-    assert all(expected in text for expected in (status.last_refusal, "connection_count", "disk_bytes_written"))
 
 
 def test_output_is_valid_json_and_printable_text():

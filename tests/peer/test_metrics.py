@@ -39,6 +39,11 @@ def test_every_field_and_counter_gets_help_and_a_conventional_name(metrics_text)
     assert expected.items() <= values.items()
 
 
+def test_real_fields_and_counters_have_written_help(metrics_text):
+    generated = re.findall(r"HELP pushsum_(\w+) .*, (?:from the peer's|in total since|a recent duration)", metrics_text)
+    assert {name.partition("_")[0] for name in generated} == {"new"}, generated
+
+
 @pytest.mark.skipif(not shutil.which("promtool"), reason="Prometheus's promtool is not installed")
 def test_promtool_accepts_the_metrics(metrics_text):
     subprocess.run(["promtool", "check", "metrics"], input=metrics_text, text=True, check=True)

@@ -1,0 +1,55 @@
+import io
+from dataclasses import replace
+
+import pytest
+from click.testing import CliRunner
+from rich.console import Console
+
+from pushsum import Client, Peer
+from pushsum.cli.status import build_live_view, command, summarize_health
+from tests.peer.support import create_model
+
+
+@pytest.fixture
+def status(swarm, tmp_path):
+    def open_peer(name, seeds):
+        credentials = swarm.enroll_device(name)
+        return Peer(tmp_path / name, credentials=credentials, model=create_model(1), listen="127.0.0.1:0", seeds=seeds)
+
+    with open_peer("a", []) as first, open_peer("b", [first.address]) as second:
+        second.wait_for_estimate(mixed_after=second.submit_update(create_model(1), update_id="one"))
+        return second.get_status()
+
+
+@pytest.mark.parametrize("extra_counter_count", [0, 30])
+def test_live_status_fits_a_standard_terminal(status, extra_counter_count):
+    counters = {f"other_bytes_sent_{index}": 10**9 for index in range(extra_counter_count)} | status.counters
+    refusal = "127.0.0.1:7400: the remote peer's certificate (b) is revoked"
+    console = Console(width=80, file=io.StringIO())
+    console.print(build_live_view(replace(status, last_refusal=refusal, counters=counters)))
+    text = console.file.getvalue()
+    assert len(text.splitlines()) <= 24
+    assert all(expected in text for expected in (refusal, status.address, "connection_count", "disk_bytes_written"))
+
+
+def test_text_opens_with_the_health_and_then_lists_every_field(status, monkeypatch):
+    monkeypatch.setattr(Client, "get_status", lambda _: status)
+    health, fields = CliRunner().invoke(command, ["api.sock"]).output.split("\n\n")
+    assert [line.partition(":")[0] for line in health.splitlines()] == ["Estimate", "Network", "Group", "Last publish"]
+    assert all(expected in health for expected in ("  current", f"{status.group_id}, 2 members", " s ago"))
+    assert [line.split()[0] for line in fields.splitlines() if line[0] != " "] == list(status.__slots__)
+
+
+def test_health_says_why_the_estimate_is_not_current(status):
+    for fields, expected in [
+        ({"phase": "joining"}, "to adopt"),
+        ({"phase": "frozen"}, "confirmed the restart"),
+        ({"connection_count": 0, "is_stale": True}, "no other peer is reachable"),
+        ({"is_stale": True}, f"no publish within {status.staleness_limit_rounds} rounds"),
+        ({"round_index": 7, "rounds_since_mix": 7.5}, "Last publish:  none yet"),
+        ({"update_count": 3}, "2 updates not known to be published"),
+        ({"is_waiting_for_weight": True}, "too little weight"),
+    ]:
+        health = summarize_health(replace(status, is_current=False, **fields))
+        assert "not current: " in health
+        assert expected in health
