@@ -180,7 +180,9 @@ def test_partition_holds_for_peers_that_start_restart_or_resume_during_it(cluste
     wait_for_average(cluster, range(6))
     cluster.partition([1])
     start_peers(cluster, [6])
-    wait_until(lambda: cluster.get_client(6).get_status().counters.get("shares_received", 0) >= 3)
+    connected_weight = 21 - cluster.get_client(1).get_status().weight
+    target = np.average([compute_average(range(6)), compute_average([6])], axis=0, weights=[connected_weight, 7])
+    wait_until(lambda: compute_error(cluster, [0, *range(2, 7)], target) < 1e-3)
     assert compute_error(cluster, [1], compute_average(range(6))) < 1e-3
     assert_all_live(cluster, 28)
 

@@ -53,8 +53,17 @@ def serve_in_thread(config, socket_path):
 
 
 @pytest.fixture
-def client(credentials_path, tmp_path, unreachable_address):
-    config = PeerConfig(tmp_path / "data", credentials_path, MODEL, 2.0, "127.0.0.1:0", seeds=[unreachable_address])
+def seeds(unreachable_address):
+    return [unreachable_address]
+
+
+# Only a peer that is the whole swarm publishes its updates to itself.
+without_seeds = pytest.mark.parametrize("seeds", [[]])
+
+
+@pytest.fixture
+def client(credentials_path, tmp_path, seeds):
+    config = PeerConfig(tmp_path / "data", credentials_path, MODEL, 2.0, "127.0.0.1:0", seeds=seeds)
     # Longer than sockaddr_un allows.
     with serve_in_thread(config, tmp_path / ("directory" * 12) / "api.sock") as client:
         yield client
@@ -73,6 +82,7 @@ def send_raw_request(client, data):
         return connection.recv(4096)
 
 
+@without_seeds
 def test_results_keep_their_types(client):
     assert (client.get_receipt("one"), client.get_checkpoint()) == (None, None)
     receipt = client.submit_update(DELTA, update_id="one", base=client.get_estimate(), checkpoint=b"")
@@ -120,6 +130,7 @@ def test_errors_keep_their_classes_and_change_nothing(client):
     assert client.get_status().update_count == receipt.update_index
 
 
+@without_seeds
 def test_concurrent_retries_apply_once(client):
     with ThreadPoolExecutor(MAX_CONNECTION_COUNT + 20) as executor:
         receipts = set(executor.map(lambda index: client.submit_update(DELTA, update_id=str(index % 10)), range(300)))
@@ -127,6 +138,7 @@ def test_concurrent_retries_apply_once(client):
     np.testing.assert_allclose(client.get_estimate().tensors["weights"], 10)
 
 
+@without_seeds
 def test_independent_http_and_safetensors_libraries_interoperate(http_client):
     data = safetensors.numpy.save(DELTA)
     chunked_body = iter([data[:5], data[5:]])

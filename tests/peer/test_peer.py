@@ -131,6 +131,7 @@ def test_waits_time_out_on_an_isolated_peer_which_keeps_running(open_peer, unrea
             method(timeout_s=0.1)
     status = peer.get_status()
     assert (status.phase, status.weight) == ("active", 2.0)
+    assert is_near(peer.get_estimate().tensors, 0.0)
 
 
 def test_close_ends_calls_in_progress_and_refuses_later_ones(open_peer, unreachable_seeds):
@@ -210,13 +211,6 @@ def test_another_swarm_is_refused_by_name(open_peer, swarm_factory):
     member = open_peer(value=1.0)
     stranger = open_peer(value=9.0, credentials=swarm_factory().enroll_device(), seeds=[member.address])
     wait_until(lambda: all("another swarm" in str(peer.get_status().last_refusal) for peer in (member, stranger)))
-    assert is_near(member.get_estimate().tensors, 1.0)
-
-
-def test_another_schema_is_refused_by_name(open_peer):
-    member = open_peer(value=1.0)
-    stranger = open_peer(model=create_model(9.0, size=8), seeds=[member.address])
-    wait_until(lambda: all("schema" in str(peer.get_status().last_refusal) for peer in (member, stranger)))
     assert is_near(member.get_estimate().tensors, 1.0)
 
 

@@ -4,6 +4,8 @@ import errno
 import os
 import random
 import socket
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,8 +20,9 @@ from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
 from pushsum.network.transport import Transport
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.driver import MAX_INLINE_PARAMETER_COUNT, PeerDriver
+from pushsum.peer.unix_socket import connect_unix_socket
 from pushsum.protocol.core import PeerCore
-from pushsum.protocol.messages import MESSAGE_SERIALIZER, AuditRequest, EstimateReply, Withdraw
+from pushsum.protocol.messages import MESSAGE_SERIALIZER, AuditRequest, EstimateReply, Ping
 from pushsum.storage.files import LocalFile
 from pushsum.storage.store import Store
 from tests.peer.support import TIMEOUT_S, create_model, is_near, wait_for_average, wait_until
@@ -132,6 +135,56 @@ def test_cancelled_open_releases_the_directory(credentials_path, tmp_path, monke
         asyncio.run(cancel_and_reopen())
 
 
+def test_cancelled_long_poll_ends_its_batch_call(credentials_path, tmp_path, unreachable_seeds, monkeypatch):
+    poll_times = []
+    monkeypatch.setattr(PeerCore, "has_mixed", lambda core, update_index, now: poll_times.append(now))
+
+    async def count_polls_in_one_batch(driver):
+        poll_times.clear()
+        await driver.get_status()
+        return len(poll_times)
+
+    async def cancel_poll():
+        config = PeerConfig(tmp_path / "peer", credentials_path, create_model(1), listen=None, seeds=unreachable_seeds)
+        driver = await PeerDriver.open(config)
+        try:
+            waiting = asyncio.create_task(driver.wait_for_estimate(timeout_s=float("inf")))
+            await asyncio.sleep(0)
+            assert await count_polls_in_one_batch(driver) > 0
+            waiting.cancel()
+            await asyncio.wait([waiting])
+            await driver.get_status()
+            assert await count_polls_in_one_batch(driver) == 0
+        finally:
+            await driver.close()
+
+    asyncio.run(cancel_poll())
+
+
+def test_forked_child_keeps_neither_the_lock_nor_the_listeners(open_peer, credentials_path, tmp_path):
+    program = """
+import os, pathlib, sys, numpy, pushsum
+from pushsum.peer.unix_socket import open_unix_listener
+peer = pushsum.Peer("peer", credentials=sys.argv[1], model={"w": numpy.ones(1)}, listen="127.0.0.1:0")
+with open_unix_listener(pathlib.Path("api.sock")):
+    if os.fork() == 0:
+        print(peer.address, flush=True)
+    print(sys.stdin.read(), flush=True)
+    os._exit(0)
+"""
+    command = [sys.executable, "-c", program, credentials_path]
+    with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        address = process.stdout.readline().strip()
+        with pytest.raises(DirectoryInUseError):
+            open_peer("peer", model=None)
+        process.kill()
+        process.wait()
+        assert open_peer("peer", model=None, listen=address).address == address
+        with pytest.raises(ConnectionRefusedError):
+            connect_unix_socket(tmp_path / "api.sock", TIMEOUT_S)
+        assert process.communicate("the child is alive")[0] == "the child is alive\n"
+
+
 @pytest.mark.parametrize("size", [6, LARGE_SIZE])
 @pytest.mark.parametrize(("method_name", "error_number"), [("write", errno.ENOSPC), ("sync", errno.EIO)])
 def test_disk_failure_stops_the_peer_and_acknowledges_nothing(open_peer, monkeypatch, size, method_name, error_number):
@@ -225,7 +278,7 @@ def test_fuzzed_frames_do_not_disturb_averaging(open_peer, credentials_path):
     first = open_peer(value=1.0)
     second = open_peer(value=3.0, seeds=[first.address])
     rng = random.Random(0)
-    messages = [AuditRequest(), Withdraw(1), EstimateReply(np.ones(7))]
+    messages = [AuditRequest(), Ping(1, is_reply=False), EstimateReply((bytes(56),), 1.0)]
     for _ in range(60):
         data = bytearray(b"".join(MESSAGE_SERIALIZER.encode(rng.choice(messages))))
         for _ in range(rng.randrange(3)):

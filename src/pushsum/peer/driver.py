@@ -11,10 +11,8 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from pushsum.arrays import Tensors
-from pushsum.errors import (
-    PeerStateError,
-    PeerTimeoutError,
-)
+from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError
+from pushsum.forking import release_on_fork
 from pushsum.identity.credentials import Identity, load_credentials
 from pushsum.identity.revocation_gossip import RevocationGossip
 from pushsum.identity.revocations import REVOCATION_FILE_NAME
@@ -66,6 +64,8 @@ class PeerDriver:
         self._resources = contextlib.ExitStack()
         self._partner_estimate_count = 0
         self._is_handing_over = False
+        # True until opening returns, if no earlier opening of the data directory has returned.
+        self._is_new = False
 
     @classmethod
     async def open(cls, config: PeerConfig) -> Self:
@@ -82,6 +82,7 @@ class PeerDriver:
         except BaseException:
             await driver.close()
             raise
+        driver._is_new = False
         return driver
 
     async def get_estimate(self) -> Estimate:
@@ -202,8 +203,10 @@ class PeerDriver:
         listener = self.address = None
         if config.listen is not None:
             listener = self._resources.enter_context(await startup.bind_listener(config.listen, data_directory))
+            release_on_fork(listener)
             self.address = startup.get_advertised_address(config.advertise, listener)
         state = await run(startup.load_state, config, credentials, schema, store)
+        self._is_new = (state.is_joining or not state.ledger.chain) and not state.receipts.count
         self.settings, self.schema = credentials.settings, state.schema
         shaping, now = config.shaping or Shaping(), read_clock()
         core = await run(
@@ -218,6 +221,8 @@ class PeerDriver:
             wall_time=time.time(),
             constants=config.constants,
         )
+        # It runs after the last batch, and while the directory is still locked.
+        self._resources.callback(self._discard_refused_join, core, data_directory)
         processor = BatchProcessor(core, store, self.settings.round_period_s, shaping.slowdown, now)
         wakeup = asyncio.Event()
         self._transport = Transport(
@@ -238,8 +243,18 @@ class PeerDriver:
         _logger.info("opened %s as %s, address %s", data_directory, credentials.name, self.address or "dial-only")
 
     async def _wait_for_join(self, timeout_s: float) -> None:
+        deadline = read_clock() + min(_FIRST_CONTACT_TIMEOUT_S, timeout_s)
+
+        def poll(core: PeerCore, now: float) -> Pending | None:
+            # Another seed, with this peer's model, may be about to answer.
+            if core.is_making_first_contact and now < deadline:
+                return PENDING
+            if self._is_new and (mismatch := core.find_model_mismatch()):
+                raise InvalidInputError(f"model does not match the swarm's at {mismatch}")
+            return PENDING if core.phase == "joining" else None
+
         await self._wait_for_result(
-            lambda core, _: PENDING if core.phase == "joining" else None,
+            lambda core, now: poll(core, now) if core.phase == "joining" else None,
             timeout_s,
             lambda core, now: f"no peer sent an estimate to adopt: {_describe_connectivity(core, now)}",
             timeout_name="join_timeout_s",
@@ -247,9 +262,11 @@ class PeerDriver:
         # Others should know of the join, and the peer how long it was away, before the application acts. A peer that
         # reaches nobody opens all the same.
         deadline = read_clock() + _FIRST_CONTACT_TIMEOUT_S
-        await self._batches.submit_call(
-            lambda core, now: PENDING if core.is_making_first_contact and now < deadline else None, deadline
-        )
+        await self._batches.submit_call(poll, deadline)
+
+    def _discard_refused_join(self, core: PeerCore, data_directory: Path) -> None:
+        if self._is_new and core.find_model_mismatch():
+            startup.discard_join(data_directory)
 
     async def _hand_over(self, timeout_s: float, *, is_permanent: bool) -> None:
         has_begun = False

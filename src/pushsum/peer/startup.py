@@ -12,8 +12,9 @@ from pushsum.ledger.state import PeerState, create_state
 from pushsum.ledger.weights import to_float, to_units
 from pushsum.network.addresses import format_address, open_listener, parse_address
 from pushsum.peer.config import PeerConfig
+from pushsum.private_files import sync_path
 from pushsum.storage.files import LocalDirectory
-from pushsum.storage.store import Store
+from pushsum.storage.store import MARKER_NAME, STATE_NAME, Store
 from pushsum.tensors.schema import TensorSchema
 
 _DEFAULT_WEIGHT = 1.0
@@ -61,6 +62,17 @@ def load_state(config: PeerConfig, credentials: Credentials, schema: TensorSchem
     if config.adopt and not config.seeds:
         _logger.warning("adopt has no effect without seeds: the peer joined with the values of model")
     return state
+
+
+def discard_join(data_directory: Path) -> None:
+    """Delete the files of a join that was never acknowledged. The directory and its other files stay."""
+    try:
+        # The marker goes first: without the state file, it would make the directory corrupt.
+        for name in (MARKER_NAME, STATE_NAME, _PORT_FILE_NAME):
+            (data_directory / name).unlink(missing_ok=True)
+            sync_path(data_directory)
+    except OSError as error:
+        _logger.warning("cannot delete the refused join in %s: %s", data_directory, error)
 
 
 async def bind_listener(listen: str, data_directory: Path) -> socket.socket:

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Literal
 
 from pushsum.errors import InvalidInputError
+from pushsum.forking import release_on_fork
 
 # sockaddr_un holds 104 bytes on macOS and 108 on Linux, with the terminator.
 _MAX_ADDRESS_SIZE_BYTES = 103
@@ -68,6 +69,7 @@ def open_unix_listener(path: Path) -> Iterator[socket.socket]:
         except OSError as error:
             raise InvalidInputError(f"cannot listen on {path}: {error}") from error
         listener.setblocking(False)
+        release_on_fork(listener)
         try:
             yield listener
         finally:

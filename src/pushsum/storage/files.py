@@ -13,6 +13,7 @@ from typing import Literal, Protocol
 from pushsum.arrays import Buffer
 from pushsum.descriptors import SpareDescriptors
 from pushsum.errors import DirectoryInUseError
+from pushsum.forking import release_on_fork
 from pushsum.private_files import create_private_directory, sync_descriptor, sync_path
 
 # "create" makes an empty file, replacing any file of that name.
@@ -109,36 +110,39 @@ class LocalDirectory:
         self._path = Path(path).absolute()
         self._lock_descriptor: int | None = None
         self._spares = SpareDescriptors()
+        self._cleanup = contextlib.ExitStack()
 
     @property
     def location(self) -> str:
         return str(self._path)
 
+    def fileno(self) -> int:
+        """Return the descriptor that holds the lock, or -1."""
+        return -1 if self._lock_descriptor is None else self._lock_descriptor
+
     def lock(self) -> None:
         create_private_directory(self._path)
-        # The lock is on the directory itself, so there is no lock file to delete or to restore from a backup.
-        descriptor = os.open(self._path, os.O_RDONLY | os.O_DIRECTORY)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            self._spares.reserve(descriptor)
-        except OSError as error:
-            self._spares.release()
-            os.close(descriptor)
-            if isinstance(error, BlockingIOError):
+        with contextlib.ExitStack() as cleanup:
+            # The lock is on the directory itself, so there is no lock file to delete or to restore from a backup.
+            descriptor = self._open_directory(cleanup)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
                 raise DirectoryInUseError(f"data directory {self._path} is in use by another peer") from None
-            raise
-        self._lock_descriptor = descriptor
+            # Closing alone would keep the lock while a child that native code forked has a copy of the descriptor.
+            cleanup.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
+            cleanup.callback(self._spares.release)
+            # Duplicates of `descriptor` would hold the lock in a forked child.
+            self._spares.reserve(self._open_directory(cleanup))
+            self._lock_descriptor, self._cleanup = descriptor, cleanup.pop_all()
+        release_on_fork(self)
         # For a directory that the application created. Some file systems refuse; each file is owner-only regardless.
         with contextlib.suppress(OSError):
             os.fchmod(descriptor, 0o700)
 
     def unlock(self) -> None:
-        if self._lock_descriptor is not None:
-            self._spares.release()
-            # Closing alone would keep the lock while a forked child holds a copy of the descriptor.
-            fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)
-            os.close(self._lock_descriptor)
-            self._lock_descriptor = None
+        self._lock_descriptor = None
+        self._cleanup.close()
 
     def list_names(self) -> list[str]:
         return os.listdir(self._path)
@@ -157,3 +161,8 @@ class LocalDirectory:
             sync_path(self._path)
         else:
             sync_descriptor(self._lock_descriptor)
+
+    def _open_directory(self, cleanup: contextlib.ExitStack) -> int:
+        descriptor = os.open(self._path, os.O_RDONLY | os.O_DIRECTORY)
+        cleanup.callback(os.close, descriptor)
+        return descriptor
