@@ -11,21 +11,18 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from pushsum.arrays import Tensors
-from pushsum.errors import (
-    PeerStateError,
-    PeerTimeoutError,
-)
+from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError
+from pushsum.forking import release_on_fork
 from pushsum.identity.credentials import Identity, load_credentials
 from pushsum.identity.revocation_gossip import RevocationGossip
 from pushsum.identity.revocations import REVOCATION_FILE_NAME
 from pushsum.ledger.audit import LedgerReport
-from pushsum.network.addresses import get_alternate_address
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
 from pushsum.peer import startup
 from pushsum.peer.batch import PENDING, BatchProcessor, Pending
 from pushsum.peer.batch_loop import BatchLoop
-from pushsum.peer.config import PeerConfig, check_timeout, check_type
+from pushsum.peer.config import PeerConfig, check_step_weight, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
@@ -69,6 +66,8 @@ class PeerDriver:
         self._resources = contextlib.ExitStack()
         self._partner_estimate_count = 0
         self._is_handing_over = False
+        # True until opening returns, if no earlier opening of the data directory has returned.
+        self._is_new = False
 
     @classmethod
     async def open(cls, config: PeerConfig) -> Self:
@@ -85,6 +84,7 @@ class PeerDriver:
         except BaseException:
             await driver.close()
             raise
+        driver._is_new = False
         return driver
 
     async def get_estimate(self) -> Estimate:
@@ -98,10 +98,12 @@ class PeerDriver:
         base: Estimate | None = None,
         as_step: bool = False,
         checkpoint: bytes | None = None,
+        step_weight: float | None = None,
     ) -> Receipt:
         check_type("update_id", update_id, str)
         check_type("base", base, Estimate, is_optional=True)
         check_type("as_step", as_step, bool)
+        check_step_weight(step_weight, as_step)
         check_type("checkpoint", checkpoint, bytes, is_optional=True)
         base_round_index = None if base is None else base.round_index
         check_type("base.round_index", base_round_index, int, is_optional=True)
@@ -109,7 +111,13 @@ class PeerDriver:
         flat_delta = await self._worker.run(self.schema.flatten, delta)
         return await self._batches.submit_call(
             lambda core, now: core.submit_update(
-                flat_delta, update_id, now, base_round_index=base_round_index, as_step=as_step, checkpoint=checkpoint
+                flat_delta,
+                update_id,
+                now,
+                base_round_index=base_round_index,
+                as_step=as_step,
+                checkpoint=checkpoint,
+                step_weight=step_weight,
             )
         )
 
@@ -197,8 +205,10 @@ class PeerDriver:
         listener = self.address = None
         if config.listen is not None:
             listener = self._resources.enter_context(await startup.bind_listener(config.listen, data_directory))
+            release_on_fork(listener)
             self.address = startup.get_advertised_address(config.advertise, listener)
         state = await run(startup.load_state, config, credentials, schema, store)
+        self._is_new = (state.is_joining or not state.ledger.chain) and not state.receipts.count
         self.settings, self.schema = credentials.settings, state.schema
         shaping, now = config.shaping or Shaping(), read_clock()
         core = await run(
@@ -212,8 +222,12 @@ class PeerDriver:
             now=now,
             wall_time=time.time(),
             constants=config.constants,
-            alternate_address=get_alternate_address(listener) if listener and config.advertise is None else None,
+            alternate_address=startup.get_alternate_address(listener)
+            if listener and config.advertise is None
+            else None,
         )
+        # It runs after the last batch, and while the directory is still locked.
+        self._resources.callback(self._discard_refused_join, core, data_directory)
         processor = BatchProcessor(core, store, self.settings.round_period_s, shaping.slowdown, now)
         wakeup = asyncio.Event()
         self._transport = Transport(
@@ -237,8 +251,18 @@ class PeerDriver:
         _logger.info("opened %s as %s, address %s", data_directory, credentials.name, self.address or "dial-only")
 
     async def _wait_for_join(self, timeout_s: float) -> None:
+        deadline = read_clock() + min(_FIRST_CONTACT_TIMEOUT_S, timeout_s)
+
+        def poll(core: PeerCore, now: float) -> Pending | None:
+            # Another seed, with this peer's model, may be about to answer.
+            if core.is_making_first_contact and now < deadline:
+                return PENDING
+            if self._is_new and (mismatch := core.find_model_mismatch()):
+                raise InvalidInputError(f"model does not match the swarm's at {mismatch}")
+            return PENDING if core.phase == "joining" else None
+
         await self._wait_for_result(
-            lambda core, _: PENDING if core.phase == "joining" else None,
+            lambda core, now: poll(core, now) if core.phase == "joining" else None,
             timeout_s,
             lambda core, now: f"no peer sent an estimate to adopt: {_describe_connectivity(core, now)}",
             timeout_name="join_timeout_s",
@@ -246,9 +270,11 @@ class PeerDriver:
         # Others should know of the join, and the peer how long it was away, before the application acts. A peer that
         # reaches nobody opens all the same.
         deadline = read_clock() + _FIRST_CONTACT_TIMEOUT_S
-        await self._batches.submit_call(
-            lambda core, now: PENDING if core.is_making_first_contact and now < deadline else None, deadline
-        )
+        await self._batches.submit_call(poll, deadline)
+
+    def _discard_refused_join(self, core: PeerCore, data_directory: Path) -> None:
+        if self._is_new and core.find_model_mismatch():
+            startup.discard_join(data_directory)
 
     async def _hand_over(self, timeout_s: float, *, is_permanent: bool) -> None:
         has_begun = False
