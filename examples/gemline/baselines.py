@@ -1,33 +1,44 @@
 """Central FedAvg and training alone, each with exactly the local steps that every author took in a swarm run."""
 
 import multiprocessing
+import pickle
 from collections import Counter, defaultdict
 
 import numpy as np
+import torch
 
 # Inherited by forked workers, so that the dataset is not pickled for every call.
 _task = None
 
 
-def train_interval(tensors, author, progress):
+def train_interval(tensors, author, progress, optimizer_state):
     model = _task.create_model(tensors)
-    for _ in _task.iterate_steps(model, author, progress, np.random.default_rng()):
+    for _ in _task.iterate_steps(model, author, progress, np.random.default_rng(), optimizer_state):
         pass
     return _task.trainer_class.get_shared_tensors(model)
 
 
-def sum_weighted_models(tensors, weights_and_authors, progress):
+def sum_weighted_models(tensors, participants, progress):
+    """Return the weighted sum of the participants' float16 deltas, and their new optimizer states by author."""
     total = {name: np.zeros_like(values) for name, values in tensors.items()}
-    for weight, author in weights_and_authors:
-        for name, values in train_interval(tensors, author, progress).items():
-            total[name] += weight * values
-    return total
+    new_states = {}
+    for weight, author, pickled_state in participants:
+        # Sent as bytes, because multiprocessing would put each torch tensor in its own shared memory segment.
+        optimizer_state = pickle.loads(pickled_state) if pickled_state else {}
+        for name, values in train_interval(tensors, author, progress, optimizer_state).items():
+            total[name] += weight * round_to_float16(values - tensors[name])
+        new_states[author] = pickle.dumps(optimizer_state)
+    return total, new_states
+
+
+def round_to_float16(values):
+    return torch.from_numpy(values).half().float().numpy()
 
 
 def train_alone(author, interval_count):
-    tensors = _task.initial_tensors
+    tensors, optimizer_state = _task.initial_tensors, {}
     for index in range(interval_count):
-        tensors = train_interval(tensors, author, index / interval_count)
+        tensors = train_interval(tensors, author, index / interval_count, optimizer_state)
     return _task.compute_loss(tensors)
 
 
@@ -61,16 +72,18 @@ def group_into_rounds(intervals, duration_s):
 def run_fedavg(pool, job_count, rounds, sample_count):
     """Return (uploaded bytes, loss) samples. The server waits for everyone, and weights by data size."""
     tensors = _task.initial_tensors
-    model_size_bytes = sum(values.nbytes for values in tensors.values())
-    samples, uploaded_bytes = [], 0
+    model_size_bytes = sum(2 * values.size for values in tensors.values())
+    samples, uploaded_bytes, optimizer_states = [], 0, defaultdict(bytes)
     sample_indexes = np.linspace(-1, len(rounds) - 1, sample_count + 1).round()
     for index, authors in enumerate(rounds):
         if authors:
             sizes = np.array([len(_task.dataset.training_sets[author]) for author in authors])
-            participants = list(zip((sizes / sizes.sum()).tolist(), authors, strict=True))
+            states = [optimizer_states[author] for author in authors]
+            participants = list(zip((sizes / sizes.sum()).tolist(), authors, states, strict=True))
             jobs = [(tensors, participants[job::job_count], index / len(rounds)) for job in range(job_count)]
-            totals = pool.starmap(sum_weighted_models, jobs)
-            tensors = {name: sum(total[name] for total in totals) for name in tensors}
+            for total, new_states in pool.starmap(sum_weighted_models, jobs):
+                tensors = {name: values + total[name] for name, values in tensors.items()}
+                optimizer_states.update(new_states)
             uploaded_bytes += len(authors) * model_size_bytes
         if index in sample_indexes:
             samples.append((uploaded_bytes, _task.compute_loss(tensors)))

@@ -12,6 +12,7 @@ import tempfile
 import baselines
 import click
 import numpy as np
+from model import SPLITS
 from swarm import SAMPLE_COUNT, SCENARIOS, Swarm
 from tasks import TASKS
 
@@ -36,12 +37,13 @@ def summarize_losses(losses):
     return {"median": round(float(np.median(perplexities)), 2), "worst": round(float(perplexities.max()), 2)}
 
 
-def summarize_sample(round_index, bytes_sent, scores, peer_count):
+def summarize_sample(round_index, counters, scores, peer_count):
     # A peer that has just resumed says that its estimate is not current, and an app keeps its previous model.
     current_scores = [score for score in scores if score["is_current"]]
     return {
         "round": round_index,
-        "bytes_per_peer": bytes_sent // peer_count,
+        "bytes_per_peer": counters["bytes_sent"] // peer_count,
+        "disk_bytes_per_peer": counters["disk_bytes_written"] // peer_count,
         "peer_count": len(scores),
         "current_count": len(current_scores),
         **summarize_losses([score["loss"] for score in current_scores or scores]),
@@ -59,12 +61,13 @@ def summarize_sample(round_index, bytes_sent, scores, peer_count):
 @click.option("--slow-fraction", default=0.1)
 @click.option("--jobs", "job_count", default=12, help="Processes that train.")
 @click.option("--seed", default=0)
+@click.option("--split", type=click.Choice(SPLITS), default="test", help="Tune on validation, and report test.")
 @click.option("--swarm", "swarm_settings", multiple=True, callback=parse_assignments, metavar="NAME=VALUE")
 @click.option("--trainer", "trainer_settings", multiple=True, callback=parse_assignments, metavar="NAME=VALUE")
 @click.option("--alone/--no-alone", default=True, help="Also train every author alone.")
 def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_settings, trainer_settings, alone, **options):
     logging.getLogger("pushsum.training").setLevel(logging.ERROR)
-    task = TASKS[task_name](peer_count, options["seed"])
+    task = TASKS[task_name](peer_count, options["seed"], options.pop("split"))
     settings = pushsum.TrainerSettings(steps_per_update=task.steps_per_update, **trainer_settings)
     with baselines.create_pool(task, job_count) as pool:
         swarm = Swarm(task, settings, rounds=rounds, worker_count=job_count, **options)
@@ -77,7 +80,7 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
         fedavg_samples = baselines.run_fedavg(pool, job_count, fedavg_rounds, SAMPLE_COUNT)
         alone_losses = baselines.run_alone(pool, fedavg_rounds) if alone else None
     samples = [
-        summarize_sample(index, run.bytes_sent[index], run.scores[index], peer_count) for index in sorted(run.scores)
+        summarize_sample(index, run.peer_counters[index], run.scores[index], peer_count) for index in sorted(run.scores)
     ]
     settled = summarize_losses(run.settled_losses)
     fedavg = [
@@ -89,9 +92,11 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
         "median_over_fedavg": round(samples[-1]["median"] / fedavg[-1]["perplexity"], 4),
         "worst_over_fedavg": round(samples[-1]["worst"] / fedavg[-1]["perplexity"], 4),
         "bytes_per_peer_round": (samples[-1]["bytes_per_peer"] - samples[0]["bytes_per_peer"]) // rounds,
+        "disk_bytes_per_peer_round": (samples[-1]["disk_bytes_per_peer"] - samples[0]["disk_bytes_per_peer"]) // rounds,
         "local_step_count": sum(map(len, fedavg_rounds)) * task.steps_per_update,
         "fedavg_round_count": len(fedavg_rounds),
         "counters": run.counters,
+        "peer_counters": run.peer_counters[rounds] - run.peer_counters[0],
         "alone": alone_losses and summarize_losses(alone_losses),
     }
     click.echo(json.dumps(summary | {"settled": settled, "swarm": samples, "fedavg": fedavg}))

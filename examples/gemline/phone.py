@@ -1,6 +1,7 @@
 """One Gemline phone: an ordinary PyTorch loop, plus the trainer. Stop it at any time; the same command resumes."""
 
 import math
+import signal
 
 import click
 import numpy as np
@@ -29,7 +30,9 @@ def main(data_directory, credentials, author, listen, seeds, steps):
     with pushsum.TorchTrainer.join(
         data_directory, model, credentials=credentials, weight=len(examples), listen=listen, seeds=seeds
     ) as trainer:
-        while trainer.step_count < steps:
+        # The phone is unplugged.
+        signal.signal(signal.SIGTERM, lambda *_: trainer.interrupt())
+        while trainer.step_count < steps and not trainer.is_interrupted:
             optimizer.zero_grad()
             model.compute_loss(rng.choice(examples, BATCH_SIZE)).backward()
             optimizer.step()
@@ -38,6 +41,7 @@ def main(data_directory, credentials, author, listen, seeds, steps):
                 with torch.no_grad():
                     perplexity = math.exp(model.compute_loss(dataset.held_out[:4096]))
                 print(f"step {trainer.step_count}: held-out perplexity {perplexity:.1f}", flush=True)
+        trainer.suspend()
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 import numpy as np
+import xxhash
 
 import pushsum
 from pushsum.cluster import Cluster
@@ -18,7 +19,7 @@ from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableErro
 from pushsum.testing.scenarios.definition import Fault, Scenario
 from pushsum.testing.scenarios.schedule import build_schedule
 
-SCENARIOS = ("steady", "churn", "suspended", "grown", "outage")
+SCENARIOS = ("steady", "churn", "suspended", "grown", "outage", "relays")
 SLOWDOWN = 10
 # Ten times Gemline's 10% an hour, at 360 rounds an hour.
 CHURN_PER_ROUND = 1 / 360
@@ -26,17 +27,17 @@ CRASH_ROUNDS = 10
 OUTAGE_ROUNDS = 65
 CHARGING_ROUNDS = 30
 WEIGHT_GROWTH = 20
-SAMPLE_COUNT = 8
-SETTLE_ROUNDS = 10
-MAX_SETTLED_COUNT = 32
+SAMPLE_COUNT = 10
+SETTLE_ROUNDS = 3
+MAX_SETTLED_COUNT = 8
 
 
 @dataclass
 class SwarmRun:
     # (seconds since the start, author, is_slow) for each interval of local steps, saved or not.
     intervals: list = field(default_factory=list)
-    # By round: the bytes sent by all peers, and the scores of the phones that were training.
-    bytes_sent: dict = field(default_factory=dict)
+    # By round: the sums of all peers' counters, and the scores of the phones that were training.
+    peer_counters: dict = field(default_factory=dict)
     scores: dict = field(default_factory=lambda: defaultdict(list))
     settled_losses: list = field(default_factory=list)
     counters: Counter = field(default_factory=Counter)
@@ -52,12 +53,13 @@ class Phone(threading.Thread):
         self.start_time, self.duration_s = start_time, duration_s
         self.stop_event = threading.Event()
         self.trainer = None
+        self.optimizer_state = {}
 
     def run(self):
         rng = np.random.default_rng()
         model = self.task.create_model(self.task.initial_tensors)
         with pushsum.Client(self.socket_path) as client, contextlib.suppress(PeerUnavailableError, PeerStateError):
-            self.trainer = self.task.trainer_class(client, model, self.settings)
+            self.trainer = self.task.trainer_class(client, model, self.settings, interrupt_event=self.stop_event)
             self.stop_event.wait(self.start_time - time.monotonic())
             while not self.stop_event.is_set():
                 self.train_interval(model, rng)
@@ -67,7 +69,9 @@ class Phone(threading.Thread):
 
     def train_interval(self, model, rng):
         cpu_start_s = time.thread_time()
-        steps = self.task.iterate_steps(model, self.author, (time.monotonic() - self.start_time) / self.duration_s, rng)
+        steps = self.task.iterate_steps(
+            model, self.author, (time.monotonic() - self.start_time) / self.duration_s, rng, self.optimizer_state
+        )
         for step_count, _ in enumerate(steps, start=1):
             if step_count == self.task.steps_per_update:
                 if self.stop_event.wait(self.is_slow * (SLOWDOWN - 1) * (time.thread_time() - cpu_start_s)):
@@ -76,34 +80,35 @@ class Phone(threading.Thread):
             self.trainer.step()
 
 
-def score_estimate(task, estimate, is_slow):
-    return {"loss": task.compute_loss(estimate.tensors), "is_slow": is_slow, "is_current": estimate.is_current}
-
-
 def run_worker(task, settings, commands, results):
     """Host phones as threads, and score their models on request."""
-    phones, stopped_phones = {}, []
-
-    def report_score(round_index, estimate, is_slow):
-        results.put(("score", (round_index, score_estimate(task, estimate, is_slow))))
-
-    with ThreadPoolExecutor(1) as evaluator:
-        while command := commands.get():
-            match command:
-                case "start", author, *arguments:
-                    phones[author] = Phone(task, settings, results, author, *arguments)
-                    phones[author].start()
-                case "stop", author:
-                    stopped_phones.append(phones.pop(author))
-                    stopped_phones[-1].stop_event.set()
-                case "score", round_index:
-                    for phone in phones.values():
-                        if trainer := phone.trainer:
-                            evaluator.submit(report_score, round_index, trainer.mixed_estimate, phone.is_slow)
-        for phone in phones.values():
-            phone.stop_event.set()
+    phones, stopped_phones, samples, tensors_by_digest = {}, [], [], {}
+    while command := commands.get():
+        match command:
+            case "start", author, *arguments:
+                phones[author] = Phone(task, settings, results, author, *arguments)
+                phones[author].start()
+            case "stop", author:
+                stopped_phones.append(phones.pop(author))
+                stopped_phones[-1].stop_event.set()
+            case "score", round_index:
+                for phone in phones.values():
+                    if trainer := phone.trainer:
+                        # The members of a group mostly hold identical estimates.
+                        estimate = trainer.mixed_estimate
+                        digest = tuple(map(xxhash.xxh3_64_intdigest, estimate.tensors.values()))
+                        tensors_by_digest[digest] = estimate.tensors
+                        samples.append(
+                            (round_index, digest, {"is_slow": phone.is_slow, "is_current": estimate.is_current})
+                        )
+    for phone in phones.values():
+        phone.stop_event.set()
     for phone in [*phones.values(), *stopped_phones]:
         phone.join()
+    # Scoring during the run would take CPU from the phones.
+    losses = {digest: task.compute_loss(tensors) for digest, tensors in tensors_by_digest.items()}
+    for round_index, digest, score in samples:
+        results.put(("score", (round_index, score | {"loss": losses[digest]})))
 
 
 def plan_events(scenario, author_count, rounds, seed):
@@ -142,7 +147,7 @@ class Swarm:
         self.training_authors = set()
         self.events = plan_events(scenario, len(self.authors), rounds, seed)
         self.initially_suspended = {event.peers[0] for event in self.events if event.time_s == 0}
-        self.bytes_by_process = {}
+        self.counters_by_process = {}
         self.run = SwarmRun()
         # Forked before the cluster starts any thread.
         context = multiprocessing.get_context("fork")
@@ -209,6 +214,10 @@ class Swarm:
                 self.cluster.leave_peer(index, timeout_s=100 * self.period_s)
 
             list(self.executor.map(donate_weight, donors))
+        if self.scenario == "relays":
+            # A third of the peers never train.
+            for index in itertools.islice(self.free_indexes, len(self.authors) // 2):
+                self.cluster.start_peer(index, model=self.task.initial_tensors, weight=float(np.mean(self.weights)))
         list(self.executor.map(self.suspend_phone, self.initially_suspended))
         # Long enough for slow peers to measure that they are slow.
         time.sleep(SLOWDOWN * self.period_s)
@@ -252,11 +261,11 @@ class Swarm:
         self.command_queues[author % len(self.workers)].put(("stop", author))
 
     def crash_phone(self, author):
-        self.read_bytes_sent(author)
+        self.read_counters(author)
         self.cluster.kill_peer(self.peer_indexes[author])
 
     def suspend_phone(self, author):
-        self.read_bytes_sent(author)
+        self.read_counters(author)
         try:
             self.cluster.suspend_peer(self.peer_indexes[author], timeout_s=30 * self.period_s)
         except PeerTimeoutError:
@@ -268,7 +277,7 @@ class Swarm:
         self.start_training(author)
 
     def reinstall_phone(self, author):
-        self.read_bytes_sent(author)
+        self.read_counters(author)
         try:
             self.cluster.leave_peer(self.peer_indexes[author], timeout_s=60 * self.period_s)
         except PeerTimeoutError:
@@ -278,19 +287,19 @@ class Swarm:
         self.start_peer(author, adopt=True)
         self.start_training(author)
 
-    def read_bytes_sent(self, author):
+    def read_counters(self, author):
         index = self.peer_indexes[author]
         # A fault may stop the peer during a sample, and has then read its counters.
         with contextlib.suppress(PeerUnavailableError, PeerStateError):
             status = self.cluster.get_client(index).get_status()
-            self.bytes_by_process[index, self.cluster.get_pid(index)] = status.counters.get("bytes_sent", 0)
+            self.counters_by_process[index, self.cluster.get_pid(index)] = Counter(status.counters)
 
     def take_sample(self, round_index):
         """Score the model that each training phone would serve now, and count the bytes sent so far."""
         for commands in self.command_queues:
             commands.put(("score", round_index))
-        list(self.executor.map(self.read_bytes_sent, sorted(self.training_authors)))
-        self.run.bytes_sent[round_index] = sum(self.bytes_by_process.values())
+        list(self.executor.map(self.read_counters, sorted(self.training_authors)))
+        self.run.peer_counters[round_index] = sum(list(self.counters_by_process.values()), Counter())
 
     def score_settled_peers(self):
         for author in sorted(self.training_authors)[:MAX_SETTLED_COUNT]:
