@@ -15,6 +15,7 @@ from pushsum.ledger.holding import Holding
 from pushsum.ledger.shares import get_weight
 from pushsum.protocol import handshake, updates
 from pushsum.protocol.fork_detector import ForkDetector
+from pushsum.protocol.share_receiver import ShareReceiver
 from pushsum.protocol.transfers import Transfers
 from pushsum.protocol.writer import StateWriter
 from pushsum.storage.store import Store
@@ -50,9 +51,9 @@ def refund_weight(original, transfers, channel, outbox):
     original(transfers, channel, outbox)
 
 
-def ignore_share_numbers(original, transfers, deliverer, channel, first_number, shares):
-    cursor = transfers._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0)
-    return original(transfers, deliverer, channel, cursor + 1, shares)
+def ignore_share_numbers(original, receiver, deliverer, channel, first_number, shares):
+    cursor = receiver._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0)
+    return original(receiver, deliverer, channel, cursor + 1, shares)
 
 
 def skip_earlier_outboxes(original, transfers, channel, outbox):
@@ -90,7 +91,7 @@ def ignore_base(original, router, settings, delta, update_id, base_round_index, 
 # Name -> (the attribute to replace and its new value, the faults to inject, the check that must fail)
 BUGS = {
     "refund on timeout": (wrap_function(Transfers, "_deliver", refund_weight), ("suspend", "message_faults"), "weight"),
-    "double credit": (wrap_function(Transfers, "_credit_shares", ignore_share_numbers), CRASHES, "exactly-once"),
+    "double credit": (wrap_function(ShareReceiver, "credit_shares", ignore_share_numbers), CRASHES, "exactly-once"),
     "credit acknowledged before sync": (skip_sync(records.ShareCredited), CRASHES, "saved"),
     "share sent before sync": (skip_sync(records.ShareCommitted), CRASHES, "saved"),
     "receipt returned before sync": (skip_sync(records.UpdateSaved), CRASHES, "saved"),

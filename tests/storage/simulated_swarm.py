@@ -5,6 +5,7 @@ import random
 from pushsum.protocol.core import FINAL_PHASES, PeerCore
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import Store
+from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.testing.simulator.network import Host, LinkModel, Network
 from pushsum.testing.simulator.node import Node, NodeConfig, World
 from pushsum.testing.simulator.scheduler import Scheduler
@@ -19,7 +20,7 @@ class SimulatedSwarm:
         rng, self.scheduler = random.Random(0), Scheduler()
         self.network = Network(self.scheduler, rng, LinkModel(1e6, 0.05, 1.0))
         self.network.hosts = {name: Host(name, 1e6) for name in host_names}
-        self.world = World(self.scheduler, self.network, rng, SwarmSettings(), 0.0)
+        self.world = World(self.scheduler, self.network, NatTraversal(self.network), rng, SwarmSettings(), 0.0)
 
     def start_peer(self, disk, address, seeds=()):
         """A peer without an `address` is dial-only."""

@@ -88,8 +88,14 @@ def test_swarm_is_read_without_writing_and_migrates_whole(name, stripe_count):
     if not expected["audit"]["mismatches"] and expected["audit"]["departed_weight"] >= 0:
         audit = audit_disks(disks.values())
         assert audit.is_balanced
-        for field in ("joined_weight", "live_weight", "departed_weight", "in_flight_weight"):
-            assert getattr(audit, field) == expected["audit"][field]
+        # The release's totals count a retired incarnation's share in flight, which its audit reported as departed.
+        live_units, held_units = (
+            expected["weight_units"],
+            sum(each["weight_units"] for each in expected["peers"].values()),
+        )
+        assert audit.joined_weight == expected["audit"]["joined_weight"]
+        assert (audit.live_weight, audit.in_flight_weight) == (to_float(live_units), to_float(live_units - held_units))
+        assert audit.weight_error == 0
     for disk in disks.values():
         disk.before_operation = lambda operation: None
         converted = read_directory(disk)

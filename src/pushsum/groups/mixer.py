@@ -24,7 +24,8 @@ from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.messages import GossipOffer, OwnerReport, Shuffle
-from pushsum.protocol.transfers import Origin, Transfers
+from pushsum.protocol.share_receiver import Origin
+from pushsum.protocol.transfers import Transfers
 from pushsum.protocol.writer import StateWriter
 from pushsum.settings import SwarmSettings
 
@@ -207,9 +208,9 @@ class Mixer:
             self._transfers.commit(sender, MassShare(Purpose.RETURN, block))
 
     def _choose_deferred_fraction(self, origin: Origin, purpose: Purpose, weight: float) -> float:
+        self._counters["stale_shares_limited"] += origin.is_stale
         if purpose in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM) and self._should_defer(weight):
             return 1.0
-        self._counters["stale_shares_limited"] += origin.is_stale
         is_heavy = weight > tuning.STALE_WEIGHT_FRACTION * to_float(self.configuration.weight) > 0
         return 0.5 if origin.is_stale and is_heavy and not self.is_leaving else 0.0
 

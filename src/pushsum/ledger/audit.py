@@ -9,7 +9,8 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
-from pushsum.ledger.shares import Inbox
+from pushsum.ledger.channel_summaries import compute_deliverable_weights, summarize_channels
+from pushsum.ledger.shares import ChannelSummary, Inbox
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.results import AuditReport
@@ -47,6 +48,7 @@ class LedgerReport:
     open_share_counts: dict[int, int]
     # The inboxes of the leavers that it succeeds, without their cursors.
     inherited_inboxes: dict[int, Inbox] = field(default_factory=dict)
+    channels: tuple[ChannelSummary, ...] = ()
 
 
 LEDGER_REPORT_SERIALIZER: Serializer[LedgerReport] = Serializer(LedgerReport)
@@ -82,6 +84,7 @@ def build_ledger_report(
         inherited_inboxes={
             key: replace(each, cursors={}) for key, each in ledger.inboxes.items() if key != each.holder_incarnation
         },
+        channels=tuple(summarize_channels(state.outboxes, ledger.inboxes)),
     )
     if not state.has_left:
         return report
@@ -104,17 +107,12 @@ class _Totals:
                     self.debited[own, other], self.unacknowledged[own, other] = debited, unacknowledged
                 if credited:
                     self.credited[other, own] = credited
-        # Weight that is on its way to a leaver, whose successor will credit it.
-        self.inherited_in_flight = 0
+        self.deliverable = compute_deliverable_weights([each for report in reports for each in report.channels])
         for receiver, inbox in {
             key: each for report in reports for key, each in report.inherited_inboxes.items()
         }.items():
             if receiver in self.incarnations:
                 self._pass_through(receiver, inbox)
-                continue
-            for (sender, other), debited in self.debited.items():
-                if other == receiver:
-                    self.inherited_in_flight += max(0, debited - inbox.credited_weights.get(sender, (0, 0))[0])
 
     def _pass_through(self, receiver: int, inbox: Inbox) -> None:
         """Add what successors have credited to the accounts of a peer whose leave did not finish."""
@@ -136,7 +134,8 @@ def compute_audit(
     """Audit `reports`. For running peers, `later_reports` are the same peers, all read after all of `reports`."""
     totals = _Totals(reports)
     mismatches = _find_disk_mismatches(reports)
-    in_flight = _compute_in_flight(totals, totals if later_reports is None else _Totals(later_reports), mismatches)
+    later = totals if later_reports is None else _Totals(later_reports)
+    in_flight, undeliverable = _explain_edges(totals, later, mismatches)
     audited_ids = {report.peer_id for report in reports}
     joins = {peer_id: weight for report in reports for peer_id, weight in report.joins.items()}
     outside_joined = sum(weight for peer_id, weight in joins.items() if peer_id not in audited_ids)
@@ -145,8 +144,10 @@ def compute_audit(
     departed = outside_joined + sum(report.retired_outflow for report in reports)
     departed += sum(total for (_, receiver), total in totals.debited.items() if receiver not in totals.incarnations)
     departed -= sum(total for (sender, _), total in totals.credited.items() if sender not in totals.incarnations)
-    departed -= totals.inherited_in_flight
-    in_flight += totals.inherited_in_flight
+    # The accounts place a share from or to a leaver outside, although a successor answers for that end.
+    inherited = sum(weight for edge, weight in totals.deliverable.items() if not totals.incarnations.issuperset(edge))
+    departed += undeliverable - inherited
+    in_flight += inherited
     if departed < 0:
         mismatches.append(f"the audited peers hold {to_float(-departed):g} more weight than is known to have joined")
     live = sum(report.held_weight for report in reports) + in_flight
@@ -183,24 +184,28 @@ def _find_disk_mismatches(reports: Sequence[LedgerReport]) -> list[str]:
     return mismatches
 
 
-def _compute_in_flight(first: _Totals, later: _Totals, mismatches: list[str]) -> int:
-    """Return the explained weight between audited disks, and add what is unexplained to `mismatches`.
+def _explain_edges(first: _Totals, later: _Totals, mismatches: list[str]) -> tuple[int, int]:
+    """Return the weight between audited disks that is in flight and that is undeliverable. The rest are `mismatches`.
 
     Totals only grow. If one end of an edge was read after the other, the skew is at most that end's growth between
     the two passes.
     """
-    in_flight = 0
+    in_flight = undeliverable = 0
     for edge in first.debited.keys() | first.credited.keys():
         debited, credited = first.debited.get(edge, 0), first.credited.get(edge, 0)
         if debited == credited or not first.incarnations.issuperset(edge):
             continue
         lowest = debited - later.debited.get(edge, debited)
-        highest = first.unacknowledged.get(edge, 0) + later.credited.get(edge, credited) - credited
+        credit_growth = later.credited.get(edge, credited) - credited
+        highest = first.unacknowledged.get(edge, 0) + credit_growth
         explained = min(max(debited - credited, lowest), highest)
         if explained != debited - credited:
             mismatches.append(
                 f"incarnation {format_peer_id(edge[0])} debited {to_float(debited):g} to "
                 f"{format_peer_id(edge[1])}, which credited {to_float(credited):g}"
             )
-        in_flight += explained
-    return in_flight
+        # The outbox or the inbox has expired, or has passed to a successor that is not audited.
+        lost = max(0, explained - credit_growth - first.deliverable[edge])
+        in_flight += explained - lost
+        undeliverable += lost
+    return in_flight, undeliverable

@@ -74,6 +74,8 @@ class Liability:
     holder_incarnation: int = 0
     # On the local clock.
     received_at: float = 0.0
+    # As in `Inbox`.
+    former_holders: dict[int, int] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -119,9 +121,27 @@ class Ledger:
             past = list(dropwhile(lambda entry: entry.sequence < SHARE_INCREMENT, past))
         return tuple(entry.incarnation for entry in (*past, head))
 
-    def find_depth(self, incarnation: int) -> int | None:
-        depths = reversed(range(len(self.chain)))
-        return next((depth for depth in depths if self.chain[depth].incarnation == incarnation), None)
+    def get_chain(self, liability_key: int | None) -> list[Incarnation]:
+        return self.chain if liability_key is None else self.liabilities[liability_key].chain
+
+    def find_holder_depths(self, entry: Inbox | Liability) -> dict[int | None, int]:
+        """Return, by liability key, the depth of the holder of `entry` in each chain that can have forked after it."""
+        holders: list[tuple[int | None, int]] = [(None, entry.holder_incarnation)]
+        holders += [(key, holder) for key, holder in entry.former_holders.items() if key in self.liabilities]
+        return {
+            key: depth
+            for key, holder in holders
+            for depth, each in enumerate(self.get_chain(key)[:-1])
+            if each.incarnation == holder
+        }
+
+    def is_forfeited(self, entry: Inbox | Liability) -> bool:
+        """Return whether a leaver held `entry` before a fork that it lost, so that the winner answers for it."""
+        return any(
+            all(each.incarnation != holder for each in self.liabilities[key].chain)
+            for key, holder in entry.former_holders.items()
+            if key in self.liabilities
+        )
 
     def get_account(self, own_incarnation: int, other_incarnation: int) -> Account:
         return self.accounts.setdefault((own_incarnation, other_incarnation), Account())

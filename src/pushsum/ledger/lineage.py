@@ -1,6 +1,6 @@
 """Chains of incarnations, and the rule that decides which side of a fork is the old copy.
 
-Every start of a peer is a new incarnation, whose sequence number grows with each update that it saves and each share
+Every start of a peer is a new incarnation, whose sequence number grows with each update, each rollback and each share
 that it commits or credits. Two copies that end an incarnation at the same number therefore hold the same mass.
 A sequence number is spoken only once it is durable, so an honest restart never ends an incarnation before a number
 that anyone has seen. `find_fork` is antisymmetric: of two lineages, at most one loses.

@@ -120,6 +120,8 @@ class ShareCredited:
 @dataclass(frozen=True, slots=True)
 class MassResumed:
     mass: ResumedMass
+    # The key of the liability that owes it after a fork, or None for this peer's own chain.
+    liability_key: int | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -91,7 +91,9 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
     elif isinstance(share, WeightShare):
         _credit_weight_share(state, record.channel, share)
     elif isinstance(share, EstateShare):
-        _add_estate(state, decode_estate(share), inbox.holder_incarnation)
+        if share.data:
+            _add_estate(state, decode_estate(share), sender, inbox.holder_incarnation)
+            inbox.credited_weights.setdefault(sender, (0, 0))
     elif (staged := state.staged.pop((sender, share.number), None)) is not None:
         for block in record.staged_blocks:
             holding.add_pending(*read_block(block, state.stripes))
@@ -198,8 +200,12 @@ def _remove_estate(state: PeerState, estate: Estate) -> None:
                 entry.resumed = []
 
 
-def _add_estate(state: PeerState, estate: Estate, holder_incarnation: int) -> None:
+def _add_estate(state: PeerState, estate: Estate, leaver_incarnation: int, holder_incarnation: int) -> None:
     ledger, now = state.ledger, state.clock.local_time
+
+    def list_holders(entry: Inbox | Liability) -> dict[int, int]:
+        return entry.former_holders | {leaver_incarnation: entry.holder_incarnation}
+
     ledger.joins.update(estate.joins)
     for channel, outbox in estate.outboxes.items():
         known = state.outboxes.get(channel)
@@ -210,15 +216,20 @@ def _add_estate(state: PeerState, estate: Estate, holder_incarnation: int) -> No
         else:
             state.outboxes[channel] = _join_outboxes(outbox, known)
     for incarnation, inbox in estate.inboxes.items():
+        inherited = Inbox(holder_incarnation, now, former_holders=list_holders(inbox))
+        if ledger.is_forfeited(inherited):
+            continue
         # Two copies of one disk can both leave.
-        own = ledger.inboxes.setdefault(incarnation, Inbox(holder_incarnation, now))
+        own = ledger.inboxes.setdefault(incarnation, inherited)
         for sender, number in inbox.cursors.items():
             own.cursors[sender] = max(number, own.cursors.get(sender, 0))
         for sender, (total, _) in inbox.credited_weights.items():
             own.credited_weights[sender] = max((total, 0), own.credited_weights.get(sender, (0, 0)))
     state.staged.update(estate.staged)
     for key, liability in estate.liabilities.items():
-        ledger.liabilities[key] = Liability(liability.chain, holder_incarnation, now)
+        holders = {} if key == leaver_incarnation else list_holders(liability)
+        if not ledger.is_forfeited(entry := Liability(liability.chain, holder_incarnation, now, holders)):
+            ledger.liabilities[key] = entry
 
 
 def _join_outboxes(earlier: Outbox | None, later: Outbox) -> Outbox:

@@ -18,6 +18,8 @@ from pushsum.tensors.stripes import Stripe
 
 # (sender incarnation, receiver incarnation)
 Channel = tuple[int, int]
+# A share's channel, and its number on it.
+ShareId = tuple[Channel, int]
 
 
 @dataclass(frozen=True, slots=True)
@@ -125,6 +127,18 @@ SHARES_SERIALIZER: Serializer[list[Share]] = Serializer(list[Share])
 
 
 @dataclass(frozen=True, slots=True)
+class ChannelSummary:
+    """What the audit needs of some outboxes and inboxes."""
+
+    # The share that carries them, if they are in an estate.
+    estate_id: ShareId | None
+    # The shares that carry weight or an estate.
+    weights: dict[ShareId, int]
+    # Receiver incarnation -> sender incarnation -> cursor, for the senders in `Inbox.credited_weights`.
+    cursors: dict[int, dict[int, int]]
+
+
+@dataclass(frozen=True, slots=True)
 class ArchivedShares:
     """The oldest shares of an outbox whose receiver has long been unreachable, moved out of memory."""
 
@@ -132,6 +146,7 @@ class ArchivedShares:
     count: int
     # How many of them are unacknowledged and carry anything.
     open_count: int
+    summaries: tuple[ChannelSummary, ...] = ()
 
 
 @dataclass(slots=True)
@@ -174,8 +189,10 @@ class Inbox:
     ended_at: float | None = None
     # Sender incarnation -> the number of the last share credited.
     cursors: dict[int, int] = field(default_factory=dict)
-    # Sender incarnation -> the weight credited in all, and by this disk as a successor.
+    # Incarnation that has sent weight or an estate -> the weight credited in all, and by this disk as a successor.
     credited_weights: dict[int, tuple[int, int]] = field(default_factory=dict)
+    # For each leaver that has passed it on: its last incarnation -> the `holder_incarnation` on its disk.
+    former_holders: dict[int, int] = field(default_factory=dict)
 
 
 # It carries nothing, but its outbox makes the sender keep trying to reach the receiver.

@@ -38,7 +38,7 @@ def _start_incarnation(state: PeerState, record: records.Started) -> None:
         # Nothing has joined under the old id, and a copy of this disk must not share the new one.
         chain.clear()
         ledger.inboxes.clear()
-    elif len(chain) > 1 and chain[-1].sequence == 0 and len(chain[-1].resumed) <= 1:
+    elif len(chain) > 1 and chain[-1].sequence == 0:
         ledger.inboxes.pop(chain.pop().incarnation, None)
     resumed = [ResumedMass(record.blob_name, state.holding.weight, len(chain) - 1)] if chain else []
     for inbox in ledger.inboxes.values():
@@ -123,12 +123,13 @@ def _expire_records(state: PeerState, record: records.RecordsExpired) -> None:
 def _roll_back(state: PeerState, record: records.RolledBack) -> None:
     ledger, holding = state.ledger, state.holding
     liability = None if record.liability_key is None else ledger.liabilities[record.liability_key]
-    chain = ledger.chain if liability is None else liability.chain
+    chain = ledger.get_chain(record.liability_key)
     debts = list_debts(chain, record.fork_depth)
     owed_weight = sum(mass.sign * mass.weight for mass in debts)
     # Removing weight removes mass at the estimate. Where the owed mass is known, that is replaced by it.
     known_weight = sum(mass.sign * mass.weight for mass in debts if mass.blob_name)
     holding.weight -= owed_weight
+    ledger.head.sequence += UPDATE_INCREMENT
     for stripe in state.stripes:
         holding.add_pending(stripe, stripe.select(holding.estimate), to_float(known_weight))
     for block in record.owed_blocks:
@@ -139,12 +140,11 @@ def _roll_back(state: PeerState, record: records.RolledBack) -> None:
         return
     ledger.liabilities[record.liability_key] = replace(liability, chain=truncate_chain(chain, record.fork_depth))
     ledger.retired_outflow += owed_weight
-    for entry in chain[: record.fork_depth]:
-        if ledger.find_depth(entry.incarnation) is None:
-            ledger.inboxes.pop(entry.incarnation, None)
-    # A copy of this disk from before the payment has the same liability, and pays it too.
-    if (depth := ledger.find_depth(liability.holder_incarnation)) is not None and depth < len(ledger.chain) - 1:
-        ledger.head.resumed += [replace(mass, sign=-mass.sign, source_depth=depth) for mass in debts]
+    # A copy of a disk that has held the liability pays it too.
+    for key, depth in ledger.find_holder_depths(liability).items():
+        ledger.get_chain(key)[-1].resumed += [replace(mass, sign=-mass.sign, source_depth=depth) for mass in debts]
+    ledger.inboxes = {key: each for key, each in ledger.inboxes.items() if not ledger.is_forfeited(each)}
+    ledger.liabilities = {key: each for key, each in ledger.liabilities.items() if not ledger.is_forfeited(each)}
 
 
 def _leave_winning_branch(state: PeerState, fork_depth: int) -> None:
@@ -184,7 +184,9 @@ _TRANSITIONS: dict[type, Callable[[PeerState, Any], object]] = {
     records.ShareCommitted: share_transitions.commit_share,
     records.PendingCommitted: share_transitions.commit_pending,
     records.ShareCredited: share_transitions.credit_share,
-    records.MassResumed: lambda state, record: state.ledger.head.resumed.append(record.mass),
+    records.MassResumed: lambda state, record: state.ledger.get_chain(record.liability_key)[-1].resumed.append(
+        record.mass
+    ),
     records.SharesAcknowledged: share_transitions.acknowledge_shares,
     records.OutboxRedirected: lambda state, record: setattr(
         state.outboxes[record.channel], "receiver", record.receiver

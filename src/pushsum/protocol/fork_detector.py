@@ -71,9 +71,21 @@ class ForkDetector:
             for peer_id, each in self._announcements.items()
             if each.age_rounds < _MAX_ANNOUNCEMENT_AGE_ROUNDS
         }
+        for evidence in self.list_local_evidence():
+            self.check_evidence(evidence)
+
+    def list_local_evidence(self) -> list[Lineage]:
+        """Return the lineages on this disk that prove a fork of its own chain or of a leaver's."""
+        chains: dict[int, list[Lineage]] = {}
         for _, chain in self._list_chains():
-            if (observation := self._ledger.observations.get(chain[0].incarnation)) is not None:
-                self.check_evidence(observation.lineage)
+            chains.setdefault(chain[0].incarnation, []).append(build_lineage(chain, len(chain)))
+        observations = self._ledger.observations
+        return [
+            evidence
+            for peer_id, lineages in chains.items()
+            for evidence in lineages + ([observations[peer_id].lineage] if peer_id in observations else [])
+            if any(find_fork(lineage, evidence) for lineage in lineages)
+        ]
 
     def list_announcements(self) -> tuple[LineageAnnouncement, ...]:
         """Return the recent ones and a random sample, since an observer and an old disk may never connect."""
@@ -166,6 +178,8 @@ class ForkDetector:
     def check_evidence(self, evidence: Lineage) -> None:
         """Roll back each chain that `evidence` proves to have resumed an old disk."""
         for key, chain in self._list_chains():
+            if key is not None and key not in self._ledger.liabilities:
+                continue
             # The first incarnation resumed nothing, so evidence against it is malformed.
             if chain[0].incarnation == evidence.peer_id and (
                 depth := find_fork(build_lineage(chain, len(chain)), evidence)
@@ -232,5 +246,5 @@ class ForkDetector:
             "The data directory" if liability_key is None else "The data directory of a peer that left",
             to_float(sum(mass.sign * mass.weight for mass in debts)),
         )
-        if liability_key is None:
-            self._on_rollback()
+        # Senders repeat to a new incarnation the shares that this one acknowledged and has now given up.
+        self._on_rollback()

@@ -186,9 +186,10 @@ class Handover:
             estates.append(
                 Estate(liabilities={key: liability}, blobs={name: load_blob(name) for name in sorted(names)})
             )
+        estates.append(Estate(observations=tuple(ledger.observations.values())))
+        # The inboxes follow all evidence of forks, which decides between two copies of one.
         staged_blobs = {each.blob_name: load_blob(each.blob_name) for each in state.staged.values()}
         estates.append(Estate(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
-        estates.append(Estate(observations=tuple(ledger.observations.values())))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
         self._transfers.write_commits(PendingCommitted(successor), [successor])

@@ -14,7 +14,7 @@ from typing import Any
 from pushsum.errors import ProtocolError
 from pushsum.groups.mixer import Mixer
 from pushsum.ledger import records
-from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.estate import Estate, decode_estate
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share
 from pushsum.ledger.state import PeerState
@@ -29,9 +29,10 @@ from pushsum.protocol.handshake import Handshake, identify_sender
 from pushsum.protocol.join_replication import JoinReplication
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.reachability import Reachability
-from pushsum.protocol.transfers import Origin, Transfers
+from pushsum.protocol.share_receiver import Origin, ShareReceiver
+from pushsum.protocol.transfers import Transfers
 from pushsum.protocol.traversal import Traversal
-from pushsum.protocol.validation import check_message, check_share
+from pushsum.protocol.validation import check_estate, check_message
 from pushsum.protocol.writer import StateWriter
 from pushsum.settings import SwarmSettings
 
@@ -79,8 +80,9 @@ class Router:
         self.traversal: Traversal = Traversal(clock, connections, self.counters, rng)
         self.forks = forks = ForkDetector(writer, clock, connections, membership, rng, self.renew_incarnation)
         self.joins = JoinReplication(writer, connections, membership)
+        self._receiver = ShareReceiver(writer, clock, connections, self.counters, self._handle_share)
         self.transfers = transfers = Transfers(
-            writer, clock, connections, self.counters, rng, settings.departure_timeout_s, self._handle_share
+            writer, clock, connections, self.counters, rng, settings.departure_timeout_s, self._receiver
         )
         self.adoption = Adoption(writer, clock, connections, membership, rng)
         self.handover = Handover(writer, clock, connections, membership, transfers, rng, self.renew_incarnation)
@@ -97,7 +99,7 @@ class Router:
             messages.JoinRecord: self.joins.handle_record,
             messages.Delivery: self._handle_delivery,
             messages.Acknowledgment: transfers.handle_acknowledgment,
-            messages.LocateRequest: transfers.handle_locate_request,
+            messages.LocateRequest: self._receiver.handle_locate_request,
             messages.LocateReply: transfers.handle_locate_reply,
             messages.EstimateRequest: self._handle_estimate_request,
             messages.EstimateReply: self.adoption.handle_reply,
@@ -299,25 +301,26 @@ class Router:
             self.forks.handle_announcement(connection, announcement)
 
     def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
-        self.transfers.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
+        self._receiver.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
 
     def _handle_share(self, origin: Origin, share: Share, credit: Callable[[Location], None]) -> None:
         if isinstance(share, MassShare | PublishShare) and self.mixer is not None:
             self.mixer.handle_share(origin, share, credit)
         elif isinstance(share, EstateShare):
-            self._accept_estate(share)
-            credit(Location.PENDING)
+            estate = decode_estate(share)
+            # Both sides of a fork have a copy of an inbox, and the rollback decides which one is kept.
+            if not (estate.inboxes.keys() & self._state.ledger.inboxes.keys() and self.forks.list_local_evidence()):
+                self._accept_estate(estate)
+                credit(Location.PENDING)
+                self.transfers.schedule_delivery(estate.outboxes)
         else:
             credit(Location.PENDING)
             # The audit needs the sender's join for as long as this disk has weight from it.
             if origin.deliverer is not None:
                 self.joins.keep_join(origin.deliverer.peer_id)
 
-    def _accept_estate(self, share: EstateShare) -> None:
-        estate = decode_estate(share)
-        for outbox in estate.outboxes.values():
-            for inherited in outbox.shares:
-                check_share(inherited, self._state.stripe_count)
+    def _accept_estate(self, estate: Estate) -> None:
+        check_estate(estate, self._state.stripe_count)
         for name, data in estate.blobs.items():
             self.writer.archive.save_blob(name, [data])
         for observation in estate.observations:

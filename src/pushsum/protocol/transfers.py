@@ -1,4 +1,4 @@
-"""Sending and crediting shares. `ledger/share_transitions.py` has the saved side of each step.
+"""The sending end of channels. `ledger/share_transitions.py` has the saved side of each step.
 
     sender: commit, sync -- Delivery ------> receiver: credit, sync
     sender: forget      <-- Acknowledgment --
@@ -9,12 +9,11 @@ it is acknowledged or its retention ends. Meanwhile it is in nobody's estimate a
 
 import random
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
-from functools import partial
 
 from pushsum.ledger import records
-from pushsum.ledger.ledger import ResumedMass
+from pushsum.ledger.channel_summaries import summarize_shares
 from pushsum.ledger.records import Location
 from pushsum.ledger.share_transitions import attach_stripes, detach_shares
 from pushsum.ledger.shares import (
@@ -28,34 +27,20 @@ from pushsum.ledger.shares import (
     PublishShare,
     Purpose,
     Share,
-    StagedShare,
     WeightShare,
-    is_empty,
 )
 from pushsum.ledger.state import load_shares
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.messages import Acknowledgment, Delivery, LocateReply, LocateRequest
+from pushsum.protocol.share_receiver import Origin, ShareReceiver
 from pushsum.protocol.writer import StateWriter
 
 # Bounds the memory of one frame, and how long it keeps other messages waiting.
 _MAX_DELIVERY_SHARE_COUNT = 8
 _MAX_LOCATE_COUNT = 16
 _DURATION_SAMPLE_COUNT = 256
-
-
-@dataclass(frozen=True, slots=True)
-class Origin:
-    # None if the share comes from an outbox on this disk.
-    deliverer: Contact | None
-    # Whether the deliverer itself has sent it, to this incarnation.
-    is_direct: bool
-    is_stale: bool
-
-
-# The last argument credits the share, and must be called once.
-ShareHandler = Callable[[Origin, Share, Callable[[Location], None]], None]
 
 
 @dataclass(slots=True)
@@ -81,7 +66,7 @@ class Transfers:
         counters: Counter[str],
         rng: random.Random,
         departure_timeout_s: float,
-        handle_share: ShareHandler,
+        receiver: ShareReceiver,
     ) -> None:
         self._writer = writer
         self._state = writer.state
@@ -90,7 +75,7 @@ class Transfers:
         self._counters = counters
         self._rng = rng
         self._departure_timeout_s = departure_timeout_s
-        self._handle_share = handle_share
+        self._receiver = receiver
         self._attempts: dict[Channel, _Attempts] = {}
         # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
         self._active = dict.fromkeys(writer.state.outboxes)
@@ -118,6 +103,11 @@ class Transfers:
         """Save a record that commits shares to `receivers`. The next `advance` sends them."""
         self._writer.write(record, sync=True)
         self._active.update((self._get_channel(receiver), None) for receiver in receivers)
+
+    def schedule_delivery(self, channels: Iterable[Channel]) -> None:
+        """Make the next `advance` deliver outboxes that an estate has added."""
+        self._active.update(dict.fromkeys(channels))
+        self._clock.schedule(self._clock.now)
 
     def count_unacknowledged(self, receiver: Contact) -> int:
         outbox = self._state.outboxes.get(self._get_channel(receiver))
@@ -150,6 +140,8 @@ class Transfers:
             elif outbox.shares and idle_s > tuning.ARCHIVE_ROUNDS * clock.period_s and not self._is_in_flight(channel):
                 self._archive(channel, outbox)
         self._active = dict.fromkeys(self._state.outboxes) | self._active
+        if self._state.outboxes and (connections := list(self._connections)):
+            self.locate_receivers(self._rng.choice(connections))
 
     def resume_with(self, connection: Connection) -> None:
         """Deliver at once to a peer that has connected or become active."""
@@ -160,61 +152,28 @@ class Transfers:
         self.locate_receivers(connection)
 
     def locate_receivers(self, connection: Connection) -> None:
-        """Ask where the receivers of failing deliveries are now."""
+        """Ask who now answers for the receivers that have failed, or for which another incarnation has acknowledged."""
         receivers = [
             (channel[1], outbox.receiver.peer_id)
-            for channel, attempts in self._attempts.items()
-            if attempts.failing_since is not None and (outbox := self._state.outboxes.get(channel))
+            for channel, outbox in self._state.outboxes.items()
+            if self._needs_locating(channel, outbox)
         ]
         if receivers:
             sample = self._rng.sample(receivers, min(_MAX_LOCATE_COUNT, len(receivers)))
             self._connections.send(connection, LocateRequest(dict(sample)))
 
-    def handle_locate_request(self, connection: Connection, request: LocateRequest) -> None:
-        ledger, contacts = self._state.ledger, {}
-        for incarnation, peer_id in request.receivers.items():
-            if incarnation in ledger.inboxes:
-                contacts[incarnation] = Contact(ledger.peer_id, ledger.head.incarnation, None)
-            elif (other := self._connections.find(peer_id)) is not None:
-                contacts[incarnation] = other.contact
-            elif (observation := ledger.observations.get(peer_id)) is not None and observation.successor is not None:
-                contacts[incarnation] = observation.successor
-        if contacts:
-            self._connections.send(connection, LocateReply(contacts))
-
     def handle_locate_reply(self, connection: Connection, reply: LocateReply) -> None:
-        for channel, attempts in self._attempts.items():
+        for channel, outbox in self._state.outboxes.items():
             contact = reply.contacts.get(channel[1])
-            if attempts.failing_since is not None and contact is not None:
+            if contact is not None and self._needs_locating(channel, outbox):
                 is_own_claim = contact.incarnation == connection.contact.incarnation
-                if is_own_claim or contact.incarnation != attempts.refuser_incarnation:
+                if is_own_claim or contact.incarnation != self._get_attempts(channel).refuser_incarnation:
                     self._redirect(channel, connection.resolve(contact))
 
     def redirect_to_successor(self, peer_id: int, successor: Contact) -> None:
         for channel, outbox in self._state.outboxes.items():
             if outbox.receiver.peer_id == peer_id:
                 self._redirect(channel, successor)
-
-    def handle_delivery(self, connection: Connection, delivery: Delivery, *, can_credit: bool) -> None:
-        channel, number, missing_stripes = delivery.channel, None, []
-        if can_credit and (inbox := self._state.ledger.inboxes.get(channel[1])) is not None:
-            is_direct = channel == (connection.contact.incarnation, self._state.ledger.head.incarnation)
-            origin = Origin(
-                connection.contact,
-                is_direct,
-                self._clock.swarm_time - delivery.committed_at > self._clock.staleness_limit_s,
-            )
-            missing_stripes = self._credit_shares(origin, channel, delivery.first_number, delivery.shares)
-            number = inbox.cursors.get(channel[0], 0)
-            if any(isinstance(share, StagedShare) for share in delivery.shares):
-                number = min(number, delivery.first_number + len(delivery.shares) - 1)
-        self._connections.send(
-            connection, Acknowledgment(channel, number, tuple(missing_stripes), self._writer.sequence)
-        )
-        # Whoever delivers for an incarnation that has ended may also receive for it.
-        reverse = self._state.outboxes.get((channel[1], channel[0]))
-        if reverse is not None and reverse.receiver.peer_id != connection.contact.peer_id:
-            self._connections.send(connection, LocateRequest({channel[0]: reverse.receiver.peer_id}))
 
     def handle_acknowledgment(self, connection: Connection, acknowledgment: Acknowledgment) -> None:
         channel, number = acknowledgment.channel, acknowledgment.number
@@ -233,6 +192,8 @@ class Transfers:
             self._writer.write(
                 records.SharesAcknowledged(channel, min(number, outbox.last_number), incarnation, is_caught_up)
             )
+            if incarnation != outbox.receiver.incarnation:
+                self._redirect(channel, connection.contact)
             self.durations_s.append(duration_s)
             attempts.failing_since, attempts.missing_stripes = None, missing_stripes
         elif missing_stripes <= attempts.missing_stripes:
@@ -247,6 +208,11 @@ class Transfers:
         if (attempts := self._attempts.get(channel)) is None:
             attempts = self._attempts[channel] = _Attempts(retry_at=self._clock.now)
         return attempts
+
+    def _needs_locating(self, channel: Channel, outbox: Outbox) -> bool:
+        return (
+            self._get_attempts(channel).failing_since is not None or outbox.acknowledged_number >= outbox.first_number
+        )
 
     def _is_in_flight(self, channel: Channel) -> bool:
         connection = self._connections.find(self._state.outboxes[channel].receiver.peer_id)
@@ -281,7 +247,8 @@ class Transfers:
             return
         is_addressee = connection is not None and connection.contact.incarnation == channel[1]
         is_local = channel[1] in self._state.ledger.inboxes and not is_addressee
-        acknowledger = connection.contact.incarnation if connection else outbox.acknowledger_incarnation
+        receiver = connection.contact if connection else outbox.receiver
+        acknowledger = self._state.ledger.head.incarnation if is_local else receiver.incarnation
         number, attempts = _get_next_number(outbox, acknowledger), self._get_attempts(channel)
         if number > outbox.last_number or not self._clock.is_due(attempts.retry_at):
             return
@@ -293,7 +260,7 @@ class Transfers:
             self._writer.write(records.OutboxRestored(channel, load_shares(outbox, self._writer.archive.load_blob)))
         shares = outbox.list_shares_after(number - 1)
         if connection is None or is_local:
-            self._credit_shares(Origin(None, is_direct=False, is_stale=True), channel, number, tuple(shares))
+            self._receiver.credit_shares(Origin(None, is_direct=False, is_stale=True), channel, number, tuple(shares))
             if self._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) >= (last := number + len(shares) - 1):
                 self._writer.write(records.SharesAcknowledged(channel, last, self._state.ledger.head.incarnation))
             self._postpone(attempts, max_rounds=1)
@@ -324,48 +291,11 @@ class Transfers:
         self._counters["shares_sent"] += 1
         return share
 
-    def _credit_shares(
-        self, origin: Origin, channel: Channel, first_number: int, shares: tuple[Share, ...]
-    ) -> list[int]:
-        """Credit the shares that are next on `channel`. Return the stripes that the first uncredited one lacks."""
-        state = self._state
-        credited_count = state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) - first_number + 1
-        for index, share in enumerate(shares if credited_count >= 0 else ()):
-            # Copies of a format 1 disk number their shares independently, so the staged mass decides, not the cursor.
-            is_staged = isinstance(share, StagedShare) and (channel[0], share.number) in state.staged
-            if index < credited_count and not is_staged:
-                continue
-            if isinstance(share, WeightShare):
-                differing = (
-                    each.index for each in state.stripes if state.holding.get_digest(each) != share.digests[each.index]
-                )
-                if missing_stripes := [index for index in differing if index not in share.copies]:
-                    return missing_stripes
-            outbox_count = len(state.outboxes)
-            self._handle_share(origin, share, partial(self._credit, channel, share))
-            if len(state.outboxes) > outbox_count:
-                self._active = dict.fromkeys(state.outboxes) | self._active
-                self._clock.schedule(self._clock.now)
-        return []
-
-    def _credit(self, channel: Channel, share: Share, destination: Location) -> None:
-        state, ledger, writer = self._state, self._state.ledger, self._writer
-        staged = state.staged.get((channel[0], share.number)) if isinstance(share, StagedShare) else None
-        staged_blocks = () if staged is None else writer.load_blocks(staged.blob_name)
-        previous_weight = state.holding.weight
-        writer.write(records.ShareCredited(channel, share, destination, staged_blocks), sync=True)
-        self._counters["shares_received"] += 1
-        # A copy of this disk may credit the same share, so a rollback must give it up.
-        depth = ledger.find_depth(ledger.inboxes[channel[1]].holder_incarnation)
-        if depth is not None and depth < len(ledger.chain) - 1 and not is_empty(share):
-            blob_name = writer.save_blocks(staged_blocks or state.list_share_blocks(share))
-            if blob_name is not None:
-                writer.write(records.MassResumed(ResumedMass(blob_name, state.holding.weight - previous_weight, depth)))
-
     def _archive(self, channel: Channel, outbox: Outbox) -> None:
         shares = detach_shares(self._state, outbox, self._writer.archive.load_blob)
         blob_name = self._writer.save_blob("outbox", SHARES_SERIALIZER.encode(shares))
-        archived = ArchivedShares(blob_name, len(shares), outbox.count_open_shares())
+        summaries = tuple(summarize_shares(channel, outbox.first_number, shares))
+        archived = ArchivedShares(blob_name, len(shares), outbox.count_open_shares(), summaries)
         self._writer.write(records.OutboxArchived(channel, archived))
 
 

@@ -8,7 +8,8 @@ from collections.abc import Iterable
 
 from pushsum.errors import ProtocolError
 from pushsum.groups.configuration import GroupConfiguration, Member
-from pushsum.ledger.shares import PublishShare, Share, WeightShare, get_weight
+from pushsum.ledger.estate import Estate, decode_estate
+from pushsum.ledger.shares import EstateShare, PublishShare, Share, WeightShare, get_weight
 from pushsum.ledger.weights import MAX_UNITS, to_float
 from pushsum.protocol import messages
 
@@ -23,6 +24,7 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
     """Raise ProtocolError if a field of `message` is out of range."""
     for name in ("swarm_time", "busy_until", "mixed_at", "committed_at"):
         _check_time(name, getattr(message, name, None))
+    _check_range("load", getattr(message, "load", 0), 0, 2**32)
     if (stripe_index := getattr(message, "stripe_index", None)) is not None:
         _check_stripes([stripe_index], stripe_count)
     if (summary := getattr(message, "group", None) or getattr(message, "merge_candidate", None)) is not None:
@@ -31,7 +33,7 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
         case messages.Delivery():
             _check_range("first_number", message.first_number, 1, 2**63)
             for share in message.shares:
-                check_share(share, stripe_count)
+                _check_share(share, stripe_count)
         case messages.Acknowledgment():
             _check_stripes(message.missing_stripes, stripe_count)
         case messages.OwnerReport():
@@ -63,7 +65,17 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             _check_range("joined_weight", message.joined_weight, 0, MAX_UNITS)
 
 
-def check_share(share: Share, stripe_count: int) -> None:
+def check_estate(estate: Estate, stripe_count: int) -> None:
+    """Raise ProtocolError if a share in `estate`, or in an estate nested in it, is invalid."""
+    estates = [estate]
+    while estates:
+        for share in (share for outbox in estates.pop().outboxes.values() for share in outbox.shares):
+            _check_share(share, stripe_count)
+            if isinstance(share, EstateShare):
+                estates.append(decode_estate(share))
+
+
+def _check_share(share: Share, stripe_count: int) -> None:
     _check_range("a share's weight", get_weight(share), 0, _MAX_MEMBER_UNITS)
     if isinstance(share, PublishShare):
         _check_stripes([share.publish.stripe_index], stripe_count)

@@ -19,6 +19,7 @@ from pushsum.testing.simulator.history import (
     Chain,
     CommittedShare,
     History,
+    Holders,
     Obligations,
     ShareId,
     Start,
@@ -40,6 +41,7 @@ class BatchAccountant:
         self._oracle, self._state = oracle, state
         self._name, self._client, self._version = history.name, history.client, history.current
         self._obligations = history.current.obligations
+        self._started_incarnations = history.started_incarnations
         self.has_estimated_debt = False
         self.oldest_mass_share_age_s = 0.0
 
@@ -108,7 +110,8 @@ class BatchAccountant:
         )
         old = [start._replace(has_exact_mass=False) for start in chain[:-_EXACT_DEBT_START_COUNT]]
         version.chain = (*old, *chain[-_EXACT_DEBT_START_COUNT:])
-        self._obligations.inboxes[record.incarnation] = record.incarnation
+        self._obligations.inboxes[record.incarnation] = {None: record.incarnation}
+        self._started_incarnations.add(record.incarnation)
         if version.has_joined and len(chain) == 1:
             self._record_join()
 
@@ -165,19 +168,33 @@ class BatchAccountant:
         number = obligations.cursors[channel] = obligations.cursors.get(channel, 0) + 1
         is_due = (channel, number) in self._oracle.shares and channel[1] in obligations.inboxes
         require(is_due, "exactly-once", f"{self._name} credited share {number} of {channel}, which was not due to it")
-        share, holder = self._oracle.take_share((channel, number)), obligations.inboxes[channel[1]]
+        share, holders = self._oracle.take_share((channel, number)), obligations.inboxes[channel[1]]
         version.change_count += 1
         version.held.add(share.amount)
-        self._add_owed(holder, share.amount, 1)
+        self._add_owed(holders, share.amount, 1)
         if isinstance(record.share, MassShare):
             age_s = self._oracle.scheduler.now - share.committed_at
             self.oldest_mass_share_age_s = max(self.oldest_mass_share_age_s, age_s)
-        if (estate := share.estate) is not None:
-            obligations.outbox |= estate.outbox
-            obligations.inboxes = dict.fromkeys(estate.inboxes, holder) | obligations.inboxes
-            obligations.cursors |= {key: max(n, obligations.cursors.get(key, 0)) for key, n in estate.cursors.items()}
-            obligations.liabilities |= {key: (holder, chain) for key, (_, chain) in estate.liabilities.items()}
-            obligations.join_ids |= estate.join_ids
+        if share.estate is not None:
+            self._add_estate(share.estate, channel[0], holders[None])
+
+    def _add_estate(self, estate: Obligations, leaver: int, holder: int) -> None:
+        own = self._obligations
+
+        def extend_holders(holders: Holders) -> Holders:
+            return {**holders, leaver: holders[None], None: holder} if holders else {None: holder}
+
+        own.outbox |= estate.outbox
+        own.join_ids |= estate.join_ids
+        inboxes = {key: extend_holders(each) for key, each in estate.inboxes.items()}
+        inboxes = {key: each for key, each in inboxes.items() if self._is_held(each)}
+        added = inboxes.keys() - own.inboxes.keys()
+        own.cursors = {channel: number for channel, number in own.cursors.items() if channel[1] not in added}
+        own.cursors |= {key: max(n, own.cursors.get(key, 0)) for key, n in estate.cursors.items() if key[1] in inboxes}
+        own.inboxes = inboxes | own.inboxes
+        for key, (holders, chain) in estate.liabilities.items():
+            if self._is_held(extend_holders(holders)):
+                own.liabilities[key] = extend_holders(holders), chain
 
     def _remove_estate(self, share: EstateShare) -> Obligations:
         """The product chooses which entries move. Their contents are the oracle's."""
@@ -191,19 +208,39 @@ class BatchAccountant:
             outbox,
             {key: own.inboxes.pop(key) for key in estate.inboxes},
             {channel: number for channel, number in own.cursors.items() if channel[1] in estate.inboxes},
-            {key: own.liabilities.pop(key, (0, chain)) for key in estate.liabilities},
+            {key: own.liabilities.pop(key, ({}, chain)) for key in estate.liabilities},
             own.join_ids.intersection(estate.joins),
         )
 
-    def _add_owed(self, holder: int, amount: Amount, sign: int) -> None:
-        """A copy of the disk from any start after `holder` makes the same entry, so a rollback must undo it."""
-        chain = self._version.chain
-        count = next((depth + 1 for depth, start in enumerate(chain) if start.incarnation == holder), len(chain))
-        self._version.chain = chain[:count] + _add_to_chain(chain[count:], amount, sign)
+    def _list_chains(self) -> dict[int | None, Chain]:
+        chains: dict[int | None, Chain] = {key: chain for key, (_, chain) in self._obligations.liabilities.items()}
+        return chains | {None: self._version.chain}
+
+    def _set_chain(self, key: int | None, chain: Chain) -> None:
+        if key is None:
+            self._version.chain = chain
+        else:
+            self._obligations.liabilities[key] = self._obligations.liabilities[key][0], chain
+
+    def _is_held(self, holders: Holders) -> bool:
+        """Return False if one of `holders` is before a fork that its chain has lost."""
+        return all(
+            any(start.incarnation == holders[key] for start in chain)
+            for key, chain in self._list_chains().items()
+            if key in holders
+        )
+
+    def _add_owed(self, holders: Holders, amount: Amount, sign: int) -> None:
+        """A copy of a disk from any start after its holder makes the same entry, so a rollback must undo it."""
+        for key, chain in self._list_chains().items():
+            for count, start in enumerate(chain, 1):
+                if start.incarnation == holders.get(key):
+                    self._set_chain(key, chain[:count] + _add_to_chain(chain[count:], amount, sign))
 
     def _roll_back(self, record: records.RolledBack) -> None:
         version, own, key = self._version, self._obligations, record.liability_key
-        holder, chain = (0, version.chain) if key is None else own.liabilities[key]
+        chain = self._list_chains()[key]
+        version.change_count += 1
         fork = chain[record.fork_depth]
         version.rollbacks |= {(fork.client, fork.incarnation)}
         self._oracle.check_rollback(self._name, fork.client)
@@ -213,14 +250,13 @@ class BatchAccountant:
         if not fork.has_exact_mass or (key is not None and any(start.is_confirmed for start in branch)):
             self.has_estimated_debt = True
             branch = tuple(start._replace(has_exact_mass=False) for start in branch)
+        self._set_chain(key, branch)
         if key is None:
-            kept = {start.incarnation for start in branch}
-            version.chain, version.counted = branch, ()
-            own.inboxes = {receiver: each for receiver, each in own.inboxes.items() if each in kept}
-            own.liabilities = {leaver: each for leaver, each in own.liabilities.items() if each[0] in kept}
+            version.counted = ()
         else:
-            own.liabilities[key] = holder, branch
-            self._add_owed(holder, fork.owed, -1)
+            self._add_owed(own.liabilities[key][0], fork.owed, -1)
+        own.inboxes = {receiver: each for receiver, each in own.inboxes.items() if self._is_held(each)}
+        own.liabilities = {leaver: each for leaver, each in own.liabilities.items() if self._is_held(each[0])}
 
 
 def _add_to_chain(chain: Chain, amount: Amount, sign: int) -> Chain:

@@ -75,6 +75,8 @@ class Start(NamedTuple):
 
 
 Chain = tuple[Start, ...]
+# For this disk (None) and each leaver before it (its last incarnation): the incarnation that first had an obligation.
+Holders = dict[int | None, int]
 
 
 @dataclass(slots=True)
@@ -83,11 +85,11 @@ class Obligations:
 
     # Committed shares that the incarnation addressed has not acknowledged.
     outbox: set[ShareId] = field(default_factory=set)
-    # Receiver incarnation -> the incarnation of this disk that first answered for it.
-    inboxes: dict[int, int] = field(default_factory=dict)
+    # By receiver incarnation.
+    inboxes: dict[int, Holders] = field(default_factory=dict)
     cursors: dict[Channel, int] = field(default_factory=dict)
-    # A leaver's last incarnation -> (the incarnation of this disk that first answered for it, its chain).
-    liabilities: dict[int, tuple[int, Chain]] = field(default_factory=dict)
+    # By the leaver's last incarnation.
+    liabilities: dict[int, tuple[Holders, Chain]] = field(default_factory=dict)
     # The peers whose joins the disk must keep in the audit.
     join_ids: frozenset[int] = frozenset()
 
@@ -138,6 +140,8 @@ class History:
     client: Client
     versions: list[Version]
     acknowledged_update_ids: set[str] = field(default_factory=set)
+    # The incarnations that have run on this very disk, and not on the one that it was copied from.
+    started_incarnations: set[int] = field(default_factory=set)
     # False once the disk is destroyed or its peer has left.
     is_live: bool = True
 

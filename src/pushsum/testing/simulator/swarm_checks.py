@@ -133,7 +133,8 @@ def _check_forks(swarm: Swarm) -> None:
     # A leaver's successor rolls back in its place.
     chains = {key: chain for each in live for key, (_, chain) in each.current.obligations.liabilities.items()}
     for history in swarm.oracle.histories:
-        if history.current.chain and (chain := chains.get(history.current.chain[-1].incarnation)):
+        head = history.current.chain[-1].incarnation if history.current.chain else 0
+        if head in history.started_incarnations and (chain := chains.get(head)):
             peer_ids.setdefault(history, chain[0].incarnation)
     for copy, original in itertools.product(peer_ids, swarm.oracle.histories):
         if copy is original or peer_ids[copy] != peer_ids.get(original, original.current.peer_id):
