@@ -6,6 +6,7 @@ import random
 import numpy as np
 import pytest
 
+from pushsum.protocol.effects import Dial
 from pushsum.protocol.messages import EstimateReply
 from pushsum.settings import SwarmSettings
 from pushsum.simulation import convergence as released_convergence
@@ -41,7 +42,9 @@ def test_concurrent_transfers_share_the_uplink_and_stall_in_a_partition():
     network = Network(scheduler, random.Random(0), LinkModel(2.5e6, 0.05, 1.0, model_scale=5000))
     receiver = RecordingProcess(scheduler)
     network.hosts = {name: Host(name, 2.5e6, listener=receiver) for name in "abc"}
-    sockets = [network.dial(RecordingProcess(scheduler), network.hosts["a"], 1, f"{name}:1") for name in "bc"]
+    sockets = [
+        network.dial(RecordingProcess(scheduler), network.hosts["a"], Dial(1, f"{name}:1", False)) for name in "bc"
+    ]
     scheduler.run_for(1)
     network.set_partition("a", is_one_way=True)
     for socket in sockets:

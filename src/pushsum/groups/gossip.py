@@ -239,6 +239,9 @@ class Gossip:
         timeout_s = max(_EXCHANGE_TIMEOUT_FRACTION * self._connections.timeout_s, 3 * self._reply_duration_s)
         connection = self._connections.find(owned.exchange.partner.peer_id)
         progressed_at = connection.progressed_at if connection else -math.inf
+        # A second exchange would share the link with the first one's payload, and make both late.
+        if connection is not None and owned.exchange.exchange_id:
+            timeout_s = max(timeout_s, self._connections.timeout_s / 2)
         return not self._clock.is_due(max(owned.exchange.started_at, progressed_at) + timeout_s)
 
     def _find_exchange(

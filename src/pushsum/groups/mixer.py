@@ -66,6 +66,7 @@ class Mixer:
         # When shares were first and last deferred.
         self._deferrals = -math.inf, -math.inf
         self._stale_since: float | None = None
+        self._gossip_at = clock.now
         # Since when the group has had too little weight to take this peer's updates.
         self._starved_since: float | None = None
         self._unreported_stripes = set(range(state.stripe_count))
@@ -240,7 +241,7 @@ class Mixer:
         has_waited = (
             self._stale_since is None or clock.now > self._stale_since + tuning.MAX_STALE_ROUNDS * clock.period_s
         )
-        return self._is_mixing and has_waited
+        return self._is_mixing and has_waited and clock.is_due(self._gossip_at)
 
     def _list_owners(self) -> list[Member]:
         return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]
@@ -278,6 +279,9 @@ class Mixer:
         self.replica.reconfigure(new, moved_stripes)
         self.uploader.reconfigure(new, moved_stripes)
         self.gossip.reconfigure(new)
+        # Until the previous owner's sum has arrived, the group's mean lacks what that owner got by gossip.
+        if any(new.owner_ids[index] == own_id and old.owner_ids[index] in new.by_peer_id for index in moved_stripes):
+            self._gossip_at = self._clock.now + self._connections.timeout_s / 4
         has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
         if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):
             self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)

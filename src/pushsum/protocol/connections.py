@@ -66,7 +66,7 @@ class Connection:
 
     def resolve(self, contact: Contact) -> Contact:
         """Return `contact` as named by the other end, which does not know its own address if that is a wildcard."""
-        if contact.incarnation == self.contact.incarnation:
+        if (contact.peer_id, contact.incarnation) == (self.contact.peer_id, self.contact.incarnation):
             return self.contact
         if contact.address is None:
             self.named_ids[contact.peer_id] = self.named_ids.pop(contact.peer_id, None)
