@@ -39,10 +39,10 @@ def create_swarm(names, *, size=8, stripe_count=2, workload=None, seed=0, **sett
     return swarm
 
 
-def add_peer(swarm, name, value=1.0, *, seeds=None, is_dial_only=False, slowdown=1.0, **options):
+def add_peer(swarm, name, value=1.0, *, seeds=None, is_dial_only=False, slowdown=1.0, nat_kind="none", **options):
     if name not in swarm.hosts:
-        listeners = [each for each, host in swarm.hosts.items() if not host.is_dial_only]
-        swarm.add_host(name, seeds or listeners[:3], is_dial_only=is_dial_only, slowdown=slowdown)
+        listeners = [each for each, host in swarm.hosts.items() if host.is_public]
+        swarm.add_host(name, seeds or listeners[:3], is_dial_only=is_dial_only, slowdown=slowdown, nat_kind=nat_kind)
     model = None if value is None else fill_tensor(swarm.workload.get_model(0), value)
     return swarm.add_peer(name, model=model, **options)
 
@@ -87,6 +87,29 @@ def wait_for_delivery(swarm, kind, *, is_lost):
 
 def list_owners(swarm):
     return [name for name, device in swarm.devices.items() if device.get_status().owned_stripe_count]
+
+
+def get_router(swarm, name):
+    return swarm.devices[name].node.core._router
+
+
+def find_name(swarm, peer_id):
+    return next(name for name, device in swarm.devices.items() if device.state.ledger.peer_id == peer_id)
+
+
+def find_coordinator(swarm, name):
+    return find_name(swarm, get_router(swarm, name).mixer.configuration.coordinator.peer_id)
+
+
+def get_contact(swarm, observer, name):
+    """Return the peer `name` as `observer`, which must be connected to it, knows it."""
+    return get_router(swarm, observer).connections.find(swarm.devices[name].state.ledger.peer_id).contact
+
+
+def send_message(swarm, sender, receiver, message):
+    connections = get_router(swarm, sender).connections
+    connection = connections.find(swarm.devices[receiver].state.ledger.peer_id)
+    swarm.devices[sender].call(lambda core, now: connections.send(connection, message))
 
 
 def find_non_owner(swarm):

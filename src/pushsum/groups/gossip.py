@@ -154,7 +154,7 @@ class Gossip:
             self._observe(offer)
             self.add_partner(index, connection.contact, may_replace=False)
         # A mean must not overtake the share of the previous exchange.
-        is_ready = self._budget.has_room and not self._transfers.has_unsent(connection.contact)
+        is_ready = self._budget.has_room and not self._transfers.count_unacknowledged(connection.contact)
         if owned is None or not is_possible or self._is_occupied(owned) or not is_ready:
             owner = configuration.by_peer_id[configuration.owner_ids[index]].contact if is_possible else None
             self._connections.send(connection, GossipDecline(index, offer.exchange_id, owner))
@@ -223,7 +223,7 @@ class Gossip:
             owned.partners.pop(exchange.partner.peer_id, None)
             owned.exchange = None
             clock.schedule(clock.now)
-        elif (connection := self._connections.connect(exchange.partner)) and not self._transfers.has_unsent(
+        elif (connection := self._connections.connect(exchange.partner)) and not self._transfers.count_unacknowledged(
             connection.contact
         ):
             self._send_offer(connection, stripe, owned)

@@ -1,6 +1,5 @@
 """Wires formation, upload, gossip and publish together, and decides where each received share goes."""
 
-import math
 import random
 from collections import Counter
 from collections.abc import Callable
@@ -10,6 +9,7 @@ from pushsum.groups.budget import ByteBudget
 from pushsum.groups.configuration import Capability, GroupConfiguration, Member, get_min_size
 from pushsum.groups.formation import Formation
 from pushsum.groups.gossip import Gossip
+from pushsum.groups.heavy_shares import MAX_MAGNIFICATION, HeavyShares
 from pushsum.groups.pace import Pace
 from pushsum.groups.precision import Precision
 from pushsum.groups.publish import Publisher
@@ -17,7 +17,7 @@ from pushsum.groups.replica import Replica
 from pushsum.groups.upload import Uploader
 from pushsum.groups.weight_sender import WeightSender
 from pushsum.ledger.records import Location, PendingMerged
-from pushsum.ledger.shares import Contact, MassShare, PublishShare, Purpose
+from pushsum.ledger.shares import Block, Contact, MassShare, PublishShare, Purpose
 from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
@@ -63,8 +63,7 @@ class Mixer:
         self.is_leaving = self.is_releasing = False
         self._is_synced = self._is_merged = True
         self._stepped_at, self._step_weight = clock.now, state.joined_weight
-        # When shares were first and last deferred.
-        self._deferrals = -math.inf, -math.inf
+        self.heavy_shares = HeavyShares(clock, connections, rng, settings.departure_timeout_s)
         self._stale_since: float | None = None
         self._gossip_at = clock.now
         # Since when the group has had too little weight to take this peer's updates.
@@ -124,7 +123,9 @@ class Mixer:
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
             self.pace.observe_upload(duration_s)
         self.uploader.start_turn()
-        if self.gossip.lacks_partners(1):
+        if self.heavy_shares.is_waiting:
+            self._membership.sample(tuning.SAMPLE_COUNT)
+        elif self.gossip.lacks_partners(1):
             self._membership.sample(1, self.configuration.by_peer_id, may_retry=False)
 
     def advance(self) -> None:
@@ -163,6 +164,7 @@ class Mixer:
         return replace(
             shuffle,
             group=group.summary,
+            other_group=self.heavy_shares.sample_group() if request is not None else None,
             owned_stripes=tuple(group.stripes_by_owner.get(self._contact.peer_id, ())) if self._may_gossip else (),
             owners=tuple((index, group.by_peer_id[group.owner_ids[index]].contact) for index in indexes),
         )
@@ -170,6 +172,9 @@ class Mixer:
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         if shuffle.group is not None:
             self.formation.observe_group(connection, shuffle.group)
+        for summary in filter(None, (shuffle.other_group, shuffle.group)):
+            resolved = replace(summary, coordinator=connection.resolve(summary.coordinator))
+            self.heavy_shares.observe_group(resolved, is_direct=summary is shuffle.group)
         may_replace = shuffle.is_reconnect or self._rng.random() < tuning.PARTNER_REPLACEMENT_PROBABILITY
         for index in shuffle.owned_stripes:
             self.gossip.add_partner(index, connection.contact, may_replace=False)
@@ -187,16 +192,26 @@ class Mixer:
     def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
         sender, is_direct, (block,) = origin.deliverer, origin.is_direct, self._state.list_share_blocks(share)
         purpose = share.purpose if isinstance(share, MassShare) else Purpose.RETURN
+        is_publish, weight = isinstance(share, PublishShare), abs(block.scale)
+        own_weight = max(abs(self._state.holding.weight), 0 if self.is_releasing else self._state.joined_weight)
+        # `can_take_updates` guards pending mass only up to this peer's own weight.
+        location = Location.SUM if self._would_magnify(weight, own_weight) else Location.PENDING
+        if is_publish and location is Location.SUM:
+            credit(Location.PENDING)
+            self._transfers.commit(self._contact, MassShare(Purpose.RETURN, block))
+            self._counters["stale_shares_limited"] += origin.is_stale
+            return
         if isinstance(share, PublishShare) and sender and is_direct and self.replica.can_install(sender, share.publish):
             credit(Location.ESTIMATE)
-        elif (fraction := self._choose_deferred_fraction(origin, purpose, abs(block.scale))) > 0:
-            # That part waits in an outbox to this peer itself, which is delivered once a round.
-            credit(Location.PENDING)
-            self._transfers.commit(
-                self._contact, MassShare(Purpose.RETURN, replace(block, scale=fraction * block.scale))
-            )
+            return
+        self._counters["stale_shares_limited"] += origin.is_stale
+        if parts := self._divide_share(origin, purpose, block):
+            credit(location)
+            for receiver, fraction in parts.items():
+                part = MassShare(Purpose.RETURN, replace(block, scale=fraction * block.scale))
+                self._transfers.commit(receiver, part, location)
         elif sender is None or purpose is Purpose.RETURN:
-            credit(Location.PENDING)
+            credit(location)
         elif purpose is Purpose.GOSSIP:
             credit(Location.SUM)
             self.gossip.handle_share(sender, block.stripe_index)
@@ -208,22 +223,19 @@ class Mixer:
             credit(Location.PENDING)
             self._transfers.commit(sender, MassShare(Purpose.RETURN, block))
 
-    def _choose_deferred_fraction(self, origin: Origin, purpose: Purpose, weight: float) -> float:
-        self._counters["stale_shares_limited"] += origin.is_stale
-        if purpose in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM) and self._should_defer(weight):
-            return 1.0
-        is_heavy = weight > tuning.STALE_WEIGHT_FRACTION * to_float(self.configuration.weight) > 0
-        return 0.5 if origin.is_stale and is_heavy and not self.is_leaving else 0.0
+    def _divide_share(self, origin: Origin, purpose: Purpose, block: Block) -> dict[Contact, float]:
+        """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""
+        weight, group = abs(block.scale), self.configuration
+        if purpose in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM) and self._would_magnify(weight, group.weight):
+            if parts := self.heavy_shares.divide_share(weight, group):
+                return parts
+            if self.heavy_shares.defer_share():
+                return {self._contact: 1.0}
+        is_heavy = weight > tuning.STALE_WEIGHT_FRACTION * to_float(group.weight) > 0
+        return {self._contact: 0.5} if origin.is_stale and is_heavy and not self.is_leaving else {}
 
-    def _should_defer(self, weight: float) -> bool:
-        """Return whether mass that was meant for `weight` would now be spread over less than half of that."""
-        if weight <= 2 * max(to_float(self.configuration.weight), self.uploader.swarm_weight):
-            return False
-        now, timeout_s = self._clock.now, self._settings.departure_timeout_s
-        first_at, last_at = self._deferrals
-        is_new = now - last_at > 2 * tuning.MAX_REDELIVERY_ROUNDS * self._clock.period_s + timeout_s / 8
-        self._deferrals = (now if is_new else first_at), now
-        return now - self._deferrals[0] <= timeout_s
+    def _would_magnify(self, weight: float, available_units: int) -> bool:
+        return self._settings.mixing != "pairs" and weight > MAX_MAGNIFICATION * to_float(available_units)
 
     @property
     def _is_mixing(self) -> bool:

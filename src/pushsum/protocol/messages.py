@@ -109,6 +109,8 @@ class Shuffle:
     # The stripes that the sender owns and, in a reply, its group's owners of those that the receiver does.
     owned_stripes: tuple[int, ...] = ()
     owners: tuple[tuple[int, Contact], ...] = ()
+    # A group that the sender has recently seen.
+    other_group: GroupSummary | None = None
 
 
 @dataclass(frozen=True, slots=True)

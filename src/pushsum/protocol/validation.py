@@ -27,8 +27,10 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
     _check_range("load", getattr(message, "load", 0), 0, 2**32)
     if (stripe_index := getattr(message, "stripe_index", None)) is not None:
         _check_stripes([stripe_index], stripe_count)
-    if (summary := getattr(message, "group", None) or getattr(message, "merge_candidate", None)) is not None:
-        _check_range("a group's size", summary.size, 1, 2**32)
+    for name in ("group", "other_group", "merge_candidate"):
+        if (summary := getattr(message, name, None)) is not None:
+            _check_range("a group's size", summary.size, 1, 2**32)
+            _check_range("a group's weight", summary.weight, -MAX_UNITS, MAX_UNITS)
     match message:
         case messages.Delivery():
             _check_range("first_number", message.first_number, 1, 2**63)

@@ -37,6 +37,10 @@ def wait_for_convergence(
     due_ids = set(oracle.list_in_flight(oracle.list_live()))
     while passed_count < _STABLE_ROUND_COUNT:
         before_round()
+        if names is not None and (round_count + 1) * swarm.period_s >= swarm.config.settings.departure_timeout_s:
+            # The other side's weight now counts as departed, so this side's own average is its target.
+            side = oracle.compute_total([swarm.devices[name].history for name in names])
+            oracle.raise_marker_limits(side.mass * (UNITS_PER_WEIGHT / side.weight if side.weight > 0 else 0))
         swarm.run_rounds(1)
         round_count += 1
         devices = [swarm.devices[name] for name in names or swarm.devices]
