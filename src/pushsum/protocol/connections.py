@@ -112,6 +112,7 @@ class Connections:
         # The connections that may be awaiting something, in a dict for its order.
         self._waiting: dict[Connection, None] = {}
         self._next_id = 1
+        self._keepalive_at = clock.now
         self._slowest_round_trip_s = 0.0
         # The timeout grows while nobody answers, until the next measured round trip.
         self._backoff_timeout_s = 0.0
@@ -289,8 +290,11 @@ class Connections:
             if connection.progressed_at < ping_sent_at:
                 self._observe_round_trip(self._clock.now - ping_sent_at)
 
-    def record_message(self, connection: Connection) -> None:
-        connection.used_at = connection.heard_at = connection.silent_since = self._clock.now
+    def record_message(self, connection: Connection, *, is_ping: bool = False) -> None:
+        """A ping does not keep a connection from being closed as idle."""
+        connection.heard_at = connection.silent_since = self._clock.now
+        if not is_ping:
+            connection.used_at = self._clock.now
 
     def record_progress(self, connection: Connection, *, is_inbound: bool) -> None:
         """Note that a large message is moving. Socket buffers hide that from its sender, which is therefore told."""
@@ -340,6 +344,8 @@ class Connections:
 
     def advance(self) -> None:
         clock, timeout_s = self._clock, self.timeout_s
+        if self.dials_from_punch_port and self._by_peer_id and clock.is_due(self._keepalive_at):
+            self._renew_mappings()
         for connection in list(self._waiting):
             if not self._is_waiting(connection):
                 self._waiting.pop(connection, None)
@@ -363,6 +369,14 @@ class Connections:
                 self.ping(connection)
             else:
                 self.close(connection)
+
+    def _renew_mappings(self) -> None:
+        """Ping the silent connections, which a NAT would otherwise forget without telling either end."""
+        self._keepalive_at = self._clock.now + tuning.KEEPALIVE_S / 5
+        self._clock.schedule(self._keepalive_at)
+        for connection in self:
+            if not connection.is_relayed and connection.heard_at + tuning.KEEPALIVE_S < self._keepalive_at:
+                self.ping(connection)
 
     def _may_retry(self, key: str | int, expected_peer_id: int | None) -> bool:
         if (outcome := self._outcomes.get(key)) is None:

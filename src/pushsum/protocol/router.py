@@ -126,7 +126,7 @@ class Router:
         return self.reachability.is_public or (self.traversal.has_punched and not self.reachability.is_symmetric)
 
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
-        self.connections.record_message(connection)
+        self.connections.record_message(connection, is_ping=isinstance(message, messages.Ping))
         try:
             check_message(message, self._state.stripe_count)
             if connection.remote is not None:

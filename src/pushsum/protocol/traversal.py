@@ -9,7 +9,7 @@ a punch at a third party. The one exception is a LAN address, which goes only to
 
 import enum
 import random
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -21,6 +21,8 @@ from pushsum.protocol.hosts import is_ipv6, is_on_lan, split_address
 from pushsum.protocol.messages import Introduction, IntroductionRequest, RouteReply, RouteRequest
 
 _MAX_UNPUNCHABLE_COUNT = 1024
+# How many punches other peers can make this one start within the shortest timeout.
+_MAX_REQUESTED_PUNCH_COUNT = 2 * tuning.MAX_TRAVERSAL_COUNT
 
 
 class _Stage(enum.Enum):
@@ -53,6 +55,7 @@ class Traversal:
         self._attempts: dict[int, _Attempt] = {}
         # The peers with which a punch has failed, in a dict for its order.
         self._unpunchable_ids: dict[int, None] = {}
+        self._requested_punch_times: deque[float] = deque(maxlen=_MAX_REQUESTED_PUNCH_COUNT)
         self.has_punched = False
         self._test_count = 0
         self._test_at = clock.now
@@ -145,11 +148,20 @@ class Traversal:
                 connections.dial(contact.address)
             return
         if attempt is None or not introduction.is_initiator:
-            if not self._yield_to(contact, attempt, own_peer_id):
+            if not (introduction.is_relayed or self._admit_punch()) or not self._yield_to(
+                contact, attempt, own_peer_id
+            ):
                 return
             attempt = self._attempts[contact.peer_id] = _Attempt(contact, _Stage.PUNCHING, 0.0, is_initiator=False)
         self._set_stage(attempt, _Stage.TUNNELING if introduction.is_relayed else _Stage.PUNCHING)
         attempt.connection = connections.open_introduced(via, introduction)
+
+    def _admit_punch(self) -> bool:
+        times = self._requested_punch_times
+        if len(times) == times.maxlen and times[0] > self._clock.now - self._connections.min_timeout_s:
+            return False
+        times.append(self._clock.now)
+        return True
 
     def _yield_to(self, contact: Contact, attempt: _Attempt | None, own_peer_id: int) -> bool:
         """Make room for an attempt that the other end has started. Of two simultaneous ones, the lower id's goes on."""

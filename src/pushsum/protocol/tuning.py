@@ -48,7 +48,7 @@ KEEPALIVE_S = 25.0
 # A relayed pair counts as this many connections when peers compare their loads.
 RELAY_LOAD = 8
 MAX_RELAY_COUNT = 512
-# Punches and tunnels that a peer starts at one time. With the timeout, it limits the rate of punches.
+# Punches and tunnels that a peer starts at one time.
 MAX_TRAVERSAL_COUNT = 32
 
 # Groups

@@ -2,6 +2,7 @@
 
 import functools
 import logging
+import math
 import multiprocessing
 import random
 import traceback
@@ -24,6 +25,7 @@ _FAULT_WEIGHTS = {"update": 6, "crash": 5, "power_loss": 2, "role_failure": 3, "
 _FAULT_WEIGHTS |= {"swarm_restart": 0.3, "mass_suspend": 0.5, "training": 0.5}
 _FIRST_SEED_NAME = "host0"
 _LINK_BYTES_PER_ROUND = 25e6
+_SHORTEST_MAPPING_LIFETIME_S = 30.0
 # More hosts than a view holds. Such a seed costs as much as dozens of others.
 _LARGE_PEER_COUNT, _LARGE_SWARM_PROBABILITY = 38, 0.005
 # Longer than the faults last, so that weight counts as departed only if it is.
@@ -96,7 +98,9 @@ def _draw_swarm(seed: int, scheduler: Scheduler) -> Swarm:
     round_trip_s = period_s * rng.choice((0.005, 0.005, 0.03))
     links = LinkModel(_LINK_BYTES_PER_ROUND / period_s, round_trip_s, 0.1 * period_s, max(1.0, model_scale))
     policy = SnapshotPolicy(rng.choice((0.5, 2.0, 8.0)), min_log_bytes=0)
-    config = SwarmConfig(settings, links, stripe_count, policy, rng.choice((0.0, 0.003, 0.01)) * period_s)
+    max_batch_delay_s = rng.choice((0.0, 0.003, 0.01)) * period_s
+    links = replace(links, mapping_lifetime_s=rng.choice((_SHORTEST_MAPPING_LIFETIME_S, math.inf)))
+    config = SwarmConfig(settings, links, stripe_count, policy, max_batch_delay_s)
     return Swarm(config, workload, scheduler)
 
 

@@ -146,6 +146,27 @@ class FaultSchedule:
         for socket in device.node.sockets.values() if device.node else ():
             self._network.cut(socket)
 
+    def inject_mapping_expiry(self, device: Device) -> None:
+        if device.node is not None:
+            device.node.expire_mappings()
+
+    def inject_address_change(self, device: Device) -> None:
+        """A public host keeps its address, which other hosts may have as their only seed."""
+        if device.node is not None and not device.config.is_public:
+            device.node.change_address()
+
+    def inject_relay_failure(self, device: Device) -> None:
+        """Fail the relay that next forwards model data, before the transfer ends."""
+        actions: list[Callable[[Device], object]] = [Device.stop, self.inject_power_loss, self.inject_pause]
+        action = self._rng.choice(actions)
+
+        def fail_relay(name: str) -> None:
+            self._network.on_relayed_transfer = None
+            self._call_later(0.0, self._fail_host, name, "relay", action)
+
+        self._network.on_relayed_transfer = fail_relay
+        self._swarm.submit_update(device.name)
+
     def inject_message_faults(self, _: Device | None = None) -> None:
         """Draw new rates of message faults."""
         rates = [self._rng.choice((0.0, 0.0, 0.01, 0.08)) for _ in range(5)]
@@ -158,11 +179,6 @@ class FaultSchedule:
         actions: list[Callable[[Device], object]] = [Device.stop, self._isolate, self.inject_pause]
         action = self._rng.choice([*actions, self.inject_power_loss, self.inject_uninstall])
 
-        def fail_host(name: str) -> None:
-            if name in self._swarm.devices:
-                self._swarm.scheduler.log_event(name, "fails in phase", phase, "by", action.__name__)
-                action(self._swarm.devices[name])
-
         def watch_message(sender: str, receiver: str, message: Message) -> Message:
             is_configuration = isinstance(message, CoordinatorReport) and message.configuration is not None
             if phase in (["control"] if is_configuration else dict(list_payloads(message))):
@@ -170,12 +186,21 @@ class FaultSchedule:
                 names = {"upload": [receiver], "gossip": [sender, receiver], "handover": [sender, receiver]}
                 delay_s = self._rng.choice((0, 1.5)) * self._rng.random() * self._swarm.config.links.round_trip_s
                 self._call_later(
-                    delay_s / self._swarm.period_s, fail_host, self._rng.choice(names.get(phase, [sender]))
+                    delay_s / self._swarm.period_s,
+                    self._fail_host,
+                    self._rng.choice(names.get(phase, [sender])),
+                    phase,
+                    action,
                 )
             return message
 
         self._network.intercept = watch_message
         self._swarm.submit_update(device.name)
+
+    def _fail_host(self, name: str, phase: str, action: Callable[[Device], object]) -> None:
+        if name in self._swarm.devices:
+            self._swarm.scheduler.log_event(name, "fails in phase", phase, "by", action.__name__)
+            action(self._swarm.devices[name])
 
     def _call_later(self, round_count: float, callback: Callable[..., object], *arguments: Any) -> None:
         """Schedule a step of a fault. Healing cancels it."""

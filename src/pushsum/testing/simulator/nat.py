@@ -3,7 +3,7 @@
 import random
 
 from pushsum.protocol.effects import Punch, Relay, Tunnel
-from pushsum.testing.simulator.network import Network, Socket
+from pushsum.testing.simulator.network import PUNCH_PORT, Network, Socket
 
 
 class NatTraversal:
@@ -12,7 +12,7 @@ class NatTraversal:
     def __init__(self, network: Network) -> None:
         self.punch_failure_fraction = 0.0
         self._network = network
-        self._first_ends: dict[int, Socket] = {}
+        self._first_ends: dict[int, tuple[Socket, Punch | Tunnel]] = {}
         self._relays: dict[int, Socket] = {}
 
     def open(self, socket: Socket, opening: Punch | Tunnel | Relay, own_sockets: dict[int, Socket]) -> None:
@@ -27,8 +27,11 @@ class NatTraversal:
             self._attach(socket, [own_sockets.get(opening.via_connection_id), socket.relay])
             if socket.relay is not None:
                 socket.relay.dependents.append(socket)
-        other = self._first_ends.setdefault(opening.token, socket)
-        if other.host is not socket.host and (socket.relay is not None or self._can_punch(socket, other)):
+        other, other_opening = self._first_ends.setdefault(opening.token, (socket, opening))
+        is_punched = (
+            _is_aimed_at(opening, other) and _is_aimed_at(other_opening, socket) and self._can_punch(socket, other)
+        )
+        if other.host is not socket.host and (socket.relay is not None or is_punched):
             del self._first_ends[opening.token]
             self._network.pair(socket, other)
 
@@ -38,8 +41,13 @@ class NatTraversal:
                 self._network.cut(socket)
             else:
                 carrier.dependents.append(socket)
+                socket.carriers.append(carrier)
 
     def _can_punch(self, first: Socket, second: Socket) -> bool:
         names = sorted((first.host.name, second.host.name))
         is_possible = random.Random(repr(names)).random() >= self.punch_failure_fraction
         return is_possible and "symmetric" not in (first.host.nat_kind, second.host.nat_kind)
+
+
+def _is_aimed_at(opening: Punch | Tunnel, other: Socket) -> bool:
+    return isinstance(opening, Punch) and f"{other.host.external_name}:{PUNCH_PORT}" in opening.addresses

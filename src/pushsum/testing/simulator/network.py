@@ -5,6 +5,7 @@ without telling either end, and healing releases it. `_connect` alone decides wh
 `_is_blocked` whether a route carries traffic.
 """
 
+import math
 import random
 from collections import Counter, deque
 from collections.abc import Callable, Collection
@@ -19,7 +20,7 @@ from pushsum.testing.simulator.traffic import list_payloads
 # TCP and TLS 1.3 take one round trip each.
 _HANDSHAKE_ROUND_TRIP_COUNT = 2
 _SIZE_SAMPLE_PERIOD = 23
-_PUNCH_PORT = 7401
+PUNCH_PORT = 7401
 
 
 def format_address(host_name: str) -> str:
@@ -53,6 +54,12 @@ class Host:
     upload_count: int = 0
     download_count: int = 0
     counters: Counter[str] = field(default_factory=Counter)
+    address_change_count: int = 0
+
+    @property
+    def external_name(self) -> str:
+        """The host part of the address at which others see it."""
+        return f"{self.name}.{self.address_change_count}" if self.address_change_count else self.name
 
 
 @dataclass(slots=True)
@@ -80,6 +87,13 @@ class Socket:
     # For a tunnel, its relay's handle. Tunnels and relays end with the connections that they depend on.
     relay: "Socket | None" = None
     dependents: list["Socket"] = field(default_factory=list)
+    carriers: list["Socket"] = field(default_factory=list)
+    # When traffic in either direction last renewed the connection's NAT mappings.
+    renewed_at: float = math.inf
+
+    def list_hops(self) -> list["Socket"]:
+        """Return one end of each TCP connection that its traffic crosses."""
+        return [self] if self.relay is None else self.relay.carriers
 
     def list_senders(self) -> list[Host]:
         return [self.host] if self.relay is None else [self.host, self.relay.host]
@@ -109,6 +123,8 @@ class LinkModel:
     progress_interval_s: float
     # Each byte of model data occupies the link as this many, so that a small model takes as long as a large one.
     model_scale: float = 1.0
+    # A NAT forgets a connection that has been idle for this long, and then drops its packets without a reset.
+    mapping_lifetime_s: float = math.inf
 
 
 class Network:
@@ -117,6 +133,8 @@ class Network:
         self.faults: MessageFaults | None = None
         # Gets the sender's and the receiver's name and each message, and returns what to send instead, if anything.
         self.intercept: Callable[[str, str, Message], Message | None] | None = None
+        # Gets the relay's name whenever model data starts to cross a tunnel.
+        self.on_relayed_transfer: Callable[[str], None] | None = None
         self._scheduler = scheduler
         self._rng = rng
         self.links = links
@@ -139,17 +157,19 @@ class Network:
         self.release_stalled()
 
     def heal(self) -> None:
-        self.faults = self.intercept = None
+        self.faults = self.intercept = self.on_relayed_transfer = None
         self._offline_names.clear()
         self.set_partition(())
 
     def dial(self, process: Process, host: Host, dial: Dial) -> Socket:
         """Start a connection. An unreachable or powered-off host never answers."""
-        socket = Socket(host, self.hosts[dial.address.rpartition(":")[0]], process, dial.connection_id)
+        external_name = dial.address.rpartition(":")[0]
+        destination = self.hosts[external_name.partition(".")[0]]
+        if destination.external_name != external_name:
+            destination = Host(external_name, 0.0, is_powered=False)
+        socket = Socket(host, destination, process, dial.connection_id)
         port = (
-            _PUNCH_PORT
-            if dial.from_punch_port and host.nat_kind != "symmetric"
-            else self._rng.randrange(30_000, 60_000)
+            PUNCH_PORT if dial.from_punch_port and host.nat_kind != "symmetric" else self._rng.randrange(30_000, 60_000)
         )
         host.counters["dials"] += 1
         host.counters["dead_dials"] += socket.remote_host.listener is None
@@ -206,6 +226,19 @@ class Network:
                 end.is_sending, end.remote = True, None
                 self._scheduler.call_later(self._rng.uniform(0, 4 * self.links.round_trip_s), self._deliver, end, None)
 
+    def expire_mapping(self, socket: Socket) -> None:
+        """Drop all further packets of the connection, without telling either end."""
+        for end in filter(None, (socket, socket.remote)):
+            end.renewed_at = -math.inf
+
+    def _has_expired(self, socket: Socket) -> bool:
+        is_behind_nat = socket.host.nat_kind != "none" or socket.remote_host.nat_kind != "none"
+        return self._scheduler.now - socket.renewed_at >= (self.links.mapping_lifetime_s if is_behind_nat else math.inf)
+
+    def _renew_mappings(self, socket: Socket) -> None:
+        for hop in socket.list_hops():
+            hop.renewed_at = (hop.remote or hop).renewed_at = self._scheduler.now
+
     def _is_blocked(self, source: Host, destination: Host) -> bool:
         if source.name in self._offline_names or destination.name in self._offline_names:
             return True
@@ -244,6 +277,8 @@ class Network:
 
     def _is_stalled(self, socket: Socket) -> bool:
         source, relay, destination = socket.host, socket.relay, socket.remote_host
+        if any(map(self._has_expired, socket.list_hops())):
+            return True
         if relay is None:
             return self._is_blocked(source, destination)
         is_blocked = self._is_blocked(source, relay.host) or self._is_blocked(relay.host, destination)
@@ -268,7 +303,10 @@ class Network:
             if self._is_stalled(socket):
                 self._stalled_sockets.append(socket)
                 return
+            self._renew_mappings(socket)
             if packet.has_payload:
+                if socket.relay is not None and self.on_relayed_transfer is not None:
+                    self.on_relayed_transfer(socket.relay.host.name)
                 for sender in socket.list_senders():
                     sender.upload_count += 1
                 socket.remote_host.download_count += 1
@@ -293,6 +331,7 @@ class Network:
                 self._transmit(socket, remote, socket.queue.popleft().message, 0.0)
             self._send_queued(socket)
             return
+        self._renew_mappings(socket)
         if has_progressed and remote.process is not None:
             remote.process.handle_progress(remote)
         rate = min(

@@ -109,6 +109,15 @@ class Node:
         self._world.network.release_stalled()
         self.run_batch()
 
+    def expire_mappings(self) -> None:
+        for socket in self.sockets.values():
+            self._world.network.expire_mapping(socket)
+
+    def change_address(self) -> None:
+        """Move the host to another network, without telling the process. Its old address reaches nothing."""
+        self._host.address_change_count += 1
+        self.expire_mappings()
+
     def run_batch(self, call: Callable[[PeerCore, float], T] | None = None) -> T | None:
         """Return the result of `call(core, now)` once it is saved, or None if the peer is paused or stops first."""
         if self.is_paused or not self.is_running:
@@ -120,7 +129,7 @@ class Node:
             self._inbound_count += 1
             socket.connection_id = -self._inbound_count
             self.sockets[socket.connection_id] = socket
-        self._queue_event(socket, self._add_connection, socket.remote_host.name, socket.remote_port)
+        self._queue_event(socket, self._add_connection, socket.remote_host.external_name, socket.remote_port)
 
     def handle_message(self, socket: Socket, message: Message) -> None:
         self._supervisor.observe_arrival(message)

@@ -1,0 +1,174 @@
+"""Peers behind NAT: reachability, punching, relays, and the addresses that a peer can be made to contact."""
+
+from dataclasses import replace
+
+import pytest
+
+from pushsum.ledger.shares import Contact
+from pushsum.protocol import tuning
+from pushsum.protocol.effects import Dial, Punch
+from pushsum.protocol.messages import Addresses, DialBackRequest, Hello, Introduction, IntroductionRequest, Shuffle
+from pushsum.testing.simulator.node import Node
+from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from tests.protocol.support import (
+    add_peer,
+    assert_converges_to,
+    create_swarm,
+    find_coordinator,
+    send_message,
+    submit_update,
+    sum_counter,
+    wait_until,
+)
+
+
+def create_nat_swarm(nat_kind, phone_count, public_names=("public",), **options):
+    swarm = create_swarm(public_names, **options)
+    for index in range(phone_count):
+        add_peer(swarm, f"phone{index}", nat_kind=nat_kind)
+    swarm.run_rounds(10)
+    assert_converges_to(swarm, 1.0)
+    return swarm
+
+
+@pytest.fixture
+def openings(monkeypatch):
+    """(host name, opening) of every dial, punch, tunnel and relay."""
+    recorded, perform_effects = [], Node._perform_effects
+
+    def record_openings(node, effects):
+        recorded.extend((node._host.name, opening) for opening in effects.openings)
+        perform_effects(node, effects)
+
+    monkeypatch.setattr(Node, "_perform_effects", record_openings)
+    return recorded
+
+
+@pytest.mark.parametrize("nat_kind", ["home", "symmetric"])
+def test_a_listener_behind_nat_is_never_gossiped_as_public(nat_kind):
+    swarm, addresses = create_swarm("ab", group_size=4), set()
+
+    def record_addresses(sender, receiver, message):
+        if isinstance(message, Shuffle):
+            addresses.update(contact.address for contact, _ in message.contacts)
+            addresses.update(contact.address for _, contact in message.owners)
+            addresses.update(each.address for each in message.announcements)
+        elif isinstance(message, Hello | Addresses):
+            addresses.add(getattr(message, "addresses", message).public)
+        return message
+
+    swarm.network.intercept = record_addresses
+    for index in range(6):
+        add_peer(swarm, f"phone{index}", 5.0, nat_kind=nat_kind)
+    swarm.run_rounds(30)
+    assert_converges_to(swarm, 4.0)
+    assert addresses == {None, "a:7400", "b:7400"}
+
+
+def test_symmetric_nats_converge_through_relays():
+    # The public peer is slow, so the owners are behind NAT too.
+    swarm = create_swarm("", stripe_count=3)
+    add_peer(swarm, "public", slowdown=10)
+    for index, nat_kind in enumerate(["home"] * 3 + ["symmetric"] * 4):
+        add_peer(swarm, f"phone{index}", nat_kind=nat_kind)
+    swarm.run_rounds(25)
+    submit_update(swarm, "phone6", 8.0)
+    assert assert_converges_to(swarm, 2.0) <= 3
+    assert all(swarm.devices[f"phone{index}"].get_status().relayed_connection_count for index in range(3, 7))
+
+
+@pytest.mark.parametrize("failure", ["kill", "power_loss", "pause"])
+def test_a_transfer_survives_the_failure_of_its_relay(failure):
+    swarm, relay_names = create_nat_swarm("home", 4, "ab", stripe_count=6, size=6000), []
+    add_peer(swarm, "symmetric", nat_kind="symmetric")
+    swarm.run_rounds(10)
+    swarm.network.on_relayed_transfer = relay_names.append
+    submit_update(swarm, "symmetric", 7.0)
+    wait_until(swarm, lambda: relay_names)
+    relay = swarm.devices[relay_names[0]]
+    if failure == "pause":
+        relay.node.is_paused = True
+    else:
+        relay.stop(is_power_lost=failure == "power_loss")
+    assert wait_for_convergence(swarm, [name for name in swarm.devices if name != relay.name]) <= 8
+    (relay.node.resume if failure == "pause" else relay.start)()
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("nat_kind", ["home", "symmetric"])
+@pytest.mark.parametrize("inject_fault", [Node.expire_mappings, Node.change_address])
+def test_phones_reconnect_after_losing_every_connection_silently(nat_kind, inject_fault):
+    swarm = create_nat_swarm(nat_kind, 5)
+    for index in range(5):
+        inject_fault(swarm.devices[f"phone{index}"].node)
+    submit_update(swarm, "phone0", 6.0)
+    assert assert_converges_to(swarm, 2.0) <= 8
+
+
+def test_keepalives_renew_mappings_that_are_shorter_than_a_round():
+    swarm = create_nat_swarm("home", 5, round_period_s=60.0, stripe_count=6)
+    swarm.network.links = replace(swarm.network.links, mapping_lifetime_s=30.0)
+    swarm.run_rounds(10)
+    punch_count = sum_counter(swarm, "connections_punched")
+    for index in range(10):
+        submit_update(swarm, "phone0", 6.0)
+        assert assert_converges_to(swarm, 2.0 + index) <= 2
+    assert sum_counter(swarm, "connections_punched") == punch_count
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_punchable_phones_keep_averaging_after_the_last_public_peer_dies(seed):
+    swarm = create_nat_swarm("home", 16, group_size=6, stripe_count=4, seed=seed)
+    swarm.run_rounds(20)
+    swarm.destroy_disk("public")
+    swarm.run_rounds(20)
+    assert len({device.get_status().group_id for device in swarm.devices.values()}) > 1
+    submit_update(swarm, "phone0", 16.0)
+    assert_converges_to(swarm, 2.0)
+    swarm.run_rounds(10)
+    swarm.destroy_disk(find_coordinator(swarm, "phone0"))
+    swarm.run_rounds(5)
+    submit_update(swarm, next(iter(swarm.devices)), 15.0)
+    assert_converges_to(swarm, 3.0)
+
+
+def test_a_dial_back_goes_only_to_the_observed_host_at_a_limited_rate(openings):
+    swarm = create_nat_swarm("home", 1)
+    swarm.devices["phone0"].node.change_address()
+    swarm.run_rounds(8)
+    openings.clear()
+    for port in range(1000, 1100):
+        send_message(swarm, "phone0", "public", DialBackRequest(port))
+        swarm.run_rounds(0.01)
+    hosts = [each.address.split(":")[0] for name, each in openings if name == "public" and isinstance(each, Dial)]
+    assert set(hosts) == {"phone0.1"}
+    assert len(hosts) <= swarm.period_s / tuning.MIN_TIMEOUT_S + 1
+
+
+def test_a_punch_goes_only_to_observed_addresses(openings):
+    def claim_other_address(sender, receiver, message):
+        return replace(message, local="192.168.0.9:7401") if isinstance(message, Addresses) else message
+
+    swarm = create_swarm(["public"])
+    swarm.network.intercept = claim_other_address
+    for name in "ab":
+        add_peer(swarm, name, nat_kind="home")
+    swarm.run_rounds(10)
+    addresses = {address for _, each in openings if isinstance(each, Punch) for address in each.addresses}
+    assert addresses == {"a:7401", "b:7401"}
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_introductions_cause_punches_at_a_limited_rate(openings, is_forged):
+    swarm = create_nat_swarm("home", 2)
+    target_id = swarm.devices["phone1"].state.ledger.peer_id
+    openings.clear()
+    for token in range(1, 501):
+        if is_forged:
+            introduction = Introduction(Contact(token, token, None), token, False, False, ("phone0:7401",), None)
+            send_message(swarm, "public", "phone1", introduction)
+        else:
+            send_message(swarm, "phone0", "public", IntroductionRequest(target_id, token, is_relayed=False))
+        swarm.run_rounds(0.001)
+    punch_count = sum(name == "phone1" and isinstance(each, Punch) for name, each in openings)
+    assert 0 < punch_count <= 2 * tuning.MAX_TRAVERSAL_COUNT
