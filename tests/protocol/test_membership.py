@@ -4,6 +4,7 @@ from collections import Counter
 
 from pushsum.protocol.tuning import VIEW_SIZE
 from pushsum.testing.simulator.convergence import ConvergenceConfig, create_swarm
+from tests.protocol import support
 
 
 def test_views_fill_and_the_seed_leaves_most_of_them():
@@ -13,3 +14,13 @@ def test_views_fill_and_the_seed_leaves_most_of_them():
     assert len(in_degrees) == 100
     assert in_degrees.total() >= 0.75 * 100 * VIEW_SIZE
     assert in_degrees["host0:7400"] <= 1.5 * VIEW_SIZE
+
+
+def test_former_occupants_of_an_address_leave_the_views():
+    swarm = support.create_swarm("abcdef")
+    for _ in range(6):
+        swarm.destroy_disk("f")
+        support.add_peer(swarm, "f")
+        swarm.run_rounds(1)
+    swarm.run_rounds(30)
+    assert {device.get_status().contact_count for device in swarm.devices.values()} == {5}

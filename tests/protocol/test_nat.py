@@ -172,3 +172,16 @@ def test_introductions_cause_punches_at_a_limited_rate(openings, is_forged):
         swarm.run_rounds(0.001)
     punch_count = sum(name == "phone1" and isinstance(each, Punch) for name, each in openings)
     assert 0 < punch_count <= 2 * tuning.MAX_TRAVERSAL_COUNT
+
+
+def test_a_tunnel_moves_off_a_slow_relay():
+    swarm = create_swarm("", stripe_count=4)
+    add_peer(swarm, "slow", slowdown=10)
+    for name, nat_kind in zip("abc", ["home", "home", "symmetric"], strict=True):
+        add_peer(swarm, name, nat_kind=nat_kind)
+    swarm.run_rounds(25)
+    assert swarm.devices["slow"].get_status().relay_count
+    add_peer(swarm, "fast")
+    swarm.run_rounds(15)
+    assert swarm.devices["c"].get_status().relayed_connection_count
+    assert swarm.devices["slow"].get_status().relay_count == 0

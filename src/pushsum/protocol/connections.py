@@ -154,6 +154,10 @@ class Connections:
     def find(self, peer_id: int) -> Connection | None:
         return self._by_peer_id.get(peer_id)
 
+    def find_carrier(self, tunnel: Connection) -> Connection | None:
+        """Return the connection to the relay of `tunnel`."""
+        return self._by_id.get(self._carrier_ids[tunnel.connection_id][0]) if tunnel.is_relayed else None
+
     def get_outcome(self, address: str | None) -> DialOutcome | None:
         return self._outcomes.get(address)
 

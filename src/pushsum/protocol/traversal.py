@@ -23,6 +23,8 @@ from pushsum.protocol.messages import Introduction, IntroductionRequest, RouteRe
 _MAX_UNPUNCHABLE_COUNT = 1024
 # How many punches other peers can make this one start within the shortest timeout.
 _MAX_REQUESTED_PUNCH_COUNT = 2 * tuning.MAX_TRAVERSAL_COUNT
+# A peer with this load relays only if nobody else can.
+_FULL_LOAD = tuning.RELAY_LOAD * tuning.MAX_RELAY_COUNT
 
 
 class _Stage(enum.Enum):
@@ -44,6 +46,8 @@ class _Attempt:
     # By neighbor id; None until it answers.
     replies: dict[int, RouteReply | None] = field(default_factory=dict)
     rendezvous_dialed_at: float | None = None
+    # A working tunnel for which a better relay is sought.
+    replaced: Connection | None = None
 
 
 class Traversal:
@@ -58,7 +62,7 @@ class Traversal:
         self._requested_punch_times: deque[float] = deque(maxlen=_MAX_REQUESTED_PUNCH_COUNT)
         self.has_punched = False
         self._test_count = 0
-        self._test_at = clock.now
+        self._test_at = self._reroute_at = clock.now
         # Set for a peer that is slow or about to stop, so that it relays only if nobody else can.
         self.avoids_relaying = False
 
@@ -87,11 +91,13 @@ class Traversal:
             self.connect(self._rng.choice(untried), may_relay=False)
 
     def advance(self) -> None:
+        if self._clock.now >= self._reroute_at:
+            self._reroute_tunnels()
         for peer_id, attempt in list(self._attempts.items()):
             connection = self._connections.find(peer_id)
             is_opening = attempt.connection is not None and self._connections.is_opening(attempt.connection)
             # An introduction from a peer that seems connected means that the old connection is dead.
-            if connection is not None and not is_opening:
+            if connection is not None and connection is not attempt.replaced and not is_opening:
                 del self._attempts[peer_id]
                 if connection is attempt.connection:
                     self.has_punched |= not connection.is_relayed
@@ -156,6 +162,20 @@ class Traversal:
         self._set_stage(attempt, _Stage.TUNNELING if introduction.is_relayed else _Stage.PUNCHING)
         attempt.connection = connections.open_introduced(via, introduction)
 
+    def _reroute_tunnels(self) -> None:
+        """A tunnel may have been opened when a slow peer was the only common neighbor."""
+        connections = self._connections
+        self._reroute_at = self._clock.now + 2 * connections.timeout_s
+        tunnels = [
+            each
+            for each in connections
+            if each.is_outbound and (carrier := connections.find_carrier(each)) and carrier.load >= _FULL_LOAD
+        ]
+        for tunnel in self._rng.sample(tunnels, min(len(tunnels), tuning.SAMPLE_COUNT)):
+            attempt = _Attempt(tunnel.contact, _Stage.FINDING_RELAY, 0.0, is_initiator=True, replaced=tunnel)
+            if self._attempts.setdefault(tunnel.contact.peer_id, attempt) is attempt:
+                self._start_search(attempt, _Stage.FINDING_RELAY)
+
     def _admit_punch(self) -> bool:
         times = self._requested_punch_times
         if len(times) == times.maxlen and times[0] > self._clock.now - self._connections.min_timeout_s:
@@ -212,6 +232,7 @@ class Traversal:
             if reply
             and (reply.can_relay if is_relayed else reply.can_introduce)
             and (connection := self._connections.find(peer_id))
+            and (attempt.replaced is None or connection.load < _FULL_LOAD)
         ]
         # Public peers are few, so a relay that is one of them is compared with the other end's rendezvous.
         needs_more = not usable or (is_relayed and all(each.contact.address for each in usable))
@@ -261,8 +282,9 @@ class Traversal:
             self._fail(attempt, "it answers neither a punch nor through a relay")
 
     def _fail(self, attempt: _Attempt, reason: str) -> None:
-        # The punch may have failed only because the peer is gone.
-        self._unpunchable_ids.pop(attempt.contact.peer_id, None)
         del self._attempts[attempt.contact.peer_id]
-        self._connections.record_failure(attempt.contact.peer_id, reason)
         self._clock.schedule(self._clock.now)
+        if attempt.replaced is None:
+            # The punch may have failed only because the peer is gone.
+            self._unpunchable_ids.pop(attempt.contact.peer_id, None)
+            self._connections.record_failure(attempt.contact.peer_id, reason)

@@ -1,0 +1,71 @@
+"""Groups recover from disagreements about who is in them."""
+
+from pushsum.protocol.messages import CoordinatorReport, Progress, Redirect, Resignation, Shuffle
+from tests.protocol.support import (
+    assert_converges_to,
+    create_swarm,
+    find_coordinator,
+    get_contact,
+    get_router,
+    list_owners,
+    send_message,
+    submit_update,
+    wait_until,
+)
+
+
+def test_other_traffic_does_not_keep_a_former_member_in_its_group():
+    swarm = create_swarm("abc")
+    coordinator = find_coordinator(swarm, "a")
+    member = min(set("abc") - {coordinator})
+    swarm.network.intercept = lambda _, __, message: None if isinstance(message, Resignation | Shuffle) else message
+    swarm.devices[member].call(lambda core, now: get_router(swarm, member).mixer.formation.restart())
+    for _ in range(12):
+        send_message(swarm, member, coordinator, Progress())
+        swarm.run_rounds(0.25)
+    assert swarm.devices[coordinator].get_status().group_size == 2
+
+
+def test_a_member_stays_in_its_group_after_a_partition_has_raised_its_timeout():
+    swarm = create_swarm("abc")
+    member = min(set("abc") - {find_coordinator(swarm, "a")})
+    swarm.network.set_offline(member, True)
+    swarm.run_rounds(60)
+    assert get_router(swarm, member).connections.timeout_s > 100
+    swarm.network.heal()
+    wait_until(swarm, lambda: len(get_router(swarm, member).mixer.configuration.members) == 3, max_rounds=20)
+    swarm.run_rounds(1)
+    for _ in range(100):
+        swarm.run_rounds(0.1)
+        assert {device.get_status().group_size for device in swarm.devices.values()} == {3}
+
+
+def test_a_member_that_is_redirected_to_its_failed_coordinator_tries_it_again():
+    swarm = create_swarm("abcd", stripe_count=1)
+    coordinator = find_coordinator(swarm, "a")
+    member = max(set("abcd") - {coordinator}, key=lambda name: swarm.devices[name].state.ledger.peer_id)
+    redirect, redirect_times = Redirect(get_contact(swarm, member, coordinator)), []
+
+    def separate_from_coordinator(sender, receiver, message):
+        if receiver == member and isinstance(message, Redirect | CoordinatorReport) and sender != coordinator:
+            redirect_times.append(swarm.scheduler.now)
+            return redirect
+        return None if {sender, receiver} == {member, coordinator} else message
+
+    swarm.network.intercept = separate_from_coordinator
+    swarm.run_rounds(10)
+    assert 0 < len(redirect_times) <= 10
+    swarm.network.heal()
+    submit_update(swarm, member, 4.0)
+    assert assert_converges_to(swarm, 2.0) <= 6
+
+
+def test_a_publish_after_sleep_is_not_a_new_mix():
+    swarm = create_swarm("ab", mixing="pairs", staleness_limit_rounds=6)
+    device = swarm.devices[list_owners(swarm)[0]]
+    swarm.run_rounds(0.95)
+    device.node.is_paused = True
+    swarm.network.set_offline(device.name, True)
+    swarm.run_rounds(20)
+    device.node.resume()
+    assert not device.get_estimate().is_current
