@@ -109,3 +109,17 @@ def test_a_share_in_doubt_settles_only_within_its_retention(absence_days, expect
     assert bool(swarm.devices[sender].get_status().unacknowledged_share_count) == (absence_days < 30)
     swarm.devices[receiver].start()
     assert_converges_to(swarm, expected_value)
+
+
+def test_a_share_is_stale_although_its_sender_does_not_know_how_long_it_was_off():
+    swarm, sender, receiver = create_lost_upload()
+    for device in swarm.devices.values():
+        device.stop()
+    swarm.run_rounds(2 * swarm.config.settings.staleness_limit_rounds)
+    for name in sorted(swarm.devices.keys() - {sender}):
+        swarm.devices[name].start()
+    swarm.run_rounds(6)
+    previous_count = swarm.devices[receiver].get_status().counters.get("stale_shares_limited", 0)
+    swarm.devices[sender].start(wall_error_s=-DAY_S)
+    assert_converges_to(swarm, 3.0)
+    assert swarm.devices[receiver].get_status().counters["stale_shares_limited"] > previous_count

@@ -7,10 +7,10 @@ sum can therefore fail to match the joined weight, which is what makes it a chec
 
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass
 
 from pushsum.ledger.channel_summaries import compute_deliverable_weights, summarize_channels
-from pushsum.ledger.shares import ChannelSummary, Inbox
+from pushsum.ledger.shares import ChannelSummary
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.results import AuditReport
@@ -46,8 +46,6 @@ class LedgerReport:
     joins: dict[str, int]
     # Receiver incarnation -> the number of committed shares that it has not acknowledged.
     open_share_counts: dict[int, int]
-    # The inboxes of the leavers that it succeeds, without their cursors.
-    inherited_inboxes: dict[int, Inbox] = field(default_factory=dict)
     channels: tuple[ChannelSummary, ...] = ()
 
 
@@ -81,9 +79,6 @@ def build_ledger_report(
         ),
         joins={format_peer_id(peer_id): weight for peer_id, weight in joins.items() if weight},
         open_share_counts=dict(+open_share_counts),
-        inherited_inboxes={
-            key: replace(each, cursors={}) for key, each in ledger.inboxes.items() if key != each.holder_incarnation
-        },
         channels=tuple(summarize_channels(state.outboxes, ledger.inboxes)),
     )
     if not state.has_left:
@@ -108,20 +103,6 @@ class _Totals:
                 if credited:
                     self.credited[other, own] = credited
         self.deliverable = compute_deliverable_weights([each for report in reports for each in report.channels])
-        for receiver, inbox in {
-            key: each for report in reports for key, each in report.inherited_inboxes.items()
-        }.items():
-            if receiver in self.incarnations:
-                self._pass_through(receiver, inbox)
-
-    def _pass_through(self, receiver: int, inbox: Inbox) -> None:
-        """Add what successors have credited to the accounts of a peer whose leave did not finish."""
-        for sender, (total, own_part) in inbox.credited_weights.items():
-            passed = total - self.credited.get((sender, receiver), 0)
-            self.credited[sender, receiver] = total
-            # No incarnation is 0, so the part of earlier successors counts as a debit to the outside.
-            for edge, weight in (((receiver, inbox.holder_incarnation), own_part), ((receiver, 0), passed - own_part)):
-                self.debited[edge] = self.debited.get(edge, 0) + weight
 
 
 def compute_audit(
@@ -204,7 +185,7 @@ def _explain_edges(first: _Totals, later: _Totals, mismatches: list[str]) -> tup
                 f"incarnation {format_peer_id(edge[0])} debited {to_float(debited):g} to "
                 f"{format_peer_id(edge[1])}, which credited {to_float(credited):g}"
             )
-        # The outbox or the inbox has expired, or has passed to a successor that is not audited.
+        # The outbox or the inbox has expired or is not audited, or a successor has credited the weight.
         lost = max(0, explained - credit_growth - first.deliverable[edge])
         in_flight += explained - lost
         undeliverable += lost

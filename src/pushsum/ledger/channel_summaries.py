@@ -4,17 +4,23 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from pushsum.ledger.estate import decode_estate
-from pushsum.ledger.shares import Channel, ChannelSummary, EstateShare, Inbox, Outbox, Share, ShareId, get_weight
+from pushsum.ledger.shares import (
+    Channel,
+    ChannelSummary,
+    EstateShare,
+    Inbox,
+    Outbox,
+    Share,
+    ShareId,
+    get_weight,
+    is_audited,
+)
 
 
 def summarize_channels(
     outboxes: Mapping[Channel, Outbox], inboxes: Mapping[int, Inbox], estate_id: ShareId | None = None
 ) -> Iterator[ChannelSummary]:
-    cursors = {
-        receiver: {sender: inbox.cursors.get(sender, 0) for sender in inbox.credited_weights}
-        for receiver, inbox in inboxes.items()
-    }
-    yield ChannelSummary(estate_id, {}, cursors)
+    yield ChannelSummary(estate_id, {}, {receiver: inbox.audit_cursors.copy() for receiver, inbox in inboxes.items()})
     for channel, outbox in outboxes.items():
         yield from outbox.archived.summaries if outbox.archived else ()
         yield from summarize_shares(channel, outbox.last_number - len(outbox.shares) + 1, outbox.shares, estate_id)
@@ -25,11 +31,11 @@ def summarize_shares(
 ) -> Iterator[ChannelSummary]:
     weights = {}
     for number, share in enumerate(shares, first_number):
-        if isinstance(share, EstateShare) and share.data:
-            estate, weights[channel, number] = decode_estate(share), 0
-            yield from summarize_channels(estate.outboxes, estate.inboxes, (channel, number))
-        elif weight := get_weight(share):
-            weights[channel, number] = weight
+        if is_audited(share):
+            weights[channel, number] = get_weight(share)
+            if isinstance(share, EstateShare):
+                estate = decode_estate(share)
+                yield from summarize_channels(estate.outboxes, estate.inboxes, (channel, number))
     if weights:
         yield ChannelSummary(estate_id, weights, {})
 

@@ -100,6 +100,8 @@ class Ledger:
     joins: dict[int, int] = field(default_factory=dict)
     join_holders: list[int] = field(default_factory=list)
     rollback_count: int = 0
+    # Receiver incarnation -> who got its inbox in a leave that did not finish, and the local clock at that time.
+    inbox_successors: dict[int, tuple[Contact, float]] = field(default_factory=dict)
 
     @property
     def peer_id(self) -> int:

@@ -53,7 +53,7 @@ def commit_share(state: PeerState, record: records.ShareCommitted) -> None:
         account.debited += share.weight
         account.unacknowledged += share.weight
     elif isinstance(share, EstateShare):
-        _remove_estate(state, decode_estate(share))
+        _remove_estate(state, decode_estate(share), record.receiver)
     _append_share(state, record.receiver, share)
 
 
@@ -91,9 +91,7 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
     elif isinstance(share, WeightShare):
         _credit_weight_share(state, record.channel, share)
     elif isinstance(share, EstateShare):
-        if share.data:
-            _add_estate(state, decode_estate(share), sender, inbox.holder_incarnation)
-            inbox.credited_weights.setdefault(sender, (0, 0))
+        _add_estate(state, decode_estate(share), sender, inbox.holder_incarnation)
     elif (staged := state.staged.pop((sender, share.number), None)) is not None:
         for block in record.staged_blocks:
             holding.add_pending(*read_block(block, state.stripes))
@@ -101,6 +99,8 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
             holding.add_pending(stripe, stripe.select(holding.estimate), -to_float(staged.weight))
         _credit_weight(state, record.channel, staged.weight)
     inbox.cursors[sender] = inbox.cursors.get(sender, 0) + 1
+    if is_audited(share):
+        inbox.audit_cursors[sender] = inbox.cursors[sender]
     state.ledger.head.sequence += SHARE_INCREMENT
 
 
@@ -178,20 +178,19 @@ def _credit_weight_share(state: PeerState, channel: Channel, share: WeightShare)
 
 def _credit_weight(state: PeerState, channel: Channel, weight: int) -> None:
     ledger, (sender, receiver) = state.ledger, channel
-    inbox = ledger.inboxes[receiver]
-    holder, (total, own_part) = inbox.holder_incarnation, inbox.credited_weights.get(sender, (0, 0))
-    inbox.credited_weights[sender] = total + weight, own_part + weight * (holder != receiver)
+    holder = ledger.inboxes[receiver].holder_incarnation
     state.holding.weight += weight
-    # In the accounts, weight that was sent to a leaver passes through it.
-    ledger.get_account(holder, sender if holder == receiver else receiver).credited += weight
+    # The audit counts weight that was sent to a leaver as departed, so it returns from 0, which is no incarnation.
+    ledger.get_account(holder, sender if holder == receiver else 0).credited += weight
 
 
-def _remove_estate(state: PeerState, estate: Estate) -> None:
+def _remove_estate(state: PeerState, estate: Estate, successor: Contact) -> None:
     ledger = state.ledger
     for channel in estate.outboxes:
         del state.outboxes[channel]
     for incarnation in estate.inboxes:
         del ledger.inboxes[incarnation]
+        ledger.inbox_successors[incarnation] = successor, state.clock.local_time
     for staged_key in estate.staged:
         del state.staged[staged_key]
     for key in estate.liabilities:
@@ -221,10 +220,8 @@ def _add_estate(state: PeerState, estate: Estate, leaver_incarnation: int, holde
             continue
         # Two copies of one disk can both leave.
         own = ledger.inboxes.setdefault(incarnation, inherited)
-        for sender, number in inbox.cursors.items():
-            own.cursors[sender] = max(number, own.cursors.get(sender, 0))
-        for sender, (total, _) in inbox.credited_weights.items():
-            own.credited_weights[sender] = max((total, 0), own.credited_weights.get(sender, (0, 0)))
+        for cursors, other in ((own.cursors, inbox.cursors), (own.audit_cursors, inbox.audit_cursors)):
+            cursors.update((sender, max(number, cursors.get(sender, 0))) for sender, number in other.items())
     state.staged.update(estate.staged)
     for key, liability in estate.liabilities.items():
         holders = {} if key == leaver_incarnation else list_holders(liability)

@@ -134,7 +134,7 @@ class ChannelSummary:
     estate_id: ShareId | None
     # The shares that carry weight or an estate.
     weights: dict[ShareId, int]
-    # Receiver incarnation -> sender incarnation -> cursor, for the senders in `Inbox.credited_weights`.
+    # Receiver incarnation -> `Inbox.audit_cursors`.
     cursors: dict[int, dict[int, int]]
 
 
@@ -189,8 +189,8 @@ class Inbox:
     ended_at: float | None = None
     # Sender incarnation -> the number of the last share credited.
     cursors: dict[int, int] = field(default_factory=dict)
-    # Incarnation that has sent weight or an estate -> the weight credited in all, and by this disk as a successor.
-    credited_weights: dict[int, tuple[int, int]] = field(default_factory=dict)
+    # Sender incarnation -> the number of the last share credited that carried weight or an estate.
+    audit_cursors: dict[int, int] = field(default_factory=dict)
     # For each leaver that has passed it on: its last incarnation -> the `holder_incarnation` on its disk.
     former_holders: dict[int, int] = field(default_factory=dict)
 
@@ -207,6 +207,10 @@ def is_empty(share: Share) -> bool:
 
 def get_weight(share: Share) -> int:
     return share.weight if isinstance(share, WeightShare | StagedShare) else 0
+
+
+def is_audited(share: Share) -> bool:
+    return bool(share.data if isinstance(share, EstateShare) else get_weight(share))
 
 
 def get_stripe(stripes: Sequence[Stripe], index: int) -> Stripe:

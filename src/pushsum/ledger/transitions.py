@@ -115,6 +115,7 @@ def _expire_records(state: PeerState, record: records.RecordsExpired) -> None:
         key: each for key, each in ledger.inboxes.items() if each.ended_at is None or each.ended_at >= cutoff
     }
     ledger.liabilities = {key: each for key, each in ledger.liabilities.items() if each.received_at >= cutoff}
+    ledger.inbox_successors = {key: each for key, each in ledger.inbox_successors.items() if each[1] >= cutoff}
     state.staged = {key: each for key, each in state.staged.items() if each.receiver_incarnation in ledger.inboxes}
     holders = {each.holder_incarnation for each in ledger.inboxes.values()} | {ledger.head.incarnation}
     ledger.retire(next(depth for depth, entry in enumerate(ledger.chain) if entry.incarnation in holders))

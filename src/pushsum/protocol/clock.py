@@ -2,7 +2,7 @@
 
 `now` is the driver's monotonic time, which must include device sleep. The swarm time jumps forward to any partner's,
 and aligns rounds. The local time dates estimates and records, and also counts the time that the peer was off: by the
-wall clock, or by its first partner's swarm time if that shows more.
+wall clock, or by its first partners' swarm time if that shows more.
 """
 
 import math
@@ -29,7 +29,9 @@ class Clock:
         self._swarm_offset = saved.swarm_time - now
         self._running_offset = saved.local_time - now
         self._downtime_s = 0.0
-        self._awaits_partner = saved.wall_time is not None
+        self._saved_swarm_offset = self._swarm_offset
+        # Jumps of the swarm time count as downtime until then. The first partner may have been off as well.
+        self._catch_up_until = -math.inf if saved.wall_time is None else math.inf
         if saved.wall_time is not None:
             self._count_downtime(wall_time - saved.wall_time)
 
@@ -63,9 +65,9 @@ class Clock:
     def observe(self, partner_swarm_time: float) -> None:
         jump_s = max(0.0, partner_swarm_time - self.swarm_time)
         self._swarm_offset += jump_s
-        if self._awaits_partner:
-            self._awaits_partner = False
-            self._count_downtime(jump_s)
+        if self.now <= self._catch_up_until:
+            self._catch_up_until = min(self._catch_up_until, self.now + tuning.FENCE_ROUNDS * self.period_s)
+            self._count_downtime(self._swarm_offset - self._saved_swarm_offset)
 
     def schedule(self, deadline: float) -> None:
         if deadline < self.deadline:

@@ -58,7 +58,8 @@ class Handover:
         self._renew_incarnation = renew_incarnation
         self._stage = _Stage.IDLE
         self._is_permanent = False
-        self._initial_update_count = writer.state.receipts.count
+        # The updates that an earlier run saved, or that any incarnation of this run has seen published.
+        self._settled_update_count = writer.state.receipts.count
         self._successors: list[Contact] = []
         # Why the handover has not finished.
         self.blocker = "the peer is frozen after a restart"
@@ -102,12 +103,13 @@ class Handover:
 
     def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:
         has_group = mixer is not None and len(mixer.configuration.members) > 1
-        is_empty = self._state.holding.weight == 0 and self._state.receipts.count == self._initial_update_count
+        is_empty = self._state.holding.weight == 0 and self._state.receipts.count == self._settled_update_count
         return self._membership.is_alone or (is_empty and not has_group and not self._connections)
 
     def _drain(self, mixer: Mixer) -> str | None:
         """Take the next step, and return what the peer is waiting for."""
         state, uploader, configuration = self._state, mixer.uploader, mixer.configuration
+        self._settled_update_count = max(self._settled_update_count, uploader.mixed_update_index)
         if not mixer.is_leaving:
             mixer.is_leaving = uploader.is_flushing = True
             uploader.find_coarse_remainders()
@@ -122,7 +124,7 @@ class Handover:
                 return "no reachable peer has taken the mass"
             is_published = uploader.is_idle and uploader.mixed_update_index == state.receipts.count
             if mixer.is_waiting_for_weight:
-                if max(uploader.mixed_update_index, self._initial_update_count) < state.receipts.count:
+                if self._settled_update_count < state.receipts.count:
                     return "its group has too little weight to take its updates"
             elif not is_published:
                 return "its updates are not published yet"

@@ -192,8 +192,8 @@ class Router:
         # The archive defers the deletion until the log, whose saved state may still name those blobs, is synced.
         writer.archive.retain_blobs(state.list_blob_names())
         blob_name = writer.save_blocks(state.list_blocks()) if state.ledger.chain else None
-        writer.write(self.clock.build_record())
         writer.write(records.Started(self._rng.getrandbits(63), started_at, blob_name), sync=True)
+        writer.write(self.clock.build_record())
 
     def _activate_if_possible(self) -> None:
         has_adopted = self._state.has_adopted and len(self._state.ledger.chain) == 1

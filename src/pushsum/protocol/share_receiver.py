@@ -53,10 +53,12 @@ class ShareReceiver:
         for incarnation, peer_id in request.receivers.items():
             if incarnation in ledger.inboxes:
                 contacts[incarnation] = Contact(ledger.peer_id, ledger.head.incarnation, None)
+            elif incarnation in ledger.inbox_successors:
+                contacts[incarnation] = self._follow_successors(ledger.inbox_successors[incarnation][0])
             elif (other := by_incarnation.get(incarnation) or self._connections.find(peer_id)) is not None:
                 contacts[incarnation] = other.contact
             elif (observation := ledger.observations.get(peer_id)) is not None and observation.successor is not None:
-                contacts[incarnation] = observation.successor
+                contacts[incarnation] = self._follow_successors(observation.successor)
         if contacts:
             self._connections.send(connection, LocateReply(contacts))
 
@@ -64,11 +66,10 @@ class ShareReceiver:
         channel, number, missing_stripes = delivery.channel, None, []
         if can_credit and (inbox := self._state.ledger.inboxes.get(channel[1])) is not None:
             is_direct = channel == (connection.contact.incarnation, self._state.ledger.head.incarnation)
-            origin = Origin(
-                connection.contact,
-                is_direct,
-                self._clock.swarm_time - delivery.committed_at > self._clock.staleness_limit_s,
-            )
+            # The sender may not know how long it was off. Few shares are committed after their addressee has ended.
+            inbox_age_s = 0.0 if inbox.ended_at is None else self._clock.local_time - inbox.ended_at
+            age_s = max(inbox_age_s, self._clock.swarm_time - delivery.committed_at)
+            origin = Origin(connection.contact, is_direct, age_s > self._clock.staleness_limit_s)
             missing_stripes = self.credit_shares(origin, channel, delivery.first_number, delivery.shares)
             number = inbox.cursors.get(channel[0], 0)
             if any(isinstance(share, StagedShare) for share in delivery.shares):
@@ -103,6 +104,17 @@ class ShareReceiver:
             if self._writer.sequence == sequence:
                 break
         return []
+
+    def _follow_successors(self, contact: Contact) -> Contact:
+        """Return the latest known contact of the peer that answers for `contact`."""
+        observations, visited_ids = self._state.ledger.observations, set()
+        while contact.peer_id not in visited_ids:
+            visited_ids.add(contact.peer_id)
+            if (connection := self._connections.find(contact.peer_id)) is not None:
+                return connection.contact
+            if (observation := observations.get(contact.peer_id)) is not None:
+                contact = observation.successor or contact
+        return contact
 
     def _credit(self, channel: Channel, share: Share, destination: Location) -> None:
         state, ledger, writer = self._state, self._state.ledger, self._writer

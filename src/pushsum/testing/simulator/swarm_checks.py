@@ -143,6 +143,8 @@ def _check_forks(swarm: Swarm) -> None:
     for copy, original in itertools.product(peer_ids, swarm.oracle.histories):
         if copy is original or peer_ids[copy] != peer_ids.get(original, original.current.peer_id):
             continue
+        if not copy.is_live and _is_continuation(original.current, copy.current):
+            continue
         counts = copy.current.committed_counts
         spent = [
             channel for channel, count in original.current.committed_counts.items() if count > counts.get(channel, 0)
@@ -152,6 +154,14 @@ def _check_forks(swarm: Swarm) -> None:
                 has_evidence = observer.current.obligations.cursors.get(channel, 0) > counts.get(channel, 0)
                 details = f"{copy.name} has not rolled back, although {observer.name} has a share from {original.name}"
                 require(observer is copy or not has_evidence, "old disk", details)
+
+
+def _is_continuation(later: Version, leaver: Version) -> bool:
+    """Return whether `later` resumed the very last state of `leaver`, whose estate was by then committed."""
+    return any(
+        previous.incarnation == leaver.chain[-1].incarnation and start.change_count == leaver.change_count
+        for previous, start in itertools.pairwise(later.chain)
+    )
 
 
 def _is_provably_older(copy: Version, original: Version, spender_incarnations: set[int]) -> bool:
