@@ -1,7 +1,10 @@
 """Addresses of the form "host:port", and the sockets that they name."""
 
 import asyncio
+import contextlib
+import ipaddress
 import socket
+import struct
 from collections.abc import Iterable
 from typing import Any
 
@@ -54,6 +57,21 @@ def share_port(tcp_socket: socket.socket) -> None:
     """Let the punch port's reservation, listener and connections bind the same port."""
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+
+
+def enable_reset_on_close(tcp_socket: socket.socket) -> None:
+    """Make `close` discard unsent data and free the pair of ports at once."""
+    with contextlib.suppress(OSError):
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
+def may_resolve_to(address: str, host: str, port: int) -> bool:
+    """Return whether `address` has `port`, and either the IP address `host` or a host name."""
+    address_host, _, address_port = address.rpartition(":")
+    try:
+        return address_port == str(port) and str(ipaddress.ip_address(address_host.strip("[]"))) == host
+    except ValueError:
+        return True
 
 
 async def open_listener(host: str, port: int) -> socket.socket:

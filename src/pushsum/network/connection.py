@@ -11,13 +11,13 @@ import math
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from pushsum.arrays import Buffer
 from pushsum.errors import ProtocolError
 from pushsum.identity.credentials import Identity, get_remote_identity
 from pushsum.identity.revocation_gossip import MAX_REVOCATION_FRAME_SIZE_BYTES, is_revocation_frame
-from pushsum.network.addresses import format_address, normalize_host
+from pushsum.network.addresses import format_address, may_resolve_to, normalize_host
 from pushsum.network.dialing import DialError, connect_socket
 from pushsum.network.events import Connected, Disconnected, FrameProgressed
 from pushsum.network.framing import FRAME_HEADER, PREAMBLE, FrameReader, FrameWriter
@@ -31,6 +31,8 @@ _RECORD_SIZE_BYTES = 16 * 1024
 _TUNNEL_BURST_BYTES = 32_000
 # How long a closed connection may keep sending what was queued, and then wait for the remote end to close.
 _LINGER_TIMEOUT_S = 2.0
+# The same, once a new connection needs its pair of ports. It must be shorter than the retries of a dial.
+_PORT_RELEASE_TIMEOUT_S = 0.2
 # The loop's clock stops while a device sleeps, so an idle connection reads the wall clock at least this often.
 _EXPIRY_CHECK_PERIOD_S = 600.0
 # TLS alerts with which the remote end refuses this end's certificate, by a part of OpenSSL's name for them.
@@ -82,7 +84,7 @@ class Connection:
         self._multiplexer = Multiplexer(link.loop, self.flush)
         # Bytes of this connection's own frames that were sent while a tunnel frame waited.
         self._own_frame_bytes = 0
-        self._is_punched = False
+        self._is_punched = self._uses_punch_port = False
         self._dial_task: asyncio.Task[None] | None = None
         self._timer = link.loop.call_later(handshake_timeout_s, self._handle_handshake_timeout)
         self._remote_host = self._local_address = ""
@@ -92,6 +94,7 @@ class Connection:
         self._is_closing = self._is_finished = self._has_failed = self._is_reported = False
 
     def dial(self, address: str, source_port: int) -> None:
+        self._uses_punch_port = source_port != 0
         self._dial_task = self._link.loop.create_task(self._connect(address, source_port))
 
     def attach_socket(self, tcp_socket: socket.socket, remote_host: str) -> None:
@@ -105,7 +108,7 @@ class Connection:
         self._start_handshake(Pipe(tcp_socket, self._link, self))
 
     def attach_punched_socket(self, tcp_socket: socket.socket, remote_host: str) -> None:
-        self._is_punched = True
+        self._is_punched = self._uses_punch_port = True
         self.attach_socket(tcp_socket, remote_host)
 
     def attach_carrier(self, carrier: "Connection | None", token: int) -> None:
@@ -152,7 +155,7 @@ class Connection:
             return
         self._release_frame()
         self._timer.cancel()
-        self._timer = self._link.loop.call_later(_LINGER_TIMEOUT_S + self._link.delay_s, self.abort)
+        self._timer = self._link.loop.call_later(_LINGER_TIMEOUT_S + self._link.delay_s, self._end_lingering)
         if self._pipe:
             self._pipe.set_paused(False)
             self._pipe.flush()
@@ -175,6 +178,17 @@ class Connection:
         self._writer.clear()
         self._multiplexer.close()
         self._on_finished(self)
+
+    def release_punch_port(self, addresses: Sequence[str]) -> None:
+        """Shorten the lingering of a closed connection from the punch port to one of `addresses`."""
+        if (
+            self._is_closing
+            and self._uses_punch_port
+            and any(may_resolve_to(address, self._remote_host, self._remote_port) for address in addresses)
+        ):
+            end_time = min(self._timer.when(), self._link.loop.time() + _PORT_RELEASE_TIMEOUT_S)
+            self._timer.cancel()
+            self._timer = self._link.loop.call_at(end_time, self._end_lingering)
 
     def apply_revocation_list(self) -> None:
         """Cut the connection if the peer's new list revokes either end, and otherwise announce the list."""
@@ -237,6 +251,12 @@ class Connection:
 
     def handle_end(self) -> None:
         self.abort(failure="connection closed during the TLS handshake")
+
+    def _end_lingering(self) -> None:
+        # On a dead path the kernel would keep retransmitting, and so keep the pair of ports from the next connection.
+        if self._uses_punch_port and isinstance(self._pipe, Pipe):
+            self._pipe.enable_reset_on_close()
+        self.abort()
 
     def _has_plaintext(self) -> bool:
         return self.remote_name is not None and (self._writer.queued_bytes > 0 or self._multiplexer.has_output())

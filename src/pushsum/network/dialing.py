@@ -25,7 +25,7 @@ _NAT64_DISCOVERY_ADDRESS = socket.inet_aton("192.0.0.170")
 # How long a dial from the punch port tries only IPv4, whose NAT mapping the remote end is meant to observe.
 _IPV6_DELAY_S = 0.5
 # The waits for an earlier connection between the same two ports to finish closing.
-_PORT_RETRY_DELAYS_S = (0.01, 0.05, 0.2)
+_PORT_RETRY_DELAYS_S = (0.01, 0.05, 0.2, 0.0)
 
 
 class DialError(Exception):

@@ -8,6 +8,7 @@ from collections import deque
 from typing import Protocol
 
 from pushsum.arrays import Buffer
+from pushsum.network.addresses import enable_reset_on_close
 from pushsum.network.link import Link
 
 # Bytes that may be in flight on a link with an emulated delay, like a TCP window.
@@ -69,6 +70,9 @@ class Pipe:
         """Keep the kernel's send queue short, where the platform supports that."""
         with contextlib.suppress(OSError, AttributeError):
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, limit_bytes)
+
+    def enable_reset_on_close(self) -> None:
+        enable_reset_on_close(self._socket)
 
     def shut_down_output(self) -> None:
         try:

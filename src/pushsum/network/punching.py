@@ -13,7 +13,14 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from pushsum.descriptors import Headroom, is_within_limit
-from pushsum.network.addresses import Candidate, configure_socket, normalize_host, parse_address, share_port
+from pushsum.network.addresses import (
+    Candidate,
+    configure_socket,
+    enable_reset_on_close,
+    normalize_host,
+    parse_address,
+    share_port,
+)
 from pushsum.network.dialing import connect_candidate
 
 GREETING = struct.Struct("<7s?Q")
@@ -203,5 +210,5 @@ def _bind_wildcard(port: int) -> socket.socket:
 
 def _reset_socket(tcp_socket: socket.socket) -> None:
     """Close without TIME_WAIT, since the next attempt uses the same two ports. A detached socket is unaffected."""
-    with tcp_socket, contextlib.suppress(OSError):
-        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    enable_reset_on_close(tcp_socket)
+    tcp_socket.close()

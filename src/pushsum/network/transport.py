@@ -105,6 +105,8 @@ class Transport:
         With `from_punch_port`, the remote end observes the punch port's NAT mapping. TCP allows one such connection
         to a destination, so while an earlier one is open the dial uses another port, as `local_address` shows.
         """
+        if from_punch_port:
+            self._release_punch_port([address])
         connection = self._add_connection(connection_id, is_client=True)
         try:
             connection.dial(address, self._punch_port.reserve_port() if from_punch_port else 0)
@@ -117,6 +119,7 @@ class Transport:
         Only numeric `addresses` are used. A failed punch stays open until `close_connection` or the handshake timeout.
         """
         connection = self._add_connection(connection_id, is_client=is_client)
+        self._release_punch_port(addresses)
         self._punch_port.start_punch(connection_id, token, addresses, is_client, connection.attach_punched_socket)
 
     def open_tunnel(self, connection_id: int, token: int, via_connection_id: int, is_client: bool) -> None:
@@ -193,6 +196,10 @@ class Transport:
     def _apply_revocation_list(self) -> None:
         for connection in list(self._connections.values()):
             connection.apply_revocation_list()
+
+    def _release_punch_port(self, addresses: Sequence[str]) -> None:
+        for connection in self._connections.values():
+            connection.release_punch_port(addresses)
 
     def _end_relay(self, relay_id: int) -> None:
         if relay_id in self._relays:
