@@ -14,6 +14,7 @@ from pushsum.cli.run import configure_runner_process
 from pushsum.testing.benchmark.config import LINKS, OPTIONAL_PHASES, BenchmarkConfig
 from pushsum.testing.benchmark.machine import describe_machine
 from pushsum.testing.benchmark.runner import run_benchmark, summarize_runs
+from pushsum.testing.nat_lab.presets import PRESETS
 from pushsum.testing.workloads import WORKLOAD_NAMES
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -41,6 +42,8 @@ def _add_config_option(flag: str, field_name: str, description: str, **options: 
 @_add_config_option(
     "--churn-per-hour", "churn_per_hour", "Fraction of peers replaced per 360 rounds, in a phase before the updates."
 )
+@_add_config_option("--nat", "nat", "Run the peers behind real NAT, in this mix.", type=click.Choice(list(PRESETS)))
+@_add_config_option("--punch-failure-fraction", "punch_failure_fraction", "Fraction of pairs whose hole punches fail.")
 @_add_config_option("--peers-per-process", "peers_per_process", "Peers in each process, for over 1,000 peers.")
 @_add_config_option("--warmup-rounds", "warmup_rounds", "Rounds between the last join and the first update.")
 @_add_config_option("--phase-rounds", "phase_rounds", "Rounds that a phase observes.")

@@ -18,6 +18,7 @@ from pushsum.arrays import Tensors
 from pushsum.cluster.host import PeerHost
 from pushsum.cluster.launcher import HostProcess, Launcher
 from pushsum.cluster.managed_peer import ManagedPeer
+from pushsum.cluster.namespaces import PeerNetwork
 from pushsum.cluster.partition import BlockedPeers, format_peer_name
 from pushsum.cluster.ports import PortAllocator
 from pushsum.cluster.swarm_directory import issue_credentials, open_swarm
@@ -26,7 +27,7 @@ from pushsum.ledger.audit import LedgerReport, compute_audit
 from pushsum.network.addresses import format_address, parse_address
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S, Shaping
 from pushsum.peer.client import Client
-from pushsum.peer.config import PeerConfig
+from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
 from pushsum.peer.holdings import count_replay_threads
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.results import AuditReport
@@ -53,6 +54,9 @@ class Cluster:
     `listen_host` (and an `advertise_host` if that is a wildcard) and `seeds` on other machines. With `base_port`,
     a peer listens on `base_port + index // port_stride` instead of a free port.
 
+    With `network`, such as a `NatLab`, each peer runs in its own network namespace, listens on the wildcard address
+    and advertises nothing. Only public peers are seeds.
+
     `preload_modules` are imported once for all processes; list the modules that define probes (see `run_probe`).
     """
 
@@ -68,8 +72,12 @@ class Cluster:
         port_stride: int = 1,
         seeds: Sequence[str] = (),
         preload_modules: Sequence[str] = (),
+        network: PeerNetwork | None = None,
         **swarm_settings: Any,
     ) -> None:
+        if network and peers_per_process != 1:
+            raise InvalidInputError(f"network needs peers_per_process=1, got {peers_per_process!r}")
+        self._network = network
         _check_integer("peers_per_process", peers_per_process, 1)
         _check_integer("port_stride", port_stride, 1)
         self._advertise_host = advertise_host or listen_host
@@ -82,7 +90,7 @@ class Cluster:
         for name in ("data", "credentials", "logs"):
             (self.directory / name).mkdir(mode=0o700, parents=True, exist_ok=True)
         self._peers_per_process = peers_per_process
-        self._listen_host = listen_host
+        self._listen_host = "0.0.0.0" if network else listen_host
         self._external_seeds = tuple(seeds)
         self._rng = random.Random()
         self._peers: dict[int, ManagedPeer] = {}
@@ -124,13 +132,14 @@ class Cluster:
         bandwidth_bits_per_s: float | None = None,
         delay_s: float = 0.0,
         piece_duration_s: float = DEFAULT_PIECE_DURATION_S,
+        punch_failure_fraction: float = 0.0,
     ) -> None:
         """Start a peer and return once its join is saved. An existing data directory is resumed.
 
         A `dial_only` peer needs an earlier peer that listens. `Shaping` describes the link and `slowdown`.
         """
         _check_integer("index", index, 0)
-        shaping = Shaping(slowdown, bandwidth_bits_per_s, delay_s, piece_duration_s)
+        shaping = Shaping(slowdown, bandwidth_bits_per_s, delay_s, piece_duration_s, punch_failure_fraction)
         model = convert_to_arrays(model)
         peer = self._get_or_add_peer(index)
         with peer.lock:
@@ -295,17 +304,17 @@ class Cluster:
             return self._peers[index]
 
     def _configure_peer(self, peer: ManagedPeer, shaping: Shaping | None, *, is_dial_only: bool) -> None:
-        if is_dial_only:
+        host = self._network.get_public_host(peer.index) if self._network else self._advertise_host
+        if is_dial_only or host is None:
             if not self._external_seeds and self._listening_peers in ([], [peer]):
-                raise InvalidInputError(
-                    f"dial-only peer {peer.index} has no seed to dial; start a listening peer first"
-                )
+                kind, seed_kind = ("dial-only", "listening") if is_dial_only else ("NAT", "public")
+                raise InvalidInputError(f"{kind} peer {peer.index} has no seed to dial; start a {seed_kind} peer first")
             self._withdraw_address(peer)
         elif peer.address is None:
             with self._lock:
-                peer.address = format_address(self._advertise_host, self._ports.allocate_port(peer.index))
+                peer.address = format_address(host, self._ports.allocate_port(peer.index))
                 self._listening_peers.append(peer)
-        peer.shaping = shaping
+        peer.shaping, peer.is_dial_only = shaping, is_dial_only
 
     def _withdraw_address(self, peer: ManagedPeer) -> None:
         if peer.address is not None:
@@ -337,7 +346,8 @@ class Cluster:
 
     def _get_host_process(self, index: int) -> HostProcess:
         if self._peers_per_process == 1:
-            return self._launcher.start_process(self.get_log_path(index), is_shared=False)
+            paths = self._network.prepare_peer(index) if self._network else []
+            return self._launcher.start_process(self.get_log_path(index), is_shared=False, namespace_paths=paths)
         slot = index // self._peers_per_process
         with self._lock:
             if slot not in self._shared_processes or not self._shared_processes[slot].is_alive():
@@ -350,11 +360,14 @@ class Cluster:
         if peer.index not in self._enrolled_indexes:
             issue_credentials(self.swarm_directory, name, credentials_path)
             self._enrolled_indexes.add(peer.index)
+        listen = None if peer.is_dial_only else DEFAULT_LISTEN_ADDRESS
+        if peer.address:
+            listen = format_address(self._listen_host, parse_address(peer.address)[1])
         return PeerConfig(
             peer.data_directory,
             credentials_path,
-            listen=peer.address and format_address(self._listen_host, parse_address(peer.address)[1]),
-            advertise=peer.address,
+            listen=listen,
+            advertise=None if self._network else peer.address,
             seeds=(*self._choose_seeds(peer, isolated_indexes), *self._external_seeds),
             shaping=peer.shaping,
             blocked_peers=BlockedPeers(name, _format_peer_names(isolated_indexes)),

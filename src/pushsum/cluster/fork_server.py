@@ -23,6 +23,7 @@ from typing import NoReturn
 import psutil
 
 from pushsum.cluster.host import run_host
+from pushsum.cluster.namespaces import enter_namespaces
 from pushsum.peer.unix_socket import call_with_path
 
 _PARENT_POLL_PERIOD_S = 0.5
@@ -55,7 +56,7 @@ def run_fork_server(parent_pid: int, socket_directory: str, module_names: list[s
         shutil.rmtree(socket_directory, ignore_errors=True)
 
 
-def _fork_host(control_path: str, log_path: str, is_shared: bool) -> int:
+def _fork_host(control_path: str, log_path: str, is_shared: bool, namespace_paths: list[str]) -> int:
     with contextlib.suppress(FileNotFoundError):
         os.unlink(control_path)
     # Listening before the fork lets the cluster connect at once, with no wait for the child to be ready.
@@ -63,11 +64,11 @@ def _fork_host(control_path: str, log_path: str, is_shared: bool) -> int:
         call_with_path(listener, "bind", Path(control_path))
         listener.listen(socket.SOMAXCONN)
         if (pid := os.fork()) == 0:
-            _run_child(listener, log.fileno(), is_shared)
+            _run_child(listener, log.fileno(), is_shared, namespace_paths)
         return pid
 
 
-def _run_child(listener: socket.socket, log_descriptor: int, is_shared: bool) -> NoReturn:
+def _run_child(listener: socket.socket, log_descriptor: int, is_shared: bool, namespace_paths: list[str]) -> NoReturn:
     try:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
@@ -75,6 +76,7 @@ def _run_child(listener: socket.socket, log_descriptor: int, is_shared: bool) ->
             os.dup2(null.fileno(), sys.stdin.fileno())
         os.dup2(log_descriptor, sys.stdout.fileno())
         os.dup2(log_descriptor, sys.stderr.fileno())
+        enter_namespaces(namespace_paths)
         run_host(listener, is_shared)
     except BaseException:
         traceback.print_exc()

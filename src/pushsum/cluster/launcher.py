@@ -147,14 +147,16 @@ class Launcher:
         self._requests: Any = self._server.stdin
         self._replies: Any = self._server.stdout
 
-    def start_process(self, log_path: Path, *, is_shared: bool) -> HostProcess:
+    def start_process(self, log_path: Path, *, is_shared: bool, namespace_paths: Sequence[str] = ()) -> HostProcess:
         with self._lock:
             if self._is_closed:
                 raise PeerStateError("the cluster is closed")
             self._process_count += 1
             control_path = self.socket_directory / f"control-{self._process_count}"
             with contextlib.suppress(BrokenPipeError):
-                self._requests.write(json.dumps([str(control_path), str(log_path), is_shared]).encode() + b"\n")
+                self._requests.write(
+                    json.dumps([str(control_path), str(log_path), is_shared, namespace_paths]).encode() + b"\n"
+                )
             reply = self._read_reply(str(control_path))
             if isinstance(reply, str):
                 raise PeerUnavailableError(f"cannot start a peer process: {reply}")

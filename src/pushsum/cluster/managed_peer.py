@@ -26,8 +26,9 @@ class ManagedPeer:
     index: int
     data_directory: Path
     socket_path: Path
-    # The advertised address; None for a dial-only peer.
+    # The advertised address; None for a peer that is dial-only or behind NAT.
     address: str | None = None
+    is_dial_only: bool = False
     shaping: Shaping | None = None
     # The process that the peer was last started in. It may have exited since.
     process: HostProcess | None = None

@@ -6,6 +6,7 @@ from typing import Any
 
 from pushsum.errors import InvalidInputError
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S
+from pushsum.testing.nat_lab.presets import list_kinds
 from pushsum.testing.scenarios.definition import MAX_PEER_COUNT, PeerGroup
 from pushsum.testing.workloads import create_workload
 from pushsum.toml_files import parse_settings
@@ -37,6 +38,8 @@ class BenchmarkConfig:
     link: str = "phone"
     slow_fraction: float = 0.0
     dial_only_fraction: float = 0.0
+    nat: str | None = None
+    punch_failure_fraction: float = 0.0
     churn_per_hour: float = 0.0
     peers_per_process: int = 1
     warmup_rounds: int = 10
@@ -53,6 +56,7 @@ class BenchmarkConfig:
             "peers_per_process": (1, math.inf),
             "slow_fraction": (0, 1),
             "dial_only_fraction": (0, 1),
+            "punch_failure_fraction": (0, 1),
             "churn_per_hour": (0, ROUNDS_PER_HOUR),
             "warmup_rounds": (0, math.inf),
             "phase_rounds": (1, math.inf),
@@ -61,6 +65,8 @@ class BenchmarkConfig:
         for name, (minimum, maximum) in ranges.items():
             if not minimum <= getattr(self, name) <= maximum:
                 raise InvalidInputError(f"{name} must be from {minimum} to {maximum}, got {getattr(self, name)!r}")
+        if self.nat is not None:
+            list_kinds(self.nat)
         if self.link not in LINKS:
             raise InvalidInputError(f"link must be one of {', '.join(LINKS)}, got {self.link!r}")
         if not set(self.phases) <= set(OPTIONAL_PHASES):
@@ -88,6 +94,7 @@ class BenchmarkConfig:
         return [
             phone_link if self.link == "phone" else PeerGroup(),
             PeerGroup(fraction=self.slow_fraction, slowdown=SLOWDOWN),
+            PeerGroup(punch_failure_fraction=self.punch_failure_fraction or None),
             # The first peer must listen.
             PeerGroup(fraction=min(self.dial_only_fraction, 1 - 1 / self.peer_count), dial_only=True),
         ]

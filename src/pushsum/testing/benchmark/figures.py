@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from pushsum.testing.nat_lab.presets import list_kinds
 from pushsum.testing.oracle import history
 from pushsum.testing.oracle.checker import BYTE_COUNTERS, Verdict
 from pushsum.testing.scenarios.definition import Action, Scenario
@@ -115,6 +116,28 @@ class RunRecords:
             "median_publish_gap_rounds": _compute_percentile(gaps, 50),
             "worst_publish_gap_rounds": _compute_percentile(gaps, 100),
             "outage_rounds": (end_s - start_s) / self._period_s,
+        }
+
+    def summarize_nat(self) -> Figures:
+        """Return the public peers' load and the relayed bytes from `load.start_s` on, for a run in the NAT lab."""
+        if self._scenario.nat is None:
+            return {}
+        kinds = list_kinds(self._scenario.nat)
+        samples_by_peer = dict(zip(self._samples, self._select_samples(0, math.inf), strict=True))
+        public = [samples for index, samples in samples_by_peer.items() if kinds[index % len(kinds)] == "public"]
+
+        def sum_counter(name: str, peers: Iterable[list[history.Sampled]]) -> list[int]:
+            return [sum(sample.counters.get(name, 0) for sample in samples) for samples in peers]
+
+        byte_counts = sum_counter("bytes_sent", public)
+        return {
+            "public_mean_bytes_sent": _divide(sum(byte_counts), len(byte_counts)),
+            "public_max_bytes_sent": max(byte_counts, default=math.nan),
+            "public_max_connections": max(
+                (each.connection_count for each in itertools.chain(*public)), default=math.nan
+            ),
+            "public_relay_bytes_sent": sum(sum_counter("relay_bytes_sent", public)),
+            "total_relay_bytes_sent": sum(sum_counter("relay_bytes_sent", samples_by_peer.values())),
         }
 
     def summarize_suspends(self) -> Figures:

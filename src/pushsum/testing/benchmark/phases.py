@@ -43,6 +43,7 @@ def create_phases(config: BenchmarkConfig) -> dict[str, Phase]:
         scenario = Scenario(
             name=name,
             seed=config.seed,
+            nat=config.nat,
             peer_count=config.peer_count,
             peers_per_process=config.peers_per_process,
             duration_s=convert_to_s(round_count),

@@ -41,7 +41,7 @@ def run_benchmark(
             directory, start_unix_time = Path(directory_name), time.time()
             verdict, _ = check_summaries([run_scenario(scenario, directory)])
             records = RunRecords(scenario, verdict, read_history(directory / HISTORY_FILE_NAME))
-            figures = result.figures[name] = compute_figures(records) | verdict.resources
+            figures = result.figures[name] = compute_figures(records) | records.summarize_nat() | verdict.resources
             if name == "throughput" and figures["syncs_per_s"]:
                 append_size_bytes = round(figures["disk_bytes_per_s"] / figures["syncs_per_s"])
                 figures["sync_limit_per_s"] = measure_sync_limit(directory, append_size_bytes)

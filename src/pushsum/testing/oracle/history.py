@@ -135,6 +135,7 @@ class Sampled(Model):
     # Counter growth since the peer's previous sample, with its process's CPU time as `cpu_ms`.
     counters: dict[str, int]
     latencies_s: dict[str, float]
+    connection_count: int = 0
 
 
 class Measured(Model):

@@ -117,6 +117,10 @@ class ActionPerformer:
         match event.action:
             case "join" if session.state == "absent":
                 self.join_peer(session)
+            case "expire_mappings" if self._context.nat_lab:
+                self._context.nat_lab.expire_mappings(index)
+            case "change_address" if self._context.nat_lab:
+                self._context.nat_lab.change_address(index)
             case "kill":
                 self._kill_peer(session)
             case "restart" if session.state == "stopped":

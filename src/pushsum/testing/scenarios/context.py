@@ -10,6 +10,7 @@ import psutil
 
 from pushsum.arrays import Float64Array
 from pushsum.cluster import Cluster
+from pushsum.testing.nat_lab.lab import NatLab
 from pushsum.testing.oracle import accounting, history
 from pushsum.testing.oracle.projection import Projection
 from pushsum.testing.scenarios.connectivity import Connectivity
@@ -26,7 +27,9 @@ class RunContext:
         cluster: Cluster,
         writer: history.HistoryWriter,
         connectivity: Connectivity,
+        nat_lab: NatLab | None = None,
     ) -> None:
+        self.nat_lab = nat_lab
         self.scenario = scenario
         self.workload = workload
         self.projection = projection

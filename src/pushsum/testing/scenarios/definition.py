@@ -11,6 +11,7 @@ from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, Pos
 from pushsum.errors import InvalidInputError
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import MAX_PARAMETER_COUNT
+from pushsum.testing.nat_lab.presets import PRESETS
 from pushsum.testing.workloads import WORKLOAD_NAMES
 from pushsum.toml_files import check_keys, read_toml
 
@@ -32,6 +33,8 @@ Action = Literal[
     "empty_disk",
     "partition",
     "heal",
+    "expire_mappings",
+    "change_address",
     "inspect",
     "expect_convergence",
 ]
@@ -67,6 +70,7 @@ class PeerGroup(_Table):
     delay_s: NonNegativeFloat | None = None
     piece_duration_s: PositiveFloat | None = None
     dial_only: bool | None = None
+    punch_failure_fraction: _Fraction | None = None
 
     @model_validator(mode="after")
     def _check_selection(self) -> Self:
@@ -171,6 +175,8 @@ class Scenario(_Table):
     duration_s: NonNegativeFloat = 0.0
     # Whether peers that join after the start adopt the swarm's estimate.
     adopt: bool = False
+    # A preset of the NAT lab. None runs the peers on this machine's own network.
+    nat: str | None = None
     swarm: dict[str, Any] = {}
     load: Load = Load()
     churn: Churn = Churn()
@@ -216,7 +222,11 @@ class Scenario(_Table):
             raise ValueError("load.tracking needs checks.sample_period_rounds = 1 and no lazy_sampling")
         if self.load.in_process and (self.faults or self.churn.fraction_per_hour):
             raise ValueError("load.in_process allows neither faults nor churn")
+        if self.nat is not None and self.nat not in PRESETS:
+            raise ValueError(f"nat must be one of {', '.join(PRESETS)}, got {self.nat!r}")
         for index, fault in enumerate(self.faults):
+            if fault.action in ("expire_mappings", "change_address") and self.nat is None:
+                raise ValueError(f"faults[{index}] has action {fault.action!r}, which needs nat")
             if (end_s := (fault.at_s or 0.0) + (fault.duration_s or 0.0)) > self.duration_s:
                 raise ValueError(f"faults[{index}] ends at {end_s:g} s, after duration_s = {self.duration_s:g}")
         for index, group in enumerate(self.peer_groups):

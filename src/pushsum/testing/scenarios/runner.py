@@ -15,6 +15,8 @@ from pathlib import Path
 
 from pushsum.cluster import Cluster
 from pushsum.errors import InvalidInputError
+from pushsum.testing.nat_lab.lab import NatLab
+from pushsum.testing.nat_lab.presets import list_kinds
 from pushsum.testing.oracle import history
 from pushsum.testing.oracle.projection import Projection
 from pushsum.testing.oracle.summary import MachineSummary, summarize_history
@@ -86,14 +88,15 @@ def run_scenario(
     if abandon and not is_resumed:
         raise InvalidInputError(f"{history_path} holds no run to abandon")
     with (
-        _create_cluster(scenario, data_directory, machine) as cluster,
+        NatLab(list_kinds(scenario.nat)) if scenario.nat else contextlib.nullcontext() as nat_lab,
+        _create_cluster(scenario, data_directory, machine, nat_lab) as cluster,
         contextlib.closing(history.HistoryWriter(history_path)) as writer,
     ):
         if not is_resumed:
             writer.append_records(started)
         indexes = range(machine.index, total_peer_count, machine.count)
         connectivity = Connectivity(indexes, {index for index in indexes if options[index].get("dial_only")})
-        context = RunContext(scenario, workload, projection, cluster, writer, connectivity)
+        context = RunContext(scenario, workload, projection, cluster, writer, connectivity, nat_lab)
         run = _Run(context, {index: session_class(index, context, options[index]) for index in indexes}, machine)
         if not run.replay_history(history_path):
             if abandon:
@@ -113,7 +116,7 @@ def _check_previous_run(started: history.RunStarted, history_path: Path, data_di
     return previous is not None
 
 
-def _create_cluster(scenario: Scenario, data_directory: Path, machine: Machine) -> Cluster:
+def _create_cluster(scenario: Scenario, data_directory: Path, machine: Machine, nat_lab: NatLab | None) -> Cluster:
     return Cluster(
         data_directory,
         # Of this many consecutive indexes, `scenario.peers_per_process` are local.
@@ -124,6 +127,7 @@ def _create_cluster(scenario: Scenario, data_directory: Path, machine: Machine) 
         base_port=machine.base_port,
         port_stride=machine.count,
         seeds=machine.seeds,
+        network=nat_lab,
         preload_modules=[in_process_load.__name__, "numpy.random"] if scenario.load.in_process else [],
         **dataclasses.asdict(scenario.settings),
     )

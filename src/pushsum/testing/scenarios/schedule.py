@@ -31,6 +31,8 @@ _TRANSITIONS: dict[Action, tuple[tuple[PeerState, ...], PeerState | None]] = {
     "restore": (STATES_WITH_DISK, "running"),
     "clone": (STATES_WITH_DISK, None),
     "empty_disk": (STATES_WITH_DISK, "running"),
+    "expire_mappings": (STATES_WITH_DISK, None),
+    "change_address": (STATES_WITH_DISK, None),
     "partition": (STATES_WITH_DISK, None),
 }
 _ONE_MACHINE_ACTIONS = frozenset({"partition", "heal", "inspect", "expect_convergence", "clone", "backup", "restore"})
@@ -53,6 +55,10 @@ def build_schedule(scenario: Scenario, machine_count: int = 1) -> list[Event]:
     """Return the scenario's events in order. Nothing is paused or partitioned after the last one."""
     if machine_count > 1 and scenario.checks.lazy_sampling:
         raise InvalidInputError(f"checks.lazy_sampling needs every peer on one machine, got {machine_count} machines")
+    if scenario.nat and (machine_count, scenario.peers_per_process) != (1, 1):
+        raise InvalidInputError(
+            f"nat needs one machine and peers_per_process = 1, got {machine_count} and {scenario.peers_per_process}"
+        )
     events = _Planner(scenario).plan_events()
     for action in sorted({event.action for event in events}):
         if machine_count > 1 and action in _ONE_MACHINE_ACTIONS:

@@ -151,6 +151,7 @@ class PeerSession:
             counters={**increases, "cpu_ms": self._context.read_cpu_increase_ms(self.index)},
             estimate=self._project_estimate(estimate),
             is_current=estimate.is_current and status.is_current,
+            connection_count=status.connection_count,
             rounds_since_mix=status.rounds_since_mix,
             has_partner=self._context.connectivity.has_partner(self.index),
             latencies_s={name[:-3]: count / 1e6 for name, count in status.counters.items() if name not in totals},

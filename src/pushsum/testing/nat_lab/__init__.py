@@ -1,0 +1,1 @@
+"""Peers behind real Linux NAT, in unprivileged network namespaces with no link to the outside."""
