@@ -17,7 +17,7 @@ from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.membership import Membership
-from pushsum.protocol.messages import CoordinatorReport, MemberReport, Redirect
+from pushsum.protocol.messages import CoordinatorReport, MemberReport, Redirect, Resignation
 from pushsum.protocol.writer import StateWriter
 
 _REPORT = "report"
@@ -46,7 +46,7 @@ class Formation:
         self._max_size = max_size
         self._describe_self = describe_self
         # This peer's own coordinator role, or the peer that it reports to.
-        self._leader: Coordinator | Contact
+        self._leader: Coordinator | Contact | None = None
         self._followed_at = self._answered_at = self._report_at = self._sample_at = self._merge_at = clock.now
         self._sample_interval_s = 0.0
         self._reported: tuple[Member, int] | None = None
@@ -61,10 +61,11 @@ class Formation:
         """Become a group of one."""
         self._coordinate([], [None] * self._writer.state.stripe_count)
 
-    def observe_group(self, summary: GroupSummary) -> None:
+    def observe_group(self, connection: Connection, summary: GroupSummary) -> None:
         """Remember the best group to merge into: the one that gives a size nearest two thirds of the maximum."""
         if not self.configuration.should_merge_into(summary, self._max_size):
             return
+        summary = replace(summary, coordinator=connection.resolve(summary.coordinator))
         if self._merge_candidate is None:
             self._merge_at = self._clock.now + 2 * self._clock.retry_s
         room = 2 * self._max_size / 3 - len(self.configuration.members)
@@ -88,7 +89,7 @@ class Formation:
         if isinstance(self._leader, Coordinator) and self.may_merge:
             self._leader.handle_report(connection, report)
             if report.merge_candidate is not None:
-                self.observe_group(report.merge_candidate)
+                self.observe_group(connection, report.merge_candidate)
             return
         # A fellow member may know sooner than this peer that it is to coordinate, after a split or a failure.
         is_settled = (
@@ -127,7 +128,7 @@ class Formation:
         else:
             # The time left does not start again, so a cycle of redirects ends.
             answered_at = self._answered_at
-            self._follow(redirect.coordinator)
+            self._follow(connection.resolve(redirect.coordinator))
             self._answered_at, self._report_at = answered_at, self._clock.now + self._clock.retry_s / 4
 
     @property
@@ -137,12 +138,19 @@ class Formation:
     def _is_leader(self, connection: Connection) -> bool:
         return isinstance(self._leader, Contact) and self._leader.peer_id == connection.contact.peer_id
 
+    def _resign(self) -> None:
+        """Tell the previous coordinator, so that two groups do not count this peer's weight until a timeout."""
+        if isinstance(self._leader, Contact) and (connection := self._connections.find(self._leader.peer_id)):
+            self._connections.send(connection, Resignation())
+
     def _follow(self, contact: Contact) -> None:
+        self._resign()
         self._leader, self._leader_digest, self._merge_candidate = contact, None, None
         self._followed_at = self._answered_at = self._report_at = self._clock.now
         self._clock.schedule(self._clock.now)
 
     def _coordinate(self, others: list[Member], owner_ids: list[int | None]) -> None:
+        self._resign()
         self._leader = Coordinator(
             self._writer,
             self._clock,
@@ -163,8 +171,7 @@ class Formation:
         others = [
             each
             for each in self.configuration.members
-            if each.contact.peer_id != self._own_id
-            and not (each.contact.address and self._connections.has_failed(each.contact, since))
+            if each.contact.peer_id != self._own_id and not self._connections.has_failed(each.contact, since)
         ]
         self._coordinate(others, list(self.configuration.owner_ids))
 

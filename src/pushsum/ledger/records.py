@@ -120,6 +120,8 @@ class ShareCredited:
 @dataclass(frozen=True, slots=True)
 class MassResumed:
     mass: ResumedMass
+    # The key of the liability that owes it after a fork, or None for this peer's own chain.
+    liability_key: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,6 +129,8 @@ class SharesAcknowledged:
     channel: Channel
     number: int
     acknowledger_incarnation: int
+    # Whether all shares that remain were committed after these were sent.
+    is_caught_up: bool = False
 
 
 @dataclass(frozen=True, slots=True)

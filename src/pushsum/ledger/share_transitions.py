@@ -91,7 +91,9 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
     elif isinstance(share, WeightShare):
         _credit_weight_share(state, record.channel, share)
     elif isinstance(share, EstateShare):
-        _add_estate(state, decode_estate(share), inbox.holder_incarnation)
+        if share.data:
+            _add_estate(state, decode_estate(share), sender, inbox.holder_incarnation)
+            inbox.credited_weights.setdefault(sender, (0, 0))
     elif (staged := state.staged.pop((sender, share.number), None)) is not None:
         for block in record.staged_blocks:
             holding.add_pending(*read_block(block, state.stripes))
@@ -105,7 +107,11 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
 def acknowledge_shares(state: PeerState, record: records.SharesAcknowledged) -> None:
     outbox = state.outboxes[record.channel]
     outbox.acknowledged_number, outbox.acknowledger_incarnation = record.number, record.acknowledger_incarnation
+    if record.is_caught_up:
+        outbox.waiting_since = state.clock.local_time
     if record.acknowledger_incarnation != record.channel[1]:
+        # The wait for the original of a clone starts now, however old the commit is.
+        outbox.committed_at = state.clock.local_time
         return
     count = record.number - outbox.first_number + 1
     if (account := state.ledger.accounts.get(record.channel)) is not None:
@@ -145,7 +151,7 @@ def _append_share(state: PeerState, receiver: Contact, share: Share) -> None:
     number = ledger.committed_counts[receiver.incarnation] = ledger.committed_counts.get(receiver.incarnation, 0) + 1
     channel = (ledger.head.incarnation, receiver.incarnation)
     if (outbox := state.outboxes.get(channel)) is None:
-        outbox = state.outboxes[channel] = Outbox(receiver, now, number)
+        outbox = state.outboxes[channel] = Outbox(receiver, now, number, waiting_since=now)
     outbox.shares.append(share)
     outbox.committed_at = now
     ledger.head.sequence += SHARE_INCREMENT
@@ -172,7 +178,9 @@ def _credit_weight_share(state: PeerState, channel: Channel, share: WeightShare)
 
 def _credit_weight(state: PeerState, channel: Channel, weight: int) -> None:
     ledger, (sender, receiver) = state.ledger, channel
-    holder = ledger.inboxes[receiver].holder_incarnation
+    inbox = ledger.inboxes[receiver]
+    holder, (total, own_part) = inbox.holder_incarnation, inbox.credited_weights.get(sender, (0, 0))
+    inbox.credited_weights[sender] = total + weight, own_part + weight * (holder != receiver)
     state.holding.weight += weight
     # In the accounts, weight that was sent to a leaver passes through it.
     ledger.get_account(holder, sender if holder == receiver else receiver).credited += weight
@@ -192,23 +200,36 @@ def _remove_estate(state: PeerState, estate: Estate) -> None:
                 entry.resumed = []
 
 
-def _add_estate(state: PeerState, estate: Estate, holder_incarnation: int) -> None:
+def _add_estate(state: PeerState, estate: Estate, leaver_incarnation: int, holder_incarnation: int) -> None:
     ledger, now = state.ledger, state.clock.local_time
+
+    def list_holders(entry: Inbox | Liability) -> dict[int, int]:
+        return entry.former_holders | {leaver_incarnation: entry.holder_incarnation}
+
     ledger.joins.update(estate.joins)
     for channel, outbox in estate.outboxes.items():
         known = state.outboxes.get(channel)
         if known is None or known.last_number < outbox.last_number:
-            state.outboxes[channel] = _join_outboxes(known, replace(outbox, committed_at=now))
+            state.outboxes[channel] = _join_outboxes(
+                known, replace(outbox, committed_at=now, waiting_since=now + outbox.waiting_since)
+            )
         else:
             state.outboxes[channel] = _join_outboxes(outbox, known)
     for incarnation, inbox in estate.inboxes.items():
+        inherited = Inbox(holder_incarnation, now, former_holders=list_holders(inbox))
+        if ledger.is_forfeited(inherited):
+            continue
         # Two copies of one disk can both leave.
-        cursors = ledger.inboxes.setdefault(incarnation, Inbox(holder_incarnation, now)).cursors
+        own = ledger.inboxes.setdefault(incarnation, inherited)
         for sender, number in inbox.cursors.items():
-            cursors[sender] = max(number, cursors.get(sender, 0))
+            own.cursors[sender] = max(number, own.cursors.get(sender, 0))
+        for sender, (total, _) in inbox.credited_weights.items():
+            own.credited_weights[sender] = max((total, 0), own.credited_weights.get(sender, (0, 0)))
     state.staged.update(estate.staged)
     for key, liability in estate.liabilities.items():
-        ledger.liabilities[key] = Liability(liability.chain, holder_incarnation, now)
+        holders = {} if key == leaver_incarnation else list_holders(liability)
+        if not ledger.is_forfeited(entry := Liability(liability.chain, holder_incarnation, now, holders)):
+            ledger.liabilities[key] = entry
 
 
 def _join_outboxes(earlier: Outbox | None, later: Outbox) -> Outbox:

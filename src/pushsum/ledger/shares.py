@@ -18,15 +18,18 @@ from pushsum.tensors.stripes import Stripe
 
 # (sender incarnation, receiver incarnation)
 Channel = tuple[int, int]
+# A share's channel, and its number on it.
+ShareId = tuple[Channel, int]
 
 
 @dataclass(frozen=True, slots=True)
 class Contact:
-    """One run of a peer. `address` is None if it accepts no connections."""
+    """One run of a peer. `address` is None if it cannot be dialed; it then stays connected to `rendezvous`."""
 
     peer_id: int
     incarnation: int
     address: str | None
+    rendezvous: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +62,8 @@ class Purpose(enum.Enum):
     GOSSIP = 3
     # For the receiver's own pending mass: its part of a sum, a refused upload, or what a leaver had left.
     RETURN = 4
+    # A sum, for the new owner of its stripe.
+    SUM = 5
 
     @property
     def has_update(self) -> bool:
@@ -67,6 +72,8 @@ class Purpose(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class MassShare:
+    """Mass without weight. The block's scale is the weight that it is meant for."""
+
     purpose: Purpose
     block: Block
 
@@ -120,6 +127,18 @@ SHARES_SERIALIZER: Serializer[list[Share]] = Serializer(list[Share])
 
 
 @dataclass(frozen=True, slots=True)
+class ChannelSummary:
+    """What the audit needs of some outboxes and inboxes."""
+
+    # The share that carries them, if they are in an estate.
+    estate_id: ShareId | None
+    # The shares that carry weight or an estate.
+    weights: dict[ShareId, int]
+    # Receiver incarnation -> sender incarnation -> cursor, for the senders in `Inbox.credited_weights`.
+    cursors: dict[int, dict[int, int]]
+
+
+@dataclass(frozen=True, slots=True)
 class ArchivedShares:
     """The oldest shares of an outbox whose receiver has long been unreachable, moved out of memory."""
 
@@ -127,6 +146,7 @@ class ArchivedShares:
     count: int
     # How many of them are unacknowledged and carry anything.
     open_count: int
+    summaries: tuple[ChannelSummary, ...] = ()
 
 
 @dataclass(slots=True)
@@ -143,6 +163,8 @@ class Outbox:
     archived: ArchivedShares | None = None
     acknowledged_number: int = 0
     acknowledger_incarnation: int = 0
+    # The local clock when the outbox last made progress. In an estate, it is relative to the present.
+    waiting_since: float = 0.0
 
     @property
     def last_number(self) -> int:
@@ -167,6 +189,10 @@ class Inbox:
     ended_at: float | None = None
     # Sender incarnation -> the number of the last share credited.
     cursors: dict[int, int] = field(default_factory=dict)
+    # Incarnation that has sent weight or an estate -> the weight credited in all, and by this disk as a successor.
+    credited_weights: dict[int, tuple[int, int]] = field(default_factory=dict)
+    # For each leaver that has passed it on: its last incarnation -> the `holder_incarnation` on its disk.
+    former_holders: dict[int, int] = field(default_factory=dict)
 
 
 # It carries nothing, but its outbox makes the sender keep trying to reach the receiver.

@@ -6,6 +6,7 @@ records, to a successor. Neither waits for a peer that has failed.
 
 import enum
 import random
+from collections.abc import Callable
 from dataclasses import replace
 from itertools import islice
 
@@ -15,7 +16,7 @@ from pushsum.ledger.estate import Estate, encode_estate
 from pushsum.ledger.ledger import Incarnation, Liability
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import Contact, WeightShare
+from pushsum.ledger.shares import Contact
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connections
 from pushsum.protocol.membership import Membership
@@ -45,6 +46,7 @@ class Handover:
         membership: Membership,
         transfers: Transfers,
         rng: random.Random,
+        renew_incarnation: Callable[[], None],
     ) -> None:
         self._writer = writer
         self._state = writer.state
@@ -53,6 +55,7 @@ class Handover:
         self._membership = membership
         self._transfers = transfers
         self._rng = rng
+        self._renew_incarnation = renew_incarnation
         self._stage = _Stage.IDLE
         self._is_permanent = False
         self._initial_update_count = writer.state.receipts.count
@@ -73,14 +76,13 @@ class Handover:
             raise PeerStateError("the last peer cannot leave: there is no other peer to take its mass")
         self._stage, self._is_permanent = _Stage.DRAINING, is_permanent
 
-    def cancel(self, mixer: Mixer | None) -> bool:
-        """Return whether the peer has withdrawn, and so needs a new incarnation to go on."""
-        if self._stage is _Stage.FINISHED:
-            return False
-        has_withdrawn, self._stage = self._stage is _Stage.CLOSING, _Stage.IDLE
+    def cancel(self, mixer: Mixer | None) -> None:
+        if self._stage is _Stage.CLOSING:
+            self._renew_incarnation()
+        if self._stage is _Stage.DRAINING:
+            self._stage = _Stage.IDLE
         if mixer is not None:
             mixer.is_leaving = mixer.is_releasing = mixer.uploader.is_flushing = False
-        return has_withdrawn
 
     def restart(self) -> None:
         """Start over in a new incarnation."""
@@ -136,11 +138,10 @@ class Handover:
             return "an owner of its group has not answered"
         if not (uploader.is_idle or mixer.is_waiting_for_weight):
             return "an owner of its group has not taken its pending mass"
-        staying.sort(key=lambda each: (each.capability, self._rng.random()))
-        self._successors = [
-            each.contact for each in staying if each.contact.address or self._connections.find(each.contact.peer_id)
-        ]
-        return None if self._successors else "no reachable peer has taken the ledger records"
+        self._rng.shuffle(staying)
+        staying.sort(key=lambda each: (self._connections.find(each.contact.peer_id) is not None, each.capability))
+        self._successors = [each.contact for each in staying]
+        return None
 
     def _withdraw(self, mixer: Mixer) -> None:
         self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"
@@ -152,19 +153,28 @@ class Handover:
         """Called whenever every share is acknowledged or in doubt."""
         state = self._state
         has_open_shares = any(outbox.count_open_shares() for outbox in state.outboxes.values())
-        if not self._is_permanent or not (state.ledger.inboxes or has_open_shares):
-            self._finish()
-            return
-        if not state.ledger.inboxes and self._successors:
-            self._successors.pop()
-        if self._successors:
+        if state.holding.weight or (has_open_shares and not state.ledger.inboxes):
+            # Weight has arrived late, or the successor has failed.
+            self._renew_incarnation()
+        elif self._is_permanent and state.ledger.inboxes:
             self._commit_estate(self._successors[-1])
             self._clock.schedule(self._clock.now)
+        else:
+            self._finish()
 
     def _commit_estate(self, successor: Contact) -> None:
         state, ledger, load_blob = self._state, self._state.ledger, self._writer.archive.load_blob
         estates = [
-            Estate(outboxes={channel: replace(outbox, shares=detach_shares(state, outbox, load_blob), archived=None)})
+            Estate(
+                outboxes={
+                    channel: replace(
+                        outbox,
+                        shares=detach_shares(state, outbox, load_blob),
+                        archived=None,
+                        waiting_since=outbox.waiting_since - self._clock.local_time,
+                    )
+                }
+            )
             for channel, outbox in state.outboxes.items()
             if channel != (ledger.head.incarnation, successor.incarnation)
         ]
@@ -176,15 +186,12 @@ class Handover:
             estates.append(
                 Estate(liabilities={key: liability}, blobs={name: load_blob(name) for name in sorted(names)})
             )
+        estates.append(Estate(observations=tuple(ledger.observations.values())))
+        # The inboxes follow all evidence of forks, which decides between two copies of one.
         staged_blobs = {each.blob_name: load_blob(each.blob_name) for each in state.staged.values()}
         estates.append(Estate(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
-        estates.append(Estate(observations=tuple(ledger.observations.values())))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
-        # Weight can still arrive while the peer is closing.
-        if state.holding.weight > 0:
-            digests = tuple(map(state.holding.get_digest, state.stripes))
-            self._transfers.commit(successor, WeightShare(state.holding.weight, digests, {}))
         self._transfers.write_commits(PendingCommitted(successor), [successor])
         for estate in estates:
             self._transfers.commit(successor, encode_estate(estate))

@@ -14,9 +14,9 @@ from typing import Any
 from pushsum.errors import ProtocolError
 from pushsum.groups.mixer import Mixer
 from pushsum.ledger import records
-from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.estate import Estate, decode_estate
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import Contact, EstateShare, MassShare, PublishShare, Share
+from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share
 from pushsum.ledger.state import PeerState
 from pushsum.protocol import messages, tuning
 from pushsum.protocol.adoption import Adoption
@@ -28,8 +28,11 @@ from pushsum.protocol.handover import Handover
 from pushsum.protocol.handshake import Handshake, identify_sender
 from pushsum.protocol.join_replication import JoinReplication
 from pushsum.protocol.membership import Membership
+from pushsum.protocol.reachability import Reachability
+from pushsum.protocol.share_receiver import Origin, ShareReceiver
 from pushsum.protocol.transfers import Transfers
-from pushsum.protocol.validation import check_message, check_share
+from pushsum.protocol.traversal import Traversal
+from pushsum.protocol.validation import check_estate, check_message
 from pushsum.protocol.writer import StateWriter
 from pushsum.settings import SwarmSettings
 
@@ -46,6 +49,7 @@ class Router:
         settings: SwarmSettings,
         archive: Archive,
         address: str | None,
+        alternate_address: str | None,
         seeds: Sequence[str],
         constants: Mapping[str, str] | None,
         rng: random.Random,
@@ -54,7 +58,6 @@ class Router:
     ) -> None:
         self._state = state
         self._settings = settings
-        self._address = address
         self._rng = rng
         self.clock = clock
         self.effects = Effects()
@@ -62,19 +65,27 @@ class Router:
         self.writer = writer = StateWriter(state, archive, self.effects, rng)
         self._start_incarnation(int(wall_time))
         self._expire_at = clock.now
-        self.handshake = Handshake(state, clock, self.counters, address, constants)
+        self.handshake = Handshake(state, clock, self.counters, constants)
         self.connections = connections = Connections(
-            clock, self.effects, self.counters, self.handshake.build_hello, self._handle_closed
+            clock,
+            self.effects,
+            self.counters,
+            self._build_hello,
+            lambda contact: self.traversal.connect(contact),
+            self._handle_closed,
         )
         other_seeds = [seed for seed in seeds if seed != address]
         self.membership = membership = Membership(writer, clock, connections, rng, other_seeds, self._complete_shuffle)
+        self.reachability = Reachability(clock, connections, membership, address, alternate_address)
+        self.traversal: Traversal = Traversal(clock, connections, self.counters, rng)
         self.forks = forks = ForkDetector(writer, clock, connections, membership, rng, self.renew_incarnation)
         self.joins = JoinReplication(writer, connections, membership)
+        self._receiver = ShareReceiver(writer, clock, connections, self.counters, self._handle_share)
         self.transfers = transfers = Transfers(
-            writer, clock, connections, self.counters, rng, settings.departure_timeout_s, self._handle_share
+            writer, clock, connections, self.counters, rng, settings.departure_timeout_s, self._receiver
         )
         self.adoption = Adoption(writer, clock, connections, membership, rng)
-        self.handover = Handover(writer, clock, connections, membership, transfers, rng)
+        self.handover = Handover(writer, clock, connections, membership, transfers, rng, self.renew_incarnation)
         # None while the peer is joining or fenced.
         self.mixer: Mixer | None = None
         self._group_handlers: _Handlers = {}
@@ -88,10 +99,16 @@ class Router:
             messages.JoinRecord: self.joins.handle_record,
             messages.Delivery: self._handle_delivery,
             messages.Acknowledgment: transfers.handle_acknowledgment,
-            messages.LocateRequest: transfers.handle_locate_request,
+            messages.LocateRequest: self._receiver.handle_locate_request,
             messages.LocateReply: transfers.handle_locate_reply,
             messages.EstimateRequest: self._handle_estimate_request,
             messages.EstimateReply: self.adoption.handle_reply,
+            messages.Addresses: self._handle_addresses,
+            messages.DialBackRequest: self.reachability.handle_dial_back_request,
+            messages.RouteRequest: self.traversal.handle_route_request,
+            messages.RouteReply: self.traversal.handle_route_reply,
+            messages.IntroductionRequest: self.traversal.handle_introduction_request,
+            messages.Introduction: self._handle_introduction,
         }
         forks.announce_restart()
         if state.is_joining or len(state.ledger.chain) > 1:
@@ -103,6 +120,11 @@ class Router:
             self.mixer.publish_if_alone()
         return self.mixer is not None and self.mixer.is_current
 
+    @property
+    def is_reachable(self) -> bool:
+        """Whether most peers can get a direct connection to this one."""
+        return self.reachability.is_public or (self.traversal.has_punched and not self.reachability.is_symmetric)
+
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
         self.connections.record_message(connection)
         try:
@@ -113,7 +135,7 @@ class Router:
                 self._handle_hello(connection, message)
             elif isinstance(message, messages.ModelDescription):
                 self.handshake.refuse_model(connection, message)
-            else:
+            elif not isinstance(message, messages.Addresses):
                 raise ProtocolError(f"expected a Hello, got {type(message).__name__}")
         except ProtocolError as error:
             self.handshake.record_refusal(connection, str(error))
@@ -122,12 +144,18 @@ class Router:
     def advance(self) -> None:
         self.clock.deadline = math.inf
         self.connections.advance()
+        self.reachability.advance()
+        self.traversal.advance()
         self.membership.advance()
         self.adoption.advance()
         if self.mixer is None and not self._state.is_joining:
             self._activate_if_possible()
         self.joins.advance()
         if self.mixer is not None:
+            self.mixer.is_reachable = self.is_reachable
+            self.traversal.avoids_relaying = self.mixer.is_leaving or self.mixer.pace.is_slow
+            if not (self.mixer.is_reachable or self.reachability.is_symmetric):
+                self.traversal.test_punching(self._state.recent_partners[: len(self._state.counted) - 1])
             self.mixer.advance()
             self.transfers.advance()
             self.mixer.publisher.send_reports()
@@ -184,7 +212,7 @@ class Router:
             self._settings,
             self.counters,
             self._rng,
-            self._address,
+            self.is_reachable,
         )
         if has_adopted:
             mixer.replica.record_mix(range(self._state.stripe_count), self.adoption.adopted_mixed_at)
@@ -192,6 +220,7 @@ class Router:
             messages.MemberReport: mixer.formation.handle_member_report,
             messages.CoordinatorReport: mixer.formation.handle_coordinator_report,
             messages.Redirect: mixer.formation.handle_redirect,
+            messages.Resignation: lambda connection, _: mixer.formation.remove_member(connection.contact.peer_id),
             messages.OwnerReport: mixer.handle_owner_report,
             messages.SyncRequest: mixer.publisher.handle_sync_request,
             messages.GossipOffer: mixer.handle_gossip_offer,
@@ -211,11 +240,29 @@ class Router:
             handler(connection, message)
             self.mixer.apply_configuration()
 
+    def _build_hello(self, connection: Connection) -> messages.Hello:
+        return self.handshake.build_hello(connection, self.reachability.addresses, self.traversal.load)
+
+    def _handle_addresses(self, connection: Connection, addresses: messages.Addresses) -> None:
+        connection.addresses = addresses
+        connection.remote = identify_sender(connection, connection.contact.peer_id, connection.contact.incarnation)
+        self.forks.observe_address(connection.contact)
+        self.membership.add_partner(connection)
+
+    def _handle_introduction(self, via: Connection, introduction: messages.Introduction) -> None:
+        self.traversal.handle_introduction(via, introduction, self._state.ledger.peer_id, self.reachability.is_public)
+
     def _handle_hello(self, connection: Connection, hello: messages.Hello) -> None:
-        ledger, contact = self._state.ledger, identify_sender(connection, hello)
+        if hello.is_probe:
+            self.reachability.handle_probe(connection, hello)
+            self.connections.close(connection)
+            return
+        connection.addresses, connection.load = hello.addresses, hello.load
+        ledger = self._state.ledger
+        contact = identify_sender(connection, hello.lineage.peer_id, hello.lineage.head.incarnation)
         # The answering Hello goes out first, so that a refused dialer learns the reason too.
-        if connection.dialed_address is None:
-            self.connections.send(connection, self.handshake.build_hello())
+        if not connection.is_outbound:
+            self.connections.send(connection, self._build_hello(connection))
         if not self.handshake.has_same_model(hello):
             self.connections.send(connection, self.handshake.describe_model())
         elif contact.peer_id == ledger.peer_id:
@@ -227,6 +274,7 @@ class Router:
             self.connections.close(connection, "it runs on an old copy of a data directory")
         elif self.connections.register(connection, contact, ledger.peer_id):
             self.clock.observe(hello.swarm_time)
+            self.reachability.handle_hello(connection, hello)
             self.membership.add_partner(connection)
             self.transfers.resume_with(connection)
 
@@ -253,27 +301,26 @@ class Router:
             self.forks.handle_announcement(connection, announcement)
 
     def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
-        self.transfers.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
+        self._receiver.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
 
-    def _handle_share(
-        self, sender: Contact | None, is_direct: bool, share: Share, credit: Callable[[Location], None]
-    ) -> None:
+    def _handle_share(self, origin: Origin, share: Share, credit: Callable[[Location], None]) -> None:
         if isinstance(share, MassShare | PublishShare) and self.mixer is not None:
-            self.mixer.handle_share(sender, is_direct, share, credit)
+            self.mixer.handle_share(origin, share, credit)
         elif isinstance(share, EstateShare):
-            self._accept_estate(share)
-            credit(Location.PENDING)
+            estate = decode_estate(share)
+            # Both sides of a fork have a copy of an inbox, and the rollback decides which one is kept.
+            if not (estate.inboxes.keys() & self._state.ledger.inboxes.keys() and self.forks.list_local_evidence()):
+                self._accept_estate(estate)
+                credit(Location.PENDING)
+                self.transfers.schedule_delivery(estate.outboxes)
         else:
             credit(Location.PENDING)
             # The audit needs the sender's join for as long as this disk has weight from it.
-            if sender is not None:
-                self.joins.keep_join(sender.peer_id)
+            if origin.deliverer is not None:
+                self.joins.keep_join(origin.deliverer.peer_id)
 
-    def _accept_estate(self, share: EstateShare) -> None:
-        estate = decode_estate(share)
-        for outbox in estate.outboxes.values():
-            for inherited in outbox.shares:
-                check_share(inherited, self._state.stripe_count)
+    def _accept_estate(self, estate: Estate) -> None:
+        check_estate(estate, self._state.stripe_count)
         for name, data in estate.blobs.items():
             self.writer.archive.save_blob(name, [data])
         for observation in estate.observations:
@@ -289,6 +336,6 @@ class Router:
         self.adoption.handle_request(connection, is_suitable=is_suitable, is_current=is_current)
 
     def _handle_closed(self, connection: Connection, failed_address: str | None) -> None:
-        self.counters["exchanges_broken"] += sum(isinstance(key, tuple) for key in connection.requests)
+        self.counters["exchanges_broken"] += sum(key in self._state.outboxes for key in connection.requests)
         if failed_address is not None:
             self.membership.remove_failed(failed_address)
