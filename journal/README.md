@@ -28,6 +28,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | | [Exchange roofline](exchange-roofline.md) | Where do CPU and memory go? |
 | | [Resource bounds](resource-bounds.md) | What grows on a peer, and where does it stop? |
 | Runtime | [Transport](transport.md) | How do TLS and the driver stay small and responsive? |
+| | [NAT transport](nat-transport.md) | How are connections punched and relayed, and tested on real NAT? |
 | | [Local API](local-api.md) | How do other programs call a peer? |
 | | [Credentials](credentials.md) | How are devices enrolled and revoked? |
 | | [Device-held keys](device-held-keys.md) | How does a device enroll without revealing its key? |
