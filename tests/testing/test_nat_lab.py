@@ -6,6 +6,8 @@ import itertools
 import pytest
 
 from pushsum.network.addresses import format_address, parse_address
+from pushsum.testing.benchmark.config import BenchmarkConfig
+from pushsum.testing.benchmark.runner import run_benchmark
 from pushsum.testing.nat_lab.lab import LabUnavailableError, NatLab
 from pushsum.testing.nat_lab.presets import KINDS, PRESETS, list_kinds
 from tests.testing.nat_endpoint import RemoteEndpoint
@@ -105,3 +107,11 @@ def test_router_action_drops_connections_and_a_new_punch_succeeds(open_lab, acti
 @pytest.mark.parametrize("preset", PRESETS)
 def test_preset_starts_with_a_public_peer(preset):
     assert list_kinds(preset)[0] == "public"
+
+
+def test_fifty_peers_of_the_nat_mix_converge(require_lab, tmp_path):
+    config = BenchmarkConfig(peer_count=50, parameter_count=10_000, link="unlimited", nat="mix", max_rounds=60)
+    result = run_benchmark(config, tmp_path)
+    print(result.figures)
+    assert not result.failures
+    assert result.figures["convergence"]["total_relay_bytes_sent"] > 0
