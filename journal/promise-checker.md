@@ -25,6 +25,19 @@ A restored backup can answer for shares that its overwritten disk had open. Both
 says whether they were committed. The checker reads every disk at the moment of the restore to learn these shares'
 values, and accepts a residual only if it is exactly the sum of up to three of them, in weight and in mass.
 
+## Channels
+
+With one-way channels, a share counts if an outbox holds it and an inbox's cursor is below its number. Either can be
+inside an estate that is itself in flight. The overwritten disk's cursors say what it credited, so the search over three
+shares is gone, and the balance is exact.
+
+A restored disk had to roll back if the overwritten one's weight had moved. Weight now rarely moves, so that rule demanded
+almost nothing. It must now roll back if another peer acknowledged a share that was committed after the backup.
+
+A run on three machines ended at an error of 1.14e-3, which looked like a stall of the protocol. It was the checker's bound:
+it went by way of each machine's own mass over weight, and one machine held the group's unpublished sum. In 25 simulated
+runs of the same faults the error was 3.3e-4 to 4.3e-4. The bound now goes by way of the machine's mean final estimate.
+
 ## Keeping the record small
 
 1,000 updates of 5M parameters are 20 GB, and one estimate per peer and round is another 20 GB a round.

@@ -179,6 +179,8 @@ def test_partition_holds_for_peers_that_start_restart_or_resume_during_it(cluste
     cluster.resume_peer(1)
     wait_for_average(cluster, range(6))
     cluster.partition([1])
+    # Until its group stops counting it, a part of each publish is committed to the isolated peer.
+    wait_until(lambda: all(cluster.get_client(index).get_status().group_size == 5 for index in (0, 2, 3, 4, 5)))
     start_peers(cluster, [6])
     connected_weight = 21 - cluster.get_client(1).get_status().weight
     target = np.average([compute_average(range(6)), compute_average([6])], axis=0, weights=[connected_weight, 7])

@@ -36,7 +36,8 @@ def create_history(scenario, machine_index, machine_count, samples):
         yield history.Joined(peer=peer, weight=1, model=MODEL)
         yield history.UpdateSent(peer=peer, update_id=receipt.update_id, delta=DELTAS[peer])
         yield history.UpdateAcknowledged(time_s=0.1, peer=peer, receipt=receipt)
-        holdings = history.Amount(mass=TARGET, weight_units=2**64)
+        # Unmixed mass cancels only over the whole swarm, and must not count as any machine's error.
+        holdings = history.Amount(mass=TARGET + 0.01 * (-1) ** peer * NOISE, weight_units=2**64)
         disks.append(history.Disk(peer=peer, holdings=holdings, last_receipt=receipt, rollback_count=0))
     yield from (sample for sample in samples if sample.peer in peers)
     estimates = dict.fromkeys(peers, TARGET)

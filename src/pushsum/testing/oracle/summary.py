@@ -1,7 +1,7 @@
 """Reduces one machine's history to a summary, and makes the checks that need no other machine.
 
-A summary keeps each sample only as its distance from a reference, which is the average that the machine's running
-peers finally hold. The checker adds the distance from the reference to the target, so its errors are upper bounds.
+A summary keeps each sample only as its distance from a reference, which is the mean of the machine's final estimates.
+The checker adds the distance from the reference to the target, so its errors are upper bounds.
 On one machine the reference is the target, and they are exact.
 """
 
@@ -133,6 +133,10 @@ class _Summarizer:
         self._book = accounting.ReceiptBook(self._bounds)
         self._running = self._sum_group(final, final.running_peers)
         self._reference = accounting.compute_average(self._running.compute_total())
+        if started.machine_count > 1 and final.estimates:
+            # Errors are bounded by way of the reference, so it must be near the estimates. One machine's mass over its
+            # weight is not: an owner there holds the unpublished sum of a whole group.
+            self._reference = np.mean(list(final.estimates.values()), axis=0)
         self._samples: dict[int, SampleSummary] = {}
         self._counters: Counter[str] = Counter()
         # An update counts more in the target while less weight remains, and a joiner can adopt that target.
