@@ -18,6 +18,7 @@ from pushsum.codec.grid import MAX_FRAME_SIZE, split_frames
 from pushsum.codec.integers import MAX_INTEGER, decode_integers, encode_integers
 from pushsum.codec.packing import Reader, compress_bytes, pack_digits, unpack_digits
 from pushsum.codec.random_bits import generate_random_words
+from pushsum.codec.rice import decode_rice, encode_rice
 from pushsum.errors import ProtocolError
 from pushsum.tensors.arithmetic import compute_max_magnitude, round_to_float32
 
@@ -26,6 +27,7 @@ STEP_OMITTED, STEP_EXACT, STEP_FLOAT32 = math.inf, 0.0, -1.0
 # No honest value comes near this, and sums of the squares of such values cannot overflow.
 MAX_MAGNITUDE = 1e100
 _CODING, _STEP, _MODULUS = struct.Struct("<B"), struct.Struct("<d"), struct.Struct("<H")
+_COUNT = struct.Struct("<I")
 _DITHER_OFFSET_COUNT = 1 << 16
 _SAMPLE_COUNT = 256
 _MIN_SEGMENT_SAMPLE_COUNT = 16
@@ -35,6 +37,10 @@ _SAMPLE_MARGIN = 2.5
 _MAX_MODULUS = 128
 # Half-precision values lie on a fine grid too, but are smaller as byte planes.
 _WIDE_INDEX = 1 << 16
+# Up to this fraction of nonzero indexes, coding their positions is faster and no larger than coding every index.
+_MAX_SPARSE_DENSITY = 1 / 8
+# In a smaller segment, the second header costs more than the positions save.
+_MIN_SPARSE_SIZE = 4096
 
 
 class _Coding(enum.IntEnum):
@@ -45,6 +51,15 @@ class _Coding(enum.IntEnum):
     FLOAT64 = 4
     FLOAT32_PLANES = 5
     FLOAT64_PLANES = 6
+    SPARSE_INTEGERS = 7
+    NORMAL_INTEGERS = 8
+
+
+class _EncodedVector(bytes):
+    """A result of `encode_rounded`, which spares its sender the entropy decoding in `read_vector`."""
+
+    # For each segment: its indexes and step, or its encoding if it is not rounded. Empty after the first read.
+    segments: list[tuple[Array, float] | bytes]
 
 
 def encode_rounded(values: Float64Array, bounds: Bounds, steps: Float64Array, dither_seed: int | None = None) -> bytes:
@@ -54,19 +69,18 @@ def encode_rounded(values: Float64Array, bounds: Bounds, steps: Float64Array, di
     to zero, so only values that have changed since cost any bits.
     """
     parts: list[bytes] = []
+    segments: list[tuple[Array, float] | bytes] = []
     for (start, end), step in zip(pairwise(bounds), steps.tolist(), strict=True):
-        segment = values[start:end]
-        if step == STEP_OMITTED:
-            parts.append(_CODING.pack(_Coding.ZEROS))
-        elif step == STEP_EXACT:
-            parts += [_CODING.pack(_Coding.FLOAT64), segment.tobytes()]
-        elif step == STEP_FLOAT32:
-            # Mass can exceed the range of float32.
-            scale = math.ldexp(1.0, math.frexp(compute_max_magnitude(segment))[1])
-            parts += [_CODING.pack(_Coding.FLOAT32), _STEP.pack(scale), round_to_float32(segment / scale).tobytes()]
+        if step in (STEP_OMITTED, STEP_EXACT, STEP_FLOAT32):
+            parts.append(_encode_unrounded(values[start:end], step))
+            segments.append(parts[-1])
         else:
-            parts += _encode_indexes(_round_segment(segment, step, dither_seed), step)
-    return b"".join(parts) if len(parts) > len(steps) else b""
+            indexes = _round_segment(values[start:end], step, dither_seed)
+            parts.append(b"".join(_encode_indexes(indexes, step)))
+            segments.append((indexes, step) if len(parts[-1]) > _CODING.size else parts[-1])
+    data = _EncodedVector(b"".join(parts))
+    data.segments = segments
+    return data if len(data) > _CODING.size * len(steps) else b""
 
 
 def encode_exact(values: Array, bounds: Bounds, reference_samples: Array | None = None) -> bytes:
@@ -126,6 +140,11 @@ def decode_vector(data: Buffer, bounds: Bounds, reference: Array | None = None) 
             step = _read_step(reader)
             for low, high in split_frames(len(segment)):
                 np.multiply(decode_integers(reader, high - low), step, out=segment[low:high])
+        elif coding == _Coding.NORMAL_INTEGERS:
+            step = _read_step(reader)
+            np.multiply(decode_rice(reader, len(segment)), step, out=segment, dtype=np.float64)
+        elif coding == _Coding.SPARSE_INTEGERS:
+            _decode_sparse(reader, segment)
         elif coding == _Coding.RESIDUES and reference is not None:
             _decode_residues(reader, reference[start:end], segment)
         else:
@@ -134,9 +153,33 @@ def decode_vector(data: Buffer, bounds: Bounds, reference: Array | None = None) 
     return values
 
 
+def read_vector(data: Buffer, bounds: Bounds) -> Float64Array:
+    """Return `decode_vector(data, bounds)`, bit for bit. The first call on a result of `encode_rounded` is faster."""
+    if not isinstance(data, _EncodedVector) or not data.segments:
+        return decode_vector(data, bounds)
+    values, segments, data.segments = np.empty(bounds[-1]), data.segments, []
+    for (start, end), segment in zip(pairwise(bounds), segments, strict=True):
+        if isinstance(segment, bytes):
+            values[start:end] = decode_vector(segment, (0, end - start))
+        else:
+            indexes, step = segment
+            np.multiply(indexes, _check_step(step), out=values[start:end])
+    return values
+
+
 def check_magnitude(values: Array) -> None:
     if not compute_max_magnitude(values) <= MAX_MAGNITUDE:
         raise ProtocolError(f"values are not finite or exceed {MAX_MAGNITUDE:g}")
+
+
+def _encode_unrounded(segment: Float64Array, step: float) -> bytes:
+    if step == STEP_OMITTED:
+        return _CODING.pack(_Coding.ZEROS)
+    if step == STEP_EXACT:
+        return _CODING.pack(_Coding.FLOAT64) + segment.tobytes()
+    # Mass can exceed the range of float32.
+    scale = math.ldexp(1.0, math.frexp(compute_max_magnitude(segment))[1])
+    return _CODING.pack(_Coding.FLOAT32) + _STEP.pack(scale) + round_to_float32(segment / scale).tobytes()
 
 
 def _round_segment(segment: Float64Array, step: float, dither_seed: int | None) -> Array:
@@ -153,10 +196,38 @@ def _round_segment(segment: Float64Array, step: float, dither_seed: int | None) 
 
 
 def _encode_indexes(indexes: Array, step: float) -> list[bytes]:
-    if not indexes.any():
+    is_nonzero = indexes != 0
+    nonzero_count = np.count_nonzero(is_nonzero)
+    if not nonzero_count:
         return [_CODING.pack(_Coding.ZEROS)]
-    frames = [part for low, high in split_frames(len(indexes)) for part in encode_integers(indexes[low:high])]
-    return [_CODING.pack(_Coding.INTEGERS), _STEP.pack(step), *frames]
+    if len(indexes) < _MIN_SPARSE_SIZE or nonzero_count > _MAX_SPARSE_DENSITY * len(indexes):
+        if parts := encode_rice(indexes):
+            return [_CODING.pack(_Coding.NORMAL_INTEGERS), _STEP.pack(step), *parts]
+        return [_CODING.pack(_Coding.INTEGERS), _STEP.pack(step), *_encode_frames(indexes)]
+    positions = np.flatnonzero(is_nonzero)
+    gaps = (np.diff(positions, prepend=-1) - 1).astype(np.int32)
+    header = _CODING.pack(_Coding.SPARSE_INTEGERS), _STEP.pack(step), _COUNT.pack(nonzero_count)
+    return [*header, *_encode_frames(gaps), *_encode_frames(indexes[positions])]
+
+
+def _encode_frames(integers: Array) -> list[bytes]:
+    return [part for low, high in split_frames(len(integers)) for part in encode_integers(integers[low:high])]
+
+
+def _decode_frames(reader: Reader, count: int) -> Array:
+    return np.concatenate([decode_integers(reader, high - low) for low, high in split_frames(count)])
+
+
+def _decode_sparse(reader: Reader, segment: Float64Array) -> None:
+    step, (count,) = _read_step(reader), reader.read_struct(_COUNT)
+    if not 0 < count <= len(segment):
+        raise ProtocolError(f"expected 1 to {len(segment)} nonzero indexes, got {count}")
+    gaps = _decode_frames(reader, count)
+    positions = np.cumsum(gaps.astype(np.int64) + 1) - 1
+    if gaps.min() < 0 or positions[-1] >= len(segment):
+        raise ProtocolError(f"the positions of nonzero indexes must increase and be below {len(segment)}")
+    segment[:] = 0
+    segment[positions] = _decode_frames(reader, count) * step
 
 
 def _find_grid(segment: Array) -> tuple[Array, float] | None:
@@ -208,7 +279,10 @@ def _decode_floats(reader: Reader, coding: int, segment: Float64Array) -> None:
 
 
 def _read_step(reader: Reader) -> float:
-    step: float = reader.read_struct(_STEP)[0]
+    return _check_step(reader.read_struct(_STEP)[0])
+
+
+def _check_step(step: float) -> float:
     if not 1e-300 <= step <= MAX_MAGNITUDE / 2**31:
         raise ProtocolError(f"step {step} is out of range")
     return step

@@ -13,7 +13,7 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.arrays import Buffer, Float64Array
-from pushsum.codec.vectors import MAX_MAGNITUDE, decode_vector, encode_exact
+from pushsum.codec.vectors import MAX_MAGNITUDE, decode_vector, encode_exact, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger import records
 from pushsum.ledger.estate import Estate, decode_estate
@@ -156,7 +156,7 @@ def _read_publish(state: PeerState, publish: Publish) -> tuple[Stripe, Float64Ar
     is_valid = steps.dtype == np.float64 and len(steps) == len(stripe.bounds) - 1
     if not (is_valid and all(0 <= step <= MAX_MAGNITUDE for step in steps.tolist())):
         raise ProtocolError(f"the grid steps of a publish of stripe {stripe.index} are invalid")
-    return stripe, decode_vector(publish.data, stripe.bounds)
+    return stripe, read_vector(publish.data, stripe.bounds)
 
 
 def _credit_weight_share(state: PeerState, channel: Channel, share: WeightShare) -> None:

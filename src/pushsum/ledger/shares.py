@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from pushsum.arrays import Array, Buffer, Float64Array
-from pushsum.codec.vectors import check_magnitude, decode_vector
+from pushsum.codec.vectors import check_magnitude, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger.weights import MAX_UNITS, to_float
 from pushsum.serialization import Serializer
@@ -195,7 +195,7 @@ def read_block(block: Block, stripes: Sequence[Stripe]) -> tuple[Stripe, Array, 
     if abs(block.scale) > to_float(MAX_UNITS):
         raise ProtocolError(f"a block's scale of {block.scale:g} is out of range")
     if isinstance(block, CodedBlock):
-        return stripe, decode_vector(block.data, stripe.bounds), block.scale
+        return stripe, read_vector(block.data, stripe.bounds), block.scale
     if len(block.values) != stripe.size or block.values.dtype.kind != "f":
         raise ProtocolError(f"expected {stripe.size} floats, got {len(block.values)} of {block.values.dtype}")
     check_magnitude(block.values)

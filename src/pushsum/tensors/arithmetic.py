@@ -24,17 +24,23 @@ def _iterate_chunks(size: int) -> Iterator[tuple[slice, Float64Array]]:
 
 def add_scaled(target: Float64Array, values: Array, scale: float) -> None:
     """target += scale * values"""
-    for chunk, scratch in _iterate_chunks(len(target)):
-        scratch[:] = values[chunk]
-        scratch *= scale
-        target[chunk] += scratch
+    if scale == 1:
+        target += values
+    elif scale == -1:
+        target -= values
+    else:
+        for chunk, scratch in _iterate_chunks(len(target)):
+            scratch[:] = values[chunk]
+            scratch *= scale
+            target[chunk] += scratch
 
 
 def round_to_float32(values: Array) -> Float32Array:
     """Round to float32, saturating instead of overflowing."""
-    result = np.empty(len(values), np.float32)
-    np.clip(values, -FLOAT32_MAX, FLOAT32_MAX, out=result, casting="same_kind")
-    return result
+    with np.errstate(over="ignore"):
+        result = values.astype(np.float32)
+    # Checking is faster than clipping.
+    return result.clip(-FLOAT32_MAX, FLOAT32_MAX) if np.isinf(result).any() else result
 
 
 def compute_rms(values: Array, bounds: Bounds) -> Float64Array:

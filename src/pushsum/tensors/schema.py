@@ -17,6 +17,7 @@ import xxhash
 
 from pushsum.arrays import Array, Bounds, Tensors
 from pushsum.errors import InvalidInputError
+from pushsum.tensors.arithmetic import compute_max_magnitude
 
 # Leaves headroom for float64 sums of weighted squares, and keeps every value representable in float32.
 MAX_MAGNITUDE = 1e30
@@ -222,6 +223,8 @@ def _is_in_range(values: Array) -> bool:
 
 
 def _cast_array(values: Array, dtype_name: str) -> Array:
+    if values.dtype == resolve_dtype(dtype_name) and values.size and math.isfinite(compute_max_magnitude(values)):
+        return values.copy()
     result = np.empty(values.shape, resolve_dtype(dtype_name))
     if result.dtype.kind in "biu":
         values = np.rint(values, dtype=np.float64)
