@@ -17,6 +17,8 @@ from pushsum.testing.scenarios.schedule import PeerState
 _RETRY_PERIOD_S = 0.05
 # The runner's time for one sample of a small model, when all its threads take one at once.
 _SAMPLE_COST_S = 0.005
+# Generous, because a baseline sample that ends after the load starts adds the cost of starting the peer.
+_SAMPLE_COST_PER_PARAMETER_S = 2e-8
 
 
 class PeerSession:
@@ -41,9 +43,9 @@ class PeerSession:
         self._must_retry = False
         self._next_update_s = scenario.load.start_s
         # Costs count from the last sample before the load, so even lazy sampling takes that one.
-        baseline_s = scenario.load.start_s - max(
-            scenario.settings.round_period_s / 4, scenario.peer_count * _SAMPLE_COST_S
-        )
+        sample_cost_s = _SAMPLE_COST_S + scenario.load.parameter_count * _SAMPLE_COST_PER_PARAMETER_S
+        lead_time_s = max(scenario.settings.round_period_s / 4, scenario.peer_count * sample_cost_s)
+        baseline_s = scenario.load.start_s - lead_time_s
         self._next_sample_s = baseline_s if scenario.checks.lazy_sampling else 0.0
 
     @property
