@@ -1,9 +1,11 @@
-"""Array type aliases shared by all packages."""
+"""Array type aliases shared by all packages, and the allocation of model-sized temporaries."""
 
+import contextlib
+import mmap
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 Array = NDArray[Any]
 Float32Array = NDArray[np.float32]
@@ -13,3 +15,23 @@ Buffer = bytes | bytearray | memoryview
 
 # Offsets of consecutive tensors in a flat vector: (0, end of the first, ..., vector length).
 Bounds = tuple[int, ...]
+
+_MIN_MAPPED_SIZE_BYTES = 4 * 2**20
+
+
+def allocate_array(count: int, dtype: DTypeLike) -> Array:
+    """Return an uninitialized flat array. A large one returns its memory to the system as soon as it is freed.
+
+    glibc would keep up to twice the size of such an array for each thread that has freed one.
+    """
+    size_bytes = count * np.dtype(dtype).itemsize
+    if size_bytes < _MIN_MAPPED_SIZE_BYTES:
+        return np.empty(count, dtype)
+    try:
+        memory = mmap.mmap(-1, size_bytes, access=mmap.ACCESS_COPY)
+    except OSError as error:
+        raise MemoryError(f"cannot allocate {size_bytes} bytes") from error
+    # Huge pages avoid most page faults, where the system has them.
+    with contextlib.suppress(AttributeError, OSError):
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(memory, dtype)

@@ -65,20 +65,19 @@ class Holding:
         estimate[:] = self.cast_values(values)
         self._digests.pop(stripe.index, None)
         excess -= estimate
-        if excess.any():
+        if (excess != 0).any():
             self.add_pending(stripe, excess, to_float(self.weight))
 
     def install(self, stripe: Stripe, change: Float64Array, grid_steps: Float64Array, counted_weight: int) -> None:
         """Credit `counted_weight * change`, and move the estimate by `change` and onto the grid."""
         self.add_pending(stripe, change, to_float(counted_weight - self.weight))
         moved = change + stripe.select(self.estimate)
-        rounded = moved.copy()
+        rounded = np.empty_like(moved)
         for (start, end), step in zip(pairwise(stripe.bounds), grid_steps.tolist(), strict=True):
-            if step:
-                # The sum has no bits below `step`, a power of two, so the addition rounds to it.
-                segment, bias = rounded[start:end], 1.5 * 2**52 * step
-                segment += bias
-                segment -= bias
+            # The sum has no bits below `step`, a power of two, so the addition rounds to it. 0 rounds nothing.
+            segment, bias = rounded[start:end], 1.5 * 2**52 * step
+            np.add(moved[start:end], bias, out=segment)
+            segment -= bias
         self.rebase(stripe, rounded, moved)
 
     def release_sum(self, stripe: Stripe) -> None:

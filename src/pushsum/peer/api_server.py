@@ -88,6 +88,7 @@ class ApiServer:
             base=None if base_round_index is None else Estimate({}, base_round_index, is_current=True),
             as_step=bool(_parse_parameter(request, "as_step", bool)),
             checkpoint=checkpoint,
+            delta_buffer=body,
             step_weight=_parse_parameter(request, "step_weight", float, int),
         )
         return create_json_response(dataclasses.asdict(receipt))

@@ -23,6 +23,7 @@ from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S,
 from pushsum.peer.unix_socket import connect_unix_socket
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.tensors.safetensors_io import encode_safetensors
+from pushsum.tensors.schema import convert_to_arrays
 
 # Socket timeouts overflow beyond this; it stands for an infinite `timeout_s`.
 _MAX_SOCKET_TIMEOUT_S = 1e9
@@ -69,7 +70,8 @@ class Client(PeerInterface):
         check_type("as_step", as_step, bool)
         check_step_weight(step_weight, as_step)
         parameters = {"update_id": update_id, "as_step": json.dumps(as_step)}
-        parts = encode_safetensors(delta)
+        # In name order, the peer can use the request body as its flat vector.
+        parts = encode_safetensors(dict(sorted(convert_to_arrays(delta).items())))
         if base is not None:
             check_type("base", base, Estimate)
             parameters["base_round_index"] = str(base.round_index)

@@ -10,7 +10,7 @@ from collections.abc import Callable, Container
 from pathlib import Path
 from typing import Self, TypeVar
 
-from pushsum.arrays import Tensors
+from pushsum.arrays import Buffer, Tensors
 from pushsum.errors import (
     PeerStateError,
     PeerTimeoutError,
@@ -96,7 +96,9 @@ class PeerDriver:
         as_step: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
+        delta_buffer: Buffer = b"",
     ) -> Receipt:
+        """`delta_buffer` is memory that holds `delta` and never changes. Passing it can save a copy."""
         check_type("update_id", update_id, str)
         check_type("base", base, Estimate, is_optional=True)
         check_type("as_step", as_step, bool)
@@ -105,7 +107,7 @@ class PeerDriver:
         base_round_index = None if base is None else base.round_index
         check_type("base.round_index", base_round_index, int, is_optional=True)
         self._batches.check_running()
-        flat_delta = await self._worker.run(self.schema.flatten, delta)
+        flat_delta = await self._worker.run(self.schema.flatten, delta, delta_buffer)
         return await self._batches.submit_call(
             lambda core, now: core.submit_update(
                 flat_delta,

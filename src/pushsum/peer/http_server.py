@@ -13,7 +13,7 @@ from urllib.parse import parse_qsl
 import h11
 
 from pushsum import errors
-from pushsum.arrays import Buffer
+from pushsum.arrays import Buffer, allocate_array
 from pushsum.descriptors import Headroom, can_accept_connection
 from pushsum.peer.byte_budget import ByteBudget
 
@@ -46,7 +46,7 @@ class Request:
     parameters: dict[str, str]
     # The same query decoded as an HTML form, in which "+" stands for a space.
     form_parameters: dict[str, str]
-    body: bytearray
+    body: Buffer
 
 
 @dataclass(frozen=True, slots=True)
@@ -117,6 +117,7 @@ class _Connection:
         self._routes = routes
         self._body_budget = body_budget
         self._method = ""
+        self._has_read_request = False
         self._loop = asyncio.get_running_loop()
         self._protocol = h11.Connection(h11.SERVER, max_incomplete_event_size=MAX_HEAD_SIZE_BYTES)
 
@@ -128,7 +129,7 @@ class _Connection:
             except h11.RemoteProtocolError as error:
                 response = _create_error_response(errors.InvalidInputError(str(error)), error.error_status_hint)
             await self._send_response(response)
-            if self._protocol.their_state in (h11.SEND_BODY, h11.ERROR):
+            if not self._has_read_request and self._protocol.their_state in (h11.SEND_BODY, h11.ERROR):
                 # Closing now would fail the client's next write, and many clients then never read the response.
                 self._socket.shutdown(socket.SHUT_WR)
                 async with asyncio.timeout(IO_TIMEOUT_S):
@@ -137,6 +138,7 @@ class _Connection:
     async def _handle_request(self) -> Response:
         async with contextlib.AsyncExitStack() as resources:
             route, request = await self._read_request(resources)
+            self._has_read_request = True
             # A request that changes the peer runs to its end even if nobody reads the response.
             if self._method in ("GET", "HEAD") and (task := asyncio.current_task()):
                 watcher = asyncio.create_task(self._cancel_when_abandoned(task))
@@ -177,6 +179,12 @@ class _Connection:
         _check_body_size(max_size_bytes, route)
         if self._protocol.they_are_waiting_for_100_continue:
             await self._send_event(h11.InformationalResponse(status_code=HTTPStatus.CONTINUE, headers=[]))
+        body = await self._read_body(resources, route, max_size_bytes, is_chunked)
+        return route, Request(parameters, _parse_query(query, route.parameter_names), body)
+
+    async def _read_body(
+        self, resources: contextlib.AsyncExitStack, route: Route, max_size_bytes: int, is_chunked: bool
+    ) -> Buffer:
         body = bytearray()
         while isinstance(event := await self._read_event(), h11.Data):
             size_bytes = len(body) + len(event.data)
@@ -184,8 +192,22 @@ class _Connection:
             if len(body) <= _SMALL_BODY_SIZE_BYTES < size_bytes:
                 # The whole size at once: partial reservations could all wait for each other.
                 await resources.enter_async_context(self._body_budget.reserve_bytes(max_size_bytes))
+                if not is_chunked:
+                    return await self._read_remaining_body(body + event.data, max_size_bytes)
             body += event.data
-        return route, Request(parameters, _parse_query(query, route.parameter_names), body)
+        return body
+
+    async def _read_remaining_body(self, prefix: Buffer, size_bytes: int) -> Buffer:
+        """Return the whole body. The rest of it bypasses h11, which would copy it three times."""
+        body, offset = allocate_array(size_bytes, "u1").data, len(prefix)
+        body[:offset] = prefix
+        while offset < size_bytes:
+            async with asyncio.timeout(IO_TIMEOUT_S):
+                byte_count = await self._loop.sock_recv_into(self._socket, body[offset:])
+            if not byte_count:
+                raise h11.RemoteProtocolError(f"the request body ended after {offset} of {size_bytes} bytes")
+            offset += byte_count
+        return body
 
     async def _read_event(self) -> object:
         while (event := self._protocol.next_event()) is h11.NEED_DATA:

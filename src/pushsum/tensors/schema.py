@@ -15,9 +15,8 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from pushsum.arrays import Array, Bounds, Tensors
+from pushsum.arrays import Array, Bounds, Buffer, Tensors, allocate_array
 from pushsum.errors import InvalidInputError
-from pushsum.tensors.arithmetic import compute_max_magnitude
 
 # Leaves headroom for float64 sums of weighted squares, and keeps every value representable in float32.
 MAX_MAGNITUDE = 1e30
@@ -119,25 +118,25 @@ class TensorSchema:
                 return f"tensor {expected.name!r} has dtype {actual.dtype}, expected {expected.dtype}"
         return ""
 
-    def flatten(self, tensors: Mapping[str, Array]) -> Array:
+    def flatten(self, tensors: Mapping[str, Array], buffer: Buffer = b"") -> Array:
         """Validate `tensors` and return a fresh flat copy: float32 if every dtype fits that exactly, else float64.
 
         The dtypes may differ from the schema's, because the delta of an integer or float16 tensor need not be one.
+        If the tensors are views that already form that vector at the end of `buffer`, the result aliases `buffer`.
         """
         arrays = convert_to_arrays(tensors)
         if difference := self._describe_layout_difference({name: array.shape for name, array in arrays.items()}):
             raise InvalidInputError(f"the tensors do not match the model: {difference}")
         dtypes = {array.dtype for array in arrays.values() if array.size}
-        flat = np.empty(
-            self.size, np.float32 if all(np.can_cast(dtype, np.float32) for dtype in dtypes) else np.float64
-        )
-        views = self.split(flat)
-        # Casting a signaling NaN warns; the range check below reports it.
-        with np.errstate(invalid="ignore"):
-            for name, view in views.items():
-                view[...] = arrays[name]
+        flat_dtype = np.dtype(np.float32 if all(np.can_cast(dtype, np.float32) for dtype in dtypes) else np.float64)
+        if (flat := self._find_flat_view(arrays, buffer, flat_dtype)) is None:
+            flat = allocate_array(self.size, flat_dtype)
+            # Casting a signaling NaN warns; the range check below reports it.
+            with np.errstate(invalid="ignore"):
+                for name, view in self.split(flat).items():
+                    view[...] = arrays[name]
         if not _is_in_range(flat):
-            name, view = next((name, view) for name, view in views.items() if not _is_in_range(view))
+            name, view = next((name, view) for name, view in self.split(flat).items() if not _is_in_range(view))
             raise InvalidInputError(
                 f"tensor {name!r} contains {view.flat[np.argmax(np.abs(view))]:g}; "
                 f"values must be finite and at most {MAX_MAGNITUDE:g} in magnitude"
@@ -157,6 +156,14 @@ class TensorSchema:
             spec.name: flat[start:end].reshape(spec.shape)
             for spec, (start, end) in zip(self.specs, itertools.pairwise(self._offsets), strict=True)
         }
+
+    def _find_flat_view(self, arrays: Tensors, buffer: Buffer, dtype: np.dtype[Any]) -> Array | None:
+        if (offset := len(buffer) - self.size * dtype.itemsize) < 0:
+            return None
+        flat = np.frombuffer(buffer, dtype, offset=offset)
+        views = (item for item in self.split(flat).items() if item[1].size)
+        is_same = all(view.__array_interface__ == arrays[name].__array_interface__ for name, view in views)
+        return flat if is_same and flat.flags.aligned else None
 
     def _describe_layout_difference(self, shapes: dict[str, tuple[int, ...]]) -> str:
         expected_shapes = {spec.name: spec.shape for spec in self.specs}
@@ -223,9 +230,10 @@ def _is_in_range(values: Array) -> bool:
 
 
 def _cast_array(values: Array, dtype_name: str) -> Array:
-    if values.dtype == resolve_dtype(dtype_name) and values.size and math.isfinite(compute_max_magnitude(values)):
-        return values.copy()
-    result = np.empty(values.shape, resolve_dtype(dtype_name))
+    result = allocate_array(values.size, resolve_dtype(dtype_name)).reshape(values.shape)
+    if values.dtype == result.dtype and _is_in_range(values):
+        result[...] = values
+        return result
     if result.dtype.kind in "biu":
         values = np.rint(values, dtype=np.float64)
     np.clip(values, *_get_finite_range(dtype_name), out=result, casting="unsafe", dtype=np.float64)

@@ -21,6 +21,9 @@ class SparseVector:
     @classmethod
     def from_dense(cls, dense: Array) -> "SparseVector":
         blocks, tail = _split_blocks(dense)
+        # The first value of each block is usually enough to show that the vector is dense.
+        if np.count_nonzero(blocks[:, 0]) >= _MAX_SPARSE_DENSITY * len(blocks):
+            return cls(b"", dense)
         is_kept = (blocks != 0).any(axis=1)
         if np.count_nonzero(is_kept) >= _MAX_SPARSE_DENSITY * len(blocks):
             return cls(b"", dense)
