@@ -12,7 +12,9 @@ choice. Entries describe the commits that they name. The current figures are in 
 | | [Migration](migration.md) | How does a directory of format 1 open whole? |
 | | [Ledger and old disks](ledger-and-old-disks.md) | How is weight audited, and a restored backup caught? |
 | | [Staleness](staleness.md) | How old is a share, without a wall clock? |
-| Convergence | [Membership](membership.md) | Whom does a peer know, and how does a partition heal? |
+| Convergence | [Persistent groups](persistent-groups.md) | Who holds mass between an upload and a publish? |
+| | [NAT traversal](nat-traversal.md) | Who introduces two phones, and at which addresses? |
+| | [Membership](membership.md) | Whom does a peer know, and how does a partition heal? |
 | | [Pairwise policy](pairwise-policy.md) | Who pushes to whom? |
 | | [Slow peers](slow-peers.md) | How do stragglers keep up? |
 | | [Liveness](liveness.md) | Which states kept a swarm from converging? |
@@ -26,6 +28,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | | [Exchange roofline](exchange-roofline.md) | Where do CPU and memory go? |
 | | [Resource bounds](resource-bounds.md) | What grows on a peer, and where does it stop? |
 | Runtime | [Transport](transport.md) | How do TLS and the driver stay small and responsive? |
+| | [NAT transport](nat-transport.md) | How are connections punched and relayed, and tested on real NAT? |
 | | [Local API](local-api.md) | How do other programs call a peer? |
 | | [Credentials](credentials.md) | How are devices enrolled and revoked? |
 | | [Device-held keys](device-held-keys.md) | How does a device enroll without revealing its key? |

@@ -62,8 +62,10 @@ class _EncodedVector(bytes):
     segments: list[tuple[Array, float] | bytes]
 
 
-def encode_rounded(values: Float64Array, bounds: Bounds, steps: Float64Array, dither_seed: int | None = None) -> bytes:
-    """Round each segment to multiples of its step. Return b"" if every value rounds to zero.
+def encode_rounded(
+    values: Float64Array, bounds: Bounds, steps: Float64Array, dither_seed: int | None = None, factor: float = 1.0
+) -> bytes:
+    """Round each segment to multiples of its step, and encode that times `factor`, or return b"" if it is zero.
 
     With a `dither_seed`, rounding is unbiased and independent between seeds. The same seed and step round a remainder
     to zero, so only values that have changed since cost any bits.
@@ -72,12 +74,12 @@ def encode_rounded(values: Float64Array, bounds: Bounds, steps: Float64Array, di
     segments: list[tuple[Array, float] | bytes] = []
     for (start, end), step in zip(pairwise(bounds), steps.tolist(), strict=True):
         if step in (STEP_OMITTED, STEP_EXACT, STEP_FLOAT32):
-            parts.append(_encode_unrounded(values[start:end], step))
+            parts.append(_encode_unrounded(values[start:end], step, factor))
             segments.append(parts[-1])
         else:
             indexes = _round_segment(values[start:end], step, dither_seed)
-            parts.append(b"".join(_encode_indexes(indexes, step)))
-            segments.append((indexes, step) if len(parts[-1]) > _CODING.size else parts[-1])
+            parts.append(b"".join(_encode_indexes(indexes, step * factor)))
+            segments.append((indexes, step * factor) if len(parts[-1]) > _CODING.size else parts[-1])
     data = _EncodedVector(b"".join(parts))
     data.segments = segments
     return data if len(data) > _CODING.size * len(steps) else b""
@@ -172,14 +174,14 @@ def check_magnitude(values: Array) -> None:
         raise ProtocolError(f"values are not finite or exceed {MAX_MAGNITUDE:g}")
 
 
-def _encode_unrounded(segment: Float64Array, step: float) -> bytes:
+def _encode_unrounded(segment: Float64Array, step: float, factor: float) -> bytes:
     if step == STEP_OMITTED:
         return _CODING.pack(_Coding.ZEROS)
     if step == STEP_EXACT:
-        return _CODING.pack(_Coding.FLOAT64) + segment.tobytes()
+        return _CODING.pack(_Coding.FLOAT64) + (segment * factor).tobytes()
     # Mass can exceed the range of float32.
     scale = math.ldexp(1.0, math.frexp(compute_max_magnitude(segment))[1])
-    return _CODING.pack(_Coding.FLOAT32) + _STEP.pack(scale) + round_to_float32(segment / scale).tobytes()
+    return _CODING.pack(_Coding.FLOAT32) + _STEP.pack(scale * factor) + round_to_float32(segment / scale).tobytes()
 
 
 def _round_segment(segment: Float64Array, step: float, dither_seed: int | None) -> Array:

@@ -90,14 +90,14 @@ class Gossip:
         self._owned: dict[int, _OwnedStripe] = {}
         # The swarm time until which some group expects more updates.
         self._busy_until = 0.0
+        self._reply_duration_s = 0.0
 
     @property
     def is_busy(self) -> bool:
         return self._clock.swarm_time < self._busy_until
 
-    @property
-    def lacks_partners(self) -> bool:
-        return any(len(owned.partners) < tuning.SAMPLE_COUNT for owned in self._owned.values())
+    def lacks_partners(self, count: int) -> bool:
+        return any(len(owned.partners) < count for owned in self._owned.values())
 
     def measure_swarm(self) -> tuple[float, float]:
         """Return the weight and the number of the connected peers."""
@@ -128,7 +128,7 @@ class Gossip:
 
     def add_partner(self, index: int, contact: Contact, *, may_replace: bool) -> None:
         owned = self._owned.get(index)
-        if owned is None or contact.address is None or contact.peer_id in self._configuration.by_peer_id:
+        if owned is None or contact.peer_id in self._configuration.by_peer_id:
             return
         if may_replace or len(owned.partners) < tuning.GOSSIP_PARTNER_COUNT:
             owned.partners[contact.peer_id] = contact
@@ -144,11 +144,18 @@ class Gossip:
     def handle_offer(self, connection: Connection, offer: GossipOffer, *, may_gossip: bool) -> None:
         configuration, index = self._configuration, offer.stripe_index
         owned = self._owned.get(index)
-        is_possible = may_gossip and configuration.weight > 0 and offer.group_id != configuration.group_id
+        is_possible = (
+            may_gossip
+            and configuration.weight > 0
+            and offer.group_id != configuration.group_id
+            and connection.contact.peer_id not in configuration.by_peer_id
+        )
         if is_possible:
             self._observe(offer)
             self.add_partner(index, connection.contact, may_replace=False)
-        if owned is None or not is_possible or self._is_occupied(owned) or not self._budget.has_room:
+        # A mean must not overtake the share of the previous exchange.
+        is_ready = self._budget.has_room and not self._transfers.has_unsent(connection.contact)
+        if owned is None or not is_possible or self._is_occupied(owned) or not is_ready:
             owner = configuration.by_peer_id[configuration.owner_ids[index]].contact if is_possible else None
             self._connections.send(connection, GossipDecline(index, offer.exchange_id, owner))
         else:
@@ -170,6 +177,8 @@ class Gossip:
         if owned is None or owned.exchange is None:
             return
         check_segment_values("distances", message.distances, stripe)
+        if message.referral is not None:
+            self.add_partner(stripe.index, connection.resolve(message.referral), may_replace=False)
         if self._record_distances(owned, message.distances):
             mean = self._compute_mean(stripe)
             owned.exchange.partner_mean = PartnerMean(stripe, message, mean)
@@ -182,6 +191,7 @@ class Gossip:
         exchange = owned.exchange if owned else None
         if owned is None or exchange is None:
             return
+        exchange.started_at = self._clock.now
         if message.is_reply and exchange.partner_mean is not None:
             exchange.partner_mean.refine(message.data)
             mean = self._compute_mean(self._state.stripes[message.stripe_index])
@@ -213,7 +223,9 @@ class Gossip:
             owned.partners.pop(exchange.partner.peer_id, None)
             owned.exchange = None
             clock.schedule(clock.now)
-        elif (connection := self._connections.connect(exchange.partner)) is not None:
+        elif (connection := self._connections.connect(exchange.partner)) and not self._transfers.has_unsent(
+            connection.contact
+        ):
             self._send_offer(connection, stripe, owned)
 
     def _draw_pause(self) -> float:
@@ -224,7 +236,7 @@ class Gossip:
     def _is_occupied(self, owned: _OwnedStripe, *, counts_dial: bool = False) -> bool:
         if owned.exchange is None or not (owned.exchange.exchange_id or counts_dial):
             return False
-        timeout_s = _EXCHANGE_TIMEOUT_FRACTION * self._connections.timeout_s
+        timeout_s = max(_EXCHANGE_TIMEOUT_FRACTION * self._connections.timeout_s, 3 * self._reply_duration_s)
         connection = self._connections.find(owned.exchange.partner.peer_id)
         progressed_at = connection.progressed_at if connection else -math.inf
         return not self._clock.is_due(max(owned.exchange.started_at, progressed_at) + timeout_s)
@@ -232,7 +244,8 @@ class Gossip:
     def _find_exchange(
         self, connection: Connection, message: GossipDecline | GossipMean | GossipRefinement
     ) -> _OwnedStripe | None:
-        self._connections.fulfil(connection, message.exchange_id)
+        if (duration_s := self._connections.fulfil(connection, message.exchange_id)) is not None:
+            self._reply_duration_s = max(duration_s, 0.9 * self._reply_duration_s)
         owned = self._owned.get(message.stripe_index)
         is_open = owned is not None and owned.exchange is not None and owned.exchange.exchange_id == message.exchange_id
         return owned if is_open else None
@@ -287,6 +300,7 @@ class Gossip:
             tuple(exact.indexes),
             exact.gather(mean),
             data,
+            self._rng.choice(list(owned.partners.values())) if len(offer.census) and owned.partners else None,
             self._census.build_table(self._configuration) if len(offer.census) else _EMPTY,
             self._busy_until,
             self._clock.swarm_time,

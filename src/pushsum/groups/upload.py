@@ -40,6 +40,8 @@ class _StripeUploads:
     mixed_count: int = 0
     # (share number, uploaded_count) of the uploads that are not known to be published.
     unpublished: deque[tuple[int, int]] = field(default_factory=deque)
+    # The number of the share with the last of a rebase, until that is published.
+    merge_number: int | None = None
     # While stale mass goes up in installments, the time of the last one.
     installment_at: float | None = None
 
@@ -91,6 +93,15 @@ class Uploader:
         return not self._rebased
 
     @property
+    def is_merge_published(self) -> bool:
+        return self.has_merged and all(each.merge_number is None for each in self._stripes)
+
+    @property
+    def swarm_weight(self) -> float:
+        """The connected weight, as the owners have last reported it."""
+        return min(each.swarm_weight for each in self._stripes)
+
+    @property
     def is_idle(self) -> bool:
         return not self._changed
 
@@ -137,6 +148,8 @@ class Uploader:
         """`included_number` is None unless the owner has just published a mixed estimate."""
         uploads = self._stripes[index]
         uploads.swarm_weight, uploads.swarm_size = swarm_weight, swarm_size
+        if included_number is not None and included_number >= (uploads.merge_number or 0):
+            uploads.merge_number = None
         while included_number is not None and uploads.unpublished and uploads.unpublished[0][0] <= included_number:
             uploads.mixed_count = uploads.unpublished.popleft()[1]
 
@@ -145,6 +158,8 @@ class Uploader:
         for index in moved_stripes:
             uploads = self._stripes[index]
             uploads.unpublished.clear()
+            uploads.merge_number = uploads.merge_number and 0
+            uploads.swarm_weight, uploads.swarm_size = to_float(configuration.weight), len(configuration.members)
             if uploads.uploaded_count > uploads.mixed_count:
                 uploads.uploaded_count = uploads.mixed_count
                 self._changed.add(index)
@@ -194,12 +209,13 @@ class Uploader:
             self._turn.discard(stripe.index)
             return
         self._changed.discard(stripe.index)
-        self._rebased.discard(stripe.index)
+        number = state.ledger.committed_counts.get(owner.incarnation, 0)
+        if stripe.index in self._rebased:
+            self._rebased.remove(stripe.index)
+            uploads.merge_number = number
         if has_update:
             uploads.uploaded_count = state.receipts.count
-            uploads.unpublished.append(
-                (state.ledger.committed_counts.get(owner.incarnation, 0), uploads.uploaded_count)
-            )
+            uploads.unpublished.append((number, uploads.uploaded_count))
 
     def _take_installment(self, uploads: _StripeUploads) -> float:
         """Return the fraction of the stripe's pending mass that may go up now."""
@@ -223,8 +239,9 @@ class Uploader:
         codings = self._precision.select_codings(stripe, uploads.steps, magnitudes <= thresholds)
         # A coarse remainder goes up later, so it need not be random. The seed survives a restart, as remainders do.
         dither_seed = None if is_coarse else self._state.ledger.peer_id * (2 * stripe.index + 1) >> 16
-        if data := encode_rounded(pending, stripe.bounds, codings, dither_seed):
-            self._transfers.commit(owner, MassShare(purpose, CodedBlock(stripe.index, fraction, data)))
+        scale = math.ldexp(1.0, math.frexp(to_float(self._state.joined_weight))[1] - 1)
+        if data := encode_rounded(pending, stripe.bounds, codings, dither_seed, 1 / scale):
+            self._transfers.commit(owner, MassShare(purpose, CodedBlock(stripe.index, fraction * scale, data)))
             self._budget.spend(len(data))
             # Remainders must not use up the turn of an update that is about to be saved.
             if purpose is not Purpose.UPLOAD:

@@ -1,5 +1,7 @@
 """Moving weight inside a group. Between identical estimates it needs no payload, so a sender waits for that."""
 
+from collections.abc import Callable
+
 import xxhash
 
 from pushsum.groups.configuration import Member
@@ -14,7 +16,16 @@ _MAX_WAIT_ROUNDS = 1.5
 
 
 class WeightSender:
-    def __init__(self, state: PeerState, clock: Clock, connections: Connections, transfers: Transfers) -> None:
+    def __init__(
+        self,
+        state: PeerState,
+        clock: Clock,
+        connections: Connections,
+        transfers: Transfers,
+        is_ready: Callable[[], bool],
+    ) -> None:
+        """`is_ready` says whether the mass that belongs with this peer's weight is all in its estimate."""
+        self._is_ready = is_ready
         self._state = state
         self._clock = clock
         self._connections = connections
@@ -30,7 +41,7 @@ class WeightSender:
         """Commit a share of `weight`, or return False if it is better to wait."""
         clock, contact = self._clock, receiver.contact
         connection = self._connections.find(contact.peer_id)
-        if connection is None or connection.contact.incarnation != contact.incarnation:
+        if connection is None or connection.contact.incarnation != contact.incarnation or not self._is_ready():
             return False
         if receiver_digest != self.compute_digest():
             self._waits = {key: wait for key, wait in self._waits.items() if wait[1] > clock.now - clock.period_s}

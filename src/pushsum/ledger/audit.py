@@ -7,8 +7,10 @@ sum can therefore fail to match the joined weight, which is what makes it a chec
 
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
+from pushsum.ledger.channel_summaries import compute_deliverable_weights, summarize_channels
+from pushsum.ledger.shares import ChannelSummary, Inbox
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.results import AuditReport
@@ -24,6 +26,7 @@ class ContactReport:
     address: str | None
     silence_s: float
     has_left: bool = False
+    is_connected: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +46,9 @@ class LedgerReport:
     joins: dict[str, int]
     # Receiver incarnation -> the number of committed shares that it has not acknowledged.
     open_share_counts: dict[int, int]
+    # The inboxes of the leavers that it succeeds, without their cursors.
+    inherited_inboxes: dict[int, Inbox] = field(default_factory=dict)
+    channels: tuple[ChannelSummary, ...] = ()
 
 
 LEDGER_REPORT_SERIALIZER: Serializer[LedgerReport] = Serializer(LedgerReport)
@@ -75,6 +81,10 @@ def build_ledger_report(
         ),
         joins={format_peer_id(peer_id): weight for peer_id, weight in joins.items() if weight},
         open_share_counts=dict(+open_share_counts),
+        inherited_inboxes={
+            key: replace(each, cursors={}) for key, each in ledger.inboxes.items() if key != each.holder_incarnation
+        },
+        channels=tuple(summarize_channels(state.outboxes, ledger.inboxes)),
     )
     if not state.has_left:
         return report
@@ -97,6 +107,21 @@ class _Totals:
                     self.debited[own, other], self.unacknowledged[own, other] = debited, unacknowledged
                 if credited:
                     self.credited[other, own] = credited
+        self.deliverable = compute_deliverable_weights([each for report in reports for each in report.channels])
+        for receiver, inbox in {
+            key: each for report in reports for key, each in report.inherited_inboxes.items()
+        }.items():
+            if receiver in self.incarnations:
+                self._pass_through(receiver, inbox)
+
+    def _pass_through(self, receiver: int, inbox: Inbox) -> None:
+        """Add what successors have credited to the accounts of a peer whose leave did not finish."""
+        for sender, (total, own_part) in inbox.credited_weights.items():
+            passed = total - self.credited.get((sender, receiver), 0)
+            self.credited[sender, receiver] = total
+            # No incarnation is 0, so the part of earlier successors counts as a debit to the outside.
+            for edge, weight in (((receiver, inbox.holder_incarnation), own_part), ((receiver, 0), passed - own_part)):
+                self.debited[edge] = self.debited.get(edge, 0) + weight
 
 
 def compute_audit(
@@ -109,7 +134,8 @@ def compute_audit(
     """Audit `reports`. For running peers, `later_reports` are the same peers, all read after all of `reports`."""
     totals = _Totals(reports)
     mismatches = _find_disk_mismatches(reports)
-    in_flight = _compute_in_flight(totals, totals if later_reports is None else _Totals(later_reports), mismatches)
+    later = totals if later_reports is None else _Totals(later_reports)
+    in_flight, undeliverable = _explain_edges(totals, later, mismatches)
     audited_ids = {report.peer_id for report in reports}
     joins = {peer_id: weight for report in reports for peer_id, weight in report.joins.items()}
     outside_joined = sum(weight for peer_id, weight in joins.items() if peer_id not in audited_ids)
@@ -118,13 +144,16 @@ def compute_audit(
     departed = outside_joined + sum(report.retired_outflow for report in reports)
     departed += sum(total for (_, receiver), total in totals.debited.items() if receiver not in totals.incarnations)
     departed -= sum(total for (sender, _), total in totals.credited.items() if sender not in totals.incarnations)
+    # The accounts place a share from or to a leaver outside, although a successor answers for that end.
+    inherited = sum(weight for edge, weight in totals.deliverable.items() if not totals.incarnations.issuperset(edge))
+    departed += undeliverable - inherited
+    in_flight += inherited
     if departed < 0:
         mismatches.append(f"the audited peers hold {to_float(-departed):g} more weight than is known to have joined")
     live = sum(report.held_weight for report in reports) + in_flight
     open_counts = [item for report in reports for item in report.open_share_counts.items()]
-    in_doubt = sum(
-        weight for (_, receiver), weight in totals.unacknowledged.items() if receiver not in totals.incarnations
-    )
+    absent_receivers = {receiver for receiver, _ in open_counts} - totals.incarnations
+    in_doubt = sum(weight for (_, receiver), weight in totals.unacknowledged.items() if receiver in absent_receivers)
     return AuditReport(
         peer_count=len(reports),
         joined_weight=to_float(joined),
@@ -155,24 +184,28 @@ def _find_disk_mismatches(reports: Sequence[LedgerReport]) -> list[str]:
     return mismatches
 
 
-def _compute_in_flight(first: _Totals, later: _Totals, mismatches: list[str]) -> int:
-    """Return the explained weight between audited disks, and add what is unexplained to `mismatches`.
+def _explain_edges(first: _Totals, later: _Totals, mismatches: list[str]) -> tuple[int, int]:
+    """Return the weight between audited disks that is in flight and that is undeliverable. The rest are `mismatches`.
 
     Totals only grow. If one end of an edge was read after the other, the skew is at most that end's growth between
     the two passes.
     """
-    in_flight = 0
+    in_flight = undeliverable = 0
     for edge in first.debited.keys() | first.credited.keys():
         debited, credited = first.debited.get(edge, 0), first.credited.get(edge, 0)
         if debited == credited or not first.incarnations.issuperset(edge):
             continue
         lowest = debited - later.debited.get(edge, debited)
-        highest = first.unacknowledged.get(edge, 0) + later.credited.get(edge, credited) - credited
+        credit_growth = later.credited.get(edge, credited) - credited
+        highest = first.unacknowledged.get(edge, 0) + credit_growth
         explained = min(max(debited - credited, lowest), highest)
         if explained != debited - credited:
             mismatches.append(
                 f"incarnation {format_peer_id(edge[0])} debited {to_float(debited):g} to "
                 f"{format_peer_id(edge[1])}, which credited {to_float(credited):g}"
             )
-        in_flight += explained
-    return in_flight
+        # The outbox or the inbox has expired, or has passed to a successor that is not audited.
+        lost = max(0, explained - credit_growth - first.deliverable[edge])
+        in_flight += explained - lost
+        undeliverable += lost
+    return in_flight, undeliverable

@@ -37,6 +37,8 @@ T = TypeVar("T")
 # Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
 MAX_INLINE_PARAMETER_COUNT = 100_000
 _PROGRESS_PERIOD_ROUNDS = 0.1
+# Handshakes and control messages do not shrink with the model.
+_MIN_RELAY_PARAMETER_COUNT = 500_000
 _FIRST_CONTACT_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
@@ -222,6 +224,9 @@ class PeerDriver:
             now=now,
             wall_time=time.time(),
             constants=config.constants,
+            alternate_address=startup.get_alternate_address(listener)
+            if listener and config.advertise is None
+            else None,
         )
         # It runs after the last batch, and while the directory is still locked.
         self._resources.callback(self._discard_refused_join, core, data_directory)
@@ -233,6 +238,9 @@ class PeerDriver:
             on_event=wakeup.set,
             progress_period_s=_PROGRESS_PERIOD_ROUNDS * self.settings.round_period_s,
             shaping=shaping,
+            relay_bytes_per_s=self.settings.relay_bytes_per_parameter
+            * max(self.schema.size, _MIN_RELAY_PARAMETER_COUNT)
+            / self.settings.round_period_s,
             revocations=self.revocations,
         )
         self._transport.set_blocked_peers(config.blocked_peers)
