@@ -86,3 +86,13 @@ def test_fingerprint_survives_serialization_and_depends_on_dtype():
     assert decoded.fingerprint == schema.fingerprint != other.fingerprint
     assert schema.describe_difference(decoded) == ""
     assert schema.describe_difference(other) == "tensor 'b' has dtype float32, expected float64"
+
+
+@pytest.mark.parametrize(("names", "is_aliased"), [("ab", True), ("ba", False)])
+def test_flatten_aliases_a_buffer_only_if_it_holds_the_flat_vector(names, is_aliased):
+    values = np.arange(10, dtype=np.float32)
+    tensors = dict(zip(names, (values[2:6].reshape(2, 2), values[6:]), strict=True))
+    schema = TensorSchema.from_tensors(tensors)
+    flat = schema.flatten(tensors, values.view(np.uint8).data)
+    assert np.array_equal(flat, schema.flatten(tensors))
+    assert np.shares_memory(flat, values) == is_aliased

@@ -145,8 +145,8 @@ class TensorSchema:
 
     def unflatten(self, flat: Array) -> Tensors:
         """Return fresh tensors in the schema's dtypes, rounded and clipped as the module describes."""
-        views = self.split(flat)
-        return {spec.name: _cast_array(views[spec.name], spec.dtype) for spec in self.specs}
+        views, is_finite = self.split(flat), _is_in_range(flat)
+        return {spec.name: _cast_array(views[spec.name], spec.dtype, is_finite) for spec in self.specs}
 
     def split(self, flat: Array) -> Tensors:
         """Return reshaped views of `flat`, with no cast."""
@@ -229,9 +229,9 @@ def _is_in_range(values: Array) -> bool:
     return bool(-limit <= values.min(initial=0) and values.max(initial=0) <= limit)
 
 
-def _cast_array(values: Array, dtype_name: str) -> Array:
+def _cast_array(values: Array, dtype_name: str, is_finite: bool) -> Array:
     result = allocate_array(values.size, resolve_dtype(dtype_name)).reshape(values.shape)
-    if values.dtype == result.dtype and _is_in_range(values):
+    if values.dtype == result.dtype and is_finite:
         result[...] = values
         return result
     if result.dtype.kind in "biu":
