@@ -1,5 +1,6 @@
 """Wires formation, upload, gossip and publish together, and decides where each received share goes."""
 
+import math
 import random
 from collections import Counter
 from collections.abc import Callable
@@ -17,11 +18,13 @@ from pushsum.groups.upload import Uploader
 from pushsum.groups.weight_sender import WeightSender
 from pushsum.ledger.records import Location, PendingMerged
 from pushsum.ledger.shares import Contact, MassShare, PublishShare, Purpose
+from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.messages import GossipOffer, OwnerReport, Shuffle
+from pushsum.protocol.share_receiver import Origin
 from pushsum.protocol.transfers import Transfers
 from pushsum.protocol.writer import StateWriter
 from pushsum.settings import SwarmSettings
@@ -40,7 +43,7 @@ class Mixer:
         settings: SwarmSettings,
         counters: Counter[str],
         rng: random.Random,
-        address: str | None,
+        is_reachable: bool,
     ) -> None:
         self._writer = writer
         self._state = state = writer.state
@@ -51,25 +54,29 @@ class Mixer:
         self._settings = settings
         self._counters = counters
         self._rng = rng
-        self._contact = Contact(state.ledger.peer_id, state.ledger.head.incarnation, address)
+        # Whoever is told of it substitutes the address that it knows.
+        self._contact = Contact(state.ledger.peer_id, state.ledger.head.incarnation, None)
+        self.is_reachable = is_reachable
         self._max_size = 1 if settings.mixing == "pairs" else settings.group_size
         self.pace = Pace(clock)
         # A peer that is handing over gives up its stripes first, and its weight once its updates are published.
         self.is_leaving = self.is_releasing = False
         self._is_synced = self._is_merged = True
         self._stepped_at, self._step_weight = clock.now, state.joined_weight
+        # When shares were first and last deferred.
+        self._deferrals = -math.inf, -math.inf
         self._stale_since: float | None = None
         # Since when the group has had too little weight to take this peer's updates.
         self._starved_since: float | None = None
         self._unreported_stripes = set(range(state.stripe_count))
-        weight_sender = WeightSender(state, clock, connections, transfers)
+        weight_sender = WeightSender(state, clock, connections, transfers, lambda: self.uploader.is_merge_published)
         self.formation = Formation(
             writer, clock, connections, membership, weight_sender, rng, self._max_size, self._describe_self
         )
         self.configuration = group = self.formation.configuration
         precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
         self.gossip = Gossip(state, clock, connections, transfers, precision, budget, counters, rng, group)
-        self.uploader = Uploader(
+        self.uploader: Uploader = Uploader(
             writer, clock, connections, transfers, precision, budget, counters, group, self.gossip.record_upload
         )
         self.replica = Replica(writer, clock, connections, group, self.uploader.record_rebase)
@@ -116,6 +123,8 @@ class Mixer:
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
             self.pace.observe_upload(duration_s)
         self.uploader.start_turn()
+        if self.gossip.lacks_partners(1):
+            self._membership.sample(1, self.configuration.by_peer_id, may_retry=False)
 
     def advance(self) -> None:
         self._is_synced |= self.replica.is_synced
@@ -129,7 +138,7 @@ class Mixer:
         self.replica.advance()
         self.publisher.advance(may_publish=self._is_mixing)
         if self._is_mixing and not self.is_waiting_for_weight:
-            self.uploader.advance(self.replica.is_stripe_synced)
+            self.uploader.advance(self.replica.confirm_counted)
         if self._may_gossip:
             self.gossip.advance()
 
@@ -159,10 +168,10 @@ class Mixer:
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         if shuffle.group is not None:
-            self.formation.observe_group(
-                replace(shuffle.group, coordinator=connection.resolve(shuffle.group.coordinator))
-            )
+            self.formation.observe_group(connection, shuffle.group)
         may_replace = shuffle.is_reconnect or self._rng.random() < tuning.PARTNER_REPLACEMENT_PROBABILITY
+        for index in shuffle.owned_stripes:
+            self.gossip.add_partner(index, connection.contact, may_replace=False)
         for index, contact in shuffle.owners:
             self.gossip.add_partner(index, connection.resolve(contact), may_replace=may_replace)
 
@@ -174,28 +183,46 @@ class Mixer:
             included_number = None if status.mixed_at is None else report.included_number
             self._record_report(status.stripe_index, report.swarm_weight, report.swarm_size, included_number)
 
-    def handle_share(
-        self,
-        sender: Contact | None,
-        is_direct: bool,
-        share: MassShare | PublishShare,
-        credit: Callable[[Location], None],
-    ) -> None:
-        if isinstance(share, PublishShare):
-            is_next = sender is not None and is_direct and self.replica.can_install(sender, share.publish)
-            credit(Location.ESTIMATE if is_next else Location.PENDING)
-        elif sender is None or share.purpose is Purpose.RETURN:
+    def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
+        sender, is_direct, (block,) = origin.deliverer, origin.is_direct, self._state.list_share_blocks(share)
+        purpose = share.purpose if isinstance(share, MassShare) else Purpose.RETURN
+        if isinstance(share, PublishShare) and sender and is_direct and self.replica.can_install(sender, share.publish):
+            credit(Location.ESTIMATE)
+        elif (fraction := self._choose_deferred_fraction(origin, purpose, abs(block.scale))) > 0:
+            # That part waits in an outbox to this peer itself, which is delivered once a round.
             credit(Location.PENDING)
-        elif share.purpose is Purpose.GOSSIP:
+            self._transfers.commit(
+                self._contact, MassShare(Purpose.RETURN, replace(block, scale=fraction * block.scale))
+            )
+        elif sender is None or purpose is Purpose.RETURN:
+            credit(Location.PENDING)
+        elif purpose is Purpose.GOSSIP:
             credit(Location.SUM)
-            self.gossip.handle_share(sender, share.block.stripe_index)
-        elif is_direct and any(member.contact.incarnation == sender.incarnation for member in self._state.counted):
+            self.gossip.handle_share(sender, block.stripe_index)
+        elif is_direct and self.publisher.accepts_upload(sender, block.stripe_index):
             credit(Location.SUM)
-            self.publisher.record_upload(share.purpose)
+            self.publisher.record_upload(purpose)
         else:
             # Without its sender's weight, this group could magnify the upload.
             credit(Location.PENDING)
-            self._transfers.commit(sender, MassShare(Purpose.RETURN, share.block))
+            self._transfers.commit(sender, MassShare(Purpose.RETURN, block))
+
+    def _choose_deferred_fraction(self, origin: Origin, purpose: Purpose, weight: float) -> float:
+        self._counters["stale_shares_limited"] += origin.is_stale
+        if purpose in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM) and self._should_defer(weight):
+            return 1.0
+        is_heavy = weight > tuning.STALE_WEIGHT_FRACTION * to_float(self.configuration.weight) > 0
+        return 0.5 if origin.is_stale and is_heavy and not self.is_leaving else 0.0
+
+    def _should_defer(self, weight: float) -> bool:
+        """Return whether mass that was meant for `weight` would now be spread over less than half of that."""
+        if weight <= 2 * max(to_float(self.configuration.weight), self.uploader.swarm_weight):
+            return False
+        now, timeout_s = self._clock.now, self._settings.departure_timeout_s
+        first_at, last_at = self._deferrals
+        is_new = now - last_at > 2 * tuning.MAX_REDELIVERY_ROUNDS * self._clock.period_s + timeout_s / 8
+        self._deferrals = (now if is_new else first_at), now
+        return now - self._deferrals[0] <= timeout_s
 
     @property
     def _is_mixing(self) -> bool:
@@ -220,8 +247,8 @@ class Mixer:
 
     def _describe_self(self) -> Member:
         capability = Capability.SLOW if self.pace.is_slow else Capability.FAST
-        if self._contact.address is None or self.is_leaving:
-            capability = Capability.LEAVING if self._contact.address else Capability.UNREACHABLE
+        if not self.is_reachable or self.is_leaving:
+            capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE
         return Member(
             self._contact,
             self._state.holding.weight,
@@ -252,7 +279,7 @@ class Mixer:
         self.uploader.reconfigure(new, moved_stripes)
         self.gossip.reconfigure(new)
         has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
-        if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners:
+        if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):
             self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)
         self._clock.schedule(self._clock.now)
 

@@ -68,10 +68,20 @@ class Replica:
     def is_stripe_synced(self, index: int) -> bool:
         return index not in self._unsynced
 
+    def confirm_counted(self, index: int) -> bool:
+        """Return whether the stripe is synced with an owner that counts this peer's present weight, and else ask it."""
+        owner_id, weight = self._configuration.owner_ids[index], self._state.holding.weight
+        if owner_id == self._state.ledger.peer_id:
+            return self._configuration.by_peer_id[owner_id].weight == weight
+        if index in self._unsynced or self._counted_weights.get(owner_id) != weight:
+            self._request(owner_id)
+            return False
+        return True
+
     def get_mixed_at(self, index: int) -> float | None:
         """Return the swarm time at which the stripe last mixed."""
         mixed_at = self._mixed_at[index]
-        return None if mixed_at is None else mixed_at + self._clock.swarm_time - self._clock.local_time
+        return None if mixed_at is None else self._clock.to_swarm_time(mixed_at)
 
     def record_mix(self, indexes: list[int] | range, swarm_time: float | None) -> None:
         """Note when the stripes last mixed. None means that their estimate is not a mixed one."""

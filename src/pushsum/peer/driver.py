@@ -10,7 +10,7 @@ from collections.abc import Callable, Container
 from pathlib import Path
 from typing import Self, TypeVar
 
-from pushsum.arrays import Tensors
+from pushsum.arrays import Buffer, Tensors
 from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError
 from pushsum.forking import release_on_fork
 from pushsum.identity.credentials import Identity, load_credentials
@@ -37,6 +37,8 @@ T = TypeVar("T")
 # Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
 MAX_INLINE_PARAMETER_COUNT = 100_000
 _PROGRESS_PERIOD_ROUNDS = 0.1
+# Handshakes and control messages do not shrink with the model.
+_MIN_RELAY_PARAMETER_COUNT = 500_000
 _FIRST_CONTACT_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
@@ -97,7 +99,9 @@ class PeerDriver:
         as_step: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
+        delta_buffer: Buffer = b"",
     ) -> Receipt:
+        """`delta_buffer` is memory that holds `delta` and never changes. Passing it can save a copy."""
         check_type("update_id", update_id, str)
         check_type("base", base, Estimate, is_optional=True)
         check_type("as_step", as_step, bool)
@@ -106,7 +110,7 @@ class PeerDriver:
         base_round_index = None if base is None else base.round_index
         check_type("base.round_index", base_round_index, int, is_optional=True)
         self._batches.check_running()
-        flat_delta = await self._worker.run(self.schema.flatten, delta)
+        flat_delta = await self._worker.run(self.schema.flatten, delta, delta_buffer)
         return await self._batches.submit_call(
             lambda core, now: core.submit_update(
                 flat_delta,
@@ -220,6 +224,9 @@ class PeerDriver:
             now=now,
             wall_time=time.time(),
             constants=config.constants,
+            alternate_address=startup.get_alternate_address(listener)
+            if listener and config.advertise is None
+            else None,
         )
         # It runs after the last batch, and while the directory is still locked.
         self._resources.callback(self._discard_refused_join, core, data_directory)
@@ -231,6 +238,9 @@ class PeerDriver:
             on_event=wakeup.set,
             progress_period_s=_PROGRESS_PERIOD_ROUNDS * self.settings.round_period_s,
             shaping=shaping,
+            relay_bytes_per_s=self.settings.relay_bytes_per_parameter
+            * max(self.schema.size, _MIN_RELAY_PARAMETER_COUNT)
+            / self.settings.round_period_s,
             revocations=self.revocations,
         )
         self._transport.set_blocked_peers(config.blocked_peers)
