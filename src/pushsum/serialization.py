@@ -17,7 +17,7 @@ import struct
 import types
 import typing
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from operator import attrgetter
 from typing import Any, Generic, TypeVar
 
@@ -103,7 +103,7 @@ def _compile(annotation: Any) -> tuple[_Encoder, _Decoder]:
     if annotation is Any:
         return (lambda value, _: value), (lambda tree, _: tree)
     if isinstance(annotation, enum.EnumType):
-        return (lambda value, _: value.value), (lambda tree, _: annotation(_check_type(tree, int)))
+        return (lambda value, _: annotation(value).value), (lambda tree, _: annotation(_check_type(tree, int)))
     if annotation is float:
         return (lambda value, _: float(value)), _decode_float
     if annotation is bytes:
@@ -120,7 +120,9 @@ def _compile(annotation: Any) -> tuple[_Encoder, _Decoder]:
     if origin is dict:
         return _compile_collection(dict, types.GenericAlias(tuple, arguments), dict.items)
     if origin is tuple:
-        return _compile_product(arguments, len(arguments), lambda value: value, lambda *values: values)
+        return _compile_product(
+            arguments, len(arguments), partial(_check_length, len(arguments)), lambda *values: values
+        )
     fields = dataclasses.fields(annotation)
     names = [field.name for field in fields]
     required_count = sum(field.default is field.default_factory is dataclasses.MISSING for field in fields)
@@ -191,6 +193,12 @@ def _check_type(value: Any, expected_type: type) -> Any:
     return value
 
 
+def _check_length(expected_length: int, value: Any) -> Any:
+    if len(value) != expected_length:
+        raise TypeError(f"expected {expected_length} values, got {len(value)}")
+    return value
+
+
 def _decode_float(tree: Any, _: list[memoryview]) -> Any:
     if not math.isfinite(_check_type(tree, float)):
         raise ValueError(f"expected a finite number, got {tree}")
@@ -198,6 +206,8 @@ def _decode_float(tree: Any, _: list[memoryview]) -> Any:
 
 
 def _add_buffer(value: Buffer, buffers: _Buffers) -> int:
+    if memoryview(value).nbytes != len(value):
+        raise TypeError(f"expected a flat buffer of bytes, got shape {memoryview(value).shape}")
     return buffers.setdefault(id(value), (len(buffers), value))[0]
 
 
