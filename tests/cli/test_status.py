@@ -47,6 +47,7 @@ def test_health_says_why_the_estimate_is_not_current(status):
         ({"connection_count": 0, "is_stale": True}, "no other peer is reachable"),
         ({"is_stale": True}, f"no publish within {status.staleness_limit_rounds} rounds"),
         ({"round_index": 7, "rounds_since_mix": 7.5}, "Last publish:  none yet"),
+        ({"reachability": "punchable"}, "Network:       punchable"),
         ({"update_count": 3}, "2 updates not known to be published"),
         ({"is_waiting_for_weight": True}, "too little weight"),
     ]:

@@ -24,7 +24,7 @@ _LIVE_VIEW_WIDTH, _LIVE_VIEW_HEIGHT = 80, 24
 _FIELDS_HIDDEN_IN_LIVE_VIEW = {
     *("round_period_s", "staleness_limit_rounds", "parameter_count", "partner_joined_weights", "last_refusal"),
     *("address", "is_current", "is_stale", "rounds_since_mix", "is_waiting_for_weight"),
-    *("group_id", "group_size", "owned_stripe_count"),
+    *("group_id", "group_size", "owned_stripe_count", "reachability", "relayed_connection_count"),
 }
 
 
@@ -67,7 +67,8 @@ def summarize_health(status: Status) -> str:
         publish += f"; {_format_count(pending_count, 'update')} not known to be published"
     if status.is_waiting_for_weight:
         publish += "; the group has too little weight to take updates"
-    network = f"{status.address or 'dial-only'}; {_format_count(status.connection_count, 'connection')}"
+    network = f"{status.reachability}, {status.address or 'dial-only'}; "
+    network += f"{_format_count(status.connection_count, 'connection')}, {status.relayed_connection_count} relayed"
     return format_fields(
         {"Estimate:": _describe_estimate(status), "Network:": network, "Group:": group, "Last publish:": publish}
     )
