@@ -1,0 +1,86 @@
+from dataclasses import replace
+
+import pytest
+
+from pushsum.ledger import records
+from pushsum.ledger.audit import build_ledger_report, compute_audit
+from pushsum.results import AuditReport
+from tests.ledger.support import UNIT, apply_records, commit_share, create_peer, create_weight_share, credit_share
+
+
+def create_states(committed_count, credited_count, acknowledged_count):
+    """Peers 1 and 2 joined with weights of 5 and 3. Peer 1 has sent shares of weight 1."""
+    sender, receiver = create_peer(1, weight=5), create_peer(2, weight=3)
+    for _ in range(committed_count):
+        commit_share(sender, 2, create_weight_share(sender, 1))
+    for _ in range(credited_count):
+        credit_share(receiver, (1, 2), create_weight_share(sender, 1))
+    if acknowledged_count:
+        apply_records(sender, records.SharesAcknowledged((1, 2), acknowledged_count, 2))
+    apply_records(sender, records.JoinsReplicated({2: 3 * UNIT}))
+    return sender, apply_records(receiver, records.JoinsReplicated({1: 5 * UNIT}))
+
+
+def create_reports(*counts):
+    return [build_ledger_report(state) for state in create_states(*counts)]
+
+
+def test_open_share_is_in_flight_between_audited_disks_and_otherwise_in_doubt():
+    sender, receiver = create_reports(3, 1, 1)
+    assert compute_audit([sender, receiver]) == AuditReport(2, 8, 8, 0, 2, 2, 0, 0, 0, 0, (), (), False)
+    assert compute_audit([sender]) == AuditReport(1, 8, 2, 6, 0, 0, 2, 2, 0, 0, (), (), False)
+    assert compute_audit([receiver]) == AuditReport(1, 8, 4, 4, 0, 0, 0, 0, 0, 0, (), (), False)
+
+
+@pytest.mark.parametrize("counts", [(0, 1, 0), (1, 2, 0), (2, 1, 2), (1, 0, 1)])
+def test_share_that_was_credited_twice_or_lost_is_a_mismatch(counts):
+    audit = compute_audit(create_reports(*counts))
+    assert (audit.is_balanced, audit.weight_error) == (False, 1)
+    assert f"debited {counts[0]} " in audit.mismatches[0]
+
+
+@pytest.mark.parametrize("counts", [(0, 1, 0), (1, 2, 1), (2, 1, 2), (1, 0, 1)])
+def test_skew_between_running_peers_is_explained_only_by_later_growth(counts):
+    reports, count = create_reports(*counts), max(counts)
+    audit = compute_audit(reports, create_reports(count, count, count))
+    assert (audit.is_balanced, audit.live_weight, audit.in_flight_weight) == (True, 8, counts[0] > counts[1])
+    assert not compute_audit(reports, reports).is_balanced
+
+
+def test_one_unit_that_the_accounts_do_not_explain_is_a_mismatch():
+    sender, receiver = create_reports(1, 1, 1)
+    audit = compute_audit([replace(sender, held_weight=sender.held_weight + 1), receiver])
+    assert audit.weight_error == 2**-64
+    assert "more than its accounts explain" in audit.mismatches[0]
+
+
+def test_copied_disk_is_a_mismatch_but_disks_that_never_started_are_distinct():
+    state = create_peer()
+    assert "more than one disk" in compute_audit([build_ledger_report(state)] * 2).mismatches[0]
+    state.ledger.chain.clear()
+    audit = compute_audit([build_ledger_report(state)] * 2)
+    assert (audit.is_balanced, audit.joined_weight) == (True, 6)
+
+
+def test_negative_departed_weight_is_not_balanced():
+    audit = compute_audit([replace(create_reports(1, 1, 1)[1], joins={})])
+    assert (audit.departed_weight, audit.weight_error, audit.is_balanced) == (-1, 0, False)
+    assert "hold 1 more weight" in audit.mismatches[0]
+
+
+def test_debt_and_retired_accounts_balance():
+    sender, _ = create_states(6, 6, 6)
+    audit = compute_audit(
+        [build_ledger_report(apply_records(sender, records.Started(3, 0, None), records.RecordsExpired(1.0)))]
+    )
+    assert (audit.is_balanced, audit.live_weight, audit.owed_weight, audit.departed_weight) == (True, -1, 1, 9)
+
+
+def test_leaver_reports_only_its_join_records():
+    leaver, successor = create_states(5, 5, 5)
+    reports = [
+        build_ledger_report(apply_records(leaver, records.Left())),
+        replace(build_ledger_report(successor), joins={}),
+    ]
+    assert compute_audit(reports) == AuditReport(2, 8, 8, 0, 0, 0, 0, 0, 0, 0, (), (), False)
+    assert (reports[0].accounts, reports[0].incarnations) == ((), ())
