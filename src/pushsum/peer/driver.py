@@ -70,12 +70,15 @@ class PeerDriver:
         self._is_new = False
 
     @classmethod
-    async def open(cls, config: PeerConfig) -> Self:
-        """Return the peer once its join is saved. On failure or cancellation every resource is released."""
+    async def open(cls, config: PeerConfig, inspect_core: Callable[[PeerCore, float], None] | None = None) -> Self:
+        """Return the peer once its join is saved. On failure or cancellation every resource is released.
+
+        `inspect_core` is called before the peer has contacted any other.
+        """
         config.validate()
         driver = cls()
         try:
-            await driver._start(config)
+            await driver._start(config, inspect_core)
         except BaseException:
             await driver._release_resources()
             raise
@@ -195,7 +198,7 @@ class PeerDriver:
         """Return once the peer has stopped and released its directory. Raise the error that stopped it, if any."""
         await self._batches.wait_closed()
 
-    async def _start(self, config: PeerConfig) -> None:
+    async def _start(self, config: PeerConfig, inspect_core: Callable[[PeerCore, float], None] | None) -> None:
         run, data_directory = self._worker.run, Path(config.data_directory)
         credentials = load_credentials(config.credentials)
         self.identity = credentials.identity
@@ -228,6 +231,8 @@ class PeerDriver:
         )
         # It runs after the last batch, and while the directory is still locked.
         self._resources.callback(self._discard_refused_join, core, data_directory)
+        if inspect_core is not None:
+            await run(inspect_core, core, now)
         processor = BatchProcessor(core, store, self.settings.round_period_s, shaping.slowdown, now)
         wakeup = asyncio.Event()
         self._transport = Transport(

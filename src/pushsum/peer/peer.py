@@ -1,6 +1,7 @@
 """`Peer`: the blocking, thread-safe front end of a `PeerDriver` that runs on its own event loop thread."""
 
 import asyncio
+import contextlib
 import os
 import threading
 from collections.abc import Callable, Coroutine, Mapping, Sequence
@@ -15,10 +16,12 @@ from pushsum.network.shaping import Shaping
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig, check_type
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
+from pushsum.protocol.core import PeerCore
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 
 T = TypeVar("T")
 _INTERRUPT_CHECK_INTERVAL_S = 0.2
+_STALE_HOLDING_RETENTION_S = 10.0
 
 
 class Peer(PeerInterface):
@@ -72,9 +75,12 @@ class Peer(PeerInterface):
             constants,
         )
         escape_library_logs()
+        self._stale_holdings: list[tuple[Estimate, float]] = []
         self._loop_thread = _LoopThread()
         try:
-            self._driver = self._loop_thread.run(lambda: PeerDriver.open(config), interrupt_event)
+            self._driver = self._loop_thread.run(
+                lambda: PeerDriver.open(config, self._keep_stale_holding), interrupt_event
+            )
         except BaseException:
             self._loop_thread.stop()
             raise
@@ -147,6 +153,21 @@ class Peer(PeerInterface):
         """Stop the peer with no handover, and release its directory. Calling it again has no effect."""
         self._loop_thread.stop(self._driver.close)
 
+    def take_stale_holding(self) -> tuple[Estimate, float] | None:
+        """Return, once, the estimate and weight with which the peer has just opened, if they were over K rounds old.
+
+        The trainer's rebase needs them, and the group's estimate can replace them before the constructor returns.
+        """
+        with contextlib.suppress(IndexError):
+            return self._stale_holdings.pop()
+        return None
+
+    def _keep_stale_holding(self, core: PeerCore, now: float) -> None:
+        status = core.get_status(now)
+        if status.weight and status.rounds_since_mix > status.staleness_limit_rounds:
+            self._stale_holdings.append((core.get_estimate(now), status.weight))
+            self._loop_thread.call_later(_STALE_HOLDING_RETENTION_S, self._stale_holdings.clear)
+
 
 class _LoopThread:
     """An event loop in a daemon thread. Exiting the process without `stop` is safe, because a crash is."""
@@ -169,6 +190,9 @@ class _LoopThread:
             if interrupt_event.is_set():
                 raise PeerTimeoutError("interrupt_event was set before the peer had opened")
         return future.result()
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        self._loop.call_soon_threadsafe(self._loop.call_later, delay_s, callback)
 
     def stop(self, create_cleanup: Callable[[], Coroutine[Any, Any, None]] | None = None) -> None:
         """Run the cleanup, which ends all calls in progress, or else cancel them. Then join the thread."""

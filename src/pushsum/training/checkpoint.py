@@ -23,8 +23,8 @@ class Deferral:
     base_round_index: int
     # How many updates it would have been.
     interval_count: int = 0
-    # The peer was cut off with an unpublished update, which already stands for what it trained alone.
-    is_redundant: bool = False
+    # The norm of any unpublished updates with which the peer was cut off. They stand for all that it trained alone.
+    unpublished_norm: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)

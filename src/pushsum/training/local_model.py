@@ -6,7 +6,6 @@ never mistaken for progress, and progress is never lost to that rounding.
 """
 
 import contextlib
-import math
 from collections.abc import Iterator
 
 import numpy as np
@@ -15,7 +14,7 @@ from pushsum.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.adapters import ModelAdapter, TensorRole
 from pushsum.training.model_guard import ModelGuard
-from pushsum.training.rounding import compute_norm, round_tensor
+from pushsum.training.rounding import compute_total_norm, round_tensor
 
 
 class LocalModel:
@@ -83,7 +82,7 @@ class LocalModel:
 
     def measure_progress(self) -> float:
         """Return the L2 norm of the progress since the last step."""
-        return math.hypot(*map(compute_norm, self._compute_progress().values()))
+        return compute_total_norm(self._compute_progress())
 
     def round_progress(self, step_ratio: float) -> Tensors:
         """Return the progress with its parameters rounded, or raise InvalidInputError if it is not finite."""

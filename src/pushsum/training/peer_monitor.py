@@ -10,8 +10,10 @@ from functools import partial
 from pushsum.arrays import Tensors
 from pushsum.errors import PeerTimeoutError
 from pushsum.peer.interface import PeerInterface
+from pushsum.peer.peer import Peer
 from pushsum.results import Estimate, Receipt
 from pushsum.training.interruption import Waiter
+from pushsum.training.rounding import compute_total_norm
 
 POLL_INTERVAL_ROUNDS = 0.1
 # A long poll returns as soon as the update is published, so the status is read less often meanwhile.
@@ -37,7 +39,7 @@ class PeerMonitor:
         self.unpublished: list[UnpublishedUpdate] = []
         self._has_timed_out = False
         # The estimate and the weight with which the peer became stale. The trainer clears it.
-        self.stale_holding: tuple[Estimate, float] | None = None
+        self.stale_holding = peer.take_stale_holding() if isinstance(peer, Peer) else None
         self._read_status()
         # Any of an earlier trainer's updates may be unpublished.
         self._initial_update_count = self.status.update_count
@@ -70,6 +72,10 @@ class PeerMonitor:
         return len(self.unpublished) < _MAX_UNPUBLISHED_COUNT and all(
             self.mix_time > update.save_time for update in self.unpublished
         )
+
+    def measure_unpublished(self) -> float:
+        """Return the sum of the unpublished updates' L2 norms."""
+        return sum(compute_total_norm(update.delta) for update in self.unpublished)
 
     def has_mixed_since(self, mix_time: float, round_count: float = 1.0) -> bool:
         """Return whether the peer's last mix is at least `round_count` rounds after the one at `mix_time`."""

@@ -31,7 +31,7 @@ from pushsum.training.checkpoint import Checkpoint, Deferral, decode_checkpoint,
 from pushsum.training.interruption import CallInterruptedError, Waiter
 from pushsum.training.local_model import LocalModel
 from pushsum.training.peer_monitor import POLL_INTERVAL_ROUNDS, PeerMonitor, UnpublishedUpdate
-from pushsum.training.rounding import CHECKPOINT_STEP_RATIO, UPDATE_STEP_RATIO
+from pushsum.training.rounding import CHECKPOINT_STEP_RATIO, UPDATE_STEP_RATIO, compute_total_norm
 from pushsum.training.selection import TensorSelection
 from pushsum.training.settings import TrainerSettings
 
@@ -105,8 +105,6 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._deferral = checkpoint.deferral
         # The norm of the progress when an interval was last added to `_deferral`.
         self._deferred_norm = self._local_model.measure_progress() if self._deferral else 0.0
-        # The updates that were unpublished while the peer was stale.
-        self._stale_updates: list[UnpublishedUpdate] = []
         self._next_poll_time = self._next_update_time = 0.0
         self._start_interval()
         if not self._monitor.can_submit or self._deferral:
@@ -349,12 +347,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     def _follow_peer(self) -> None:
         """Act on the state that was last read: settle an absence that has ended, and load a new estimate."""
         monitor = self._monitor
-        if monitor.is_stale:
-            self._stale_updates = list(monitor.unpublished)
-        elif monitor.stale_holding and monitor.estimate.is_current:
-            (estimate, weight), monitor.stale_holding = monitor.stale_holding, None
-            self._rebase(estimate, weight)
+        self._rebase_stale_mass()
         if self._deferral and monitor.can_submit:
+            self._local_model.check_model()
             self._submit_step(UPDATE_STEP_RATIO)
             monitor.refresh_state()
         if monitor.estimate is not self._loaded_estimate:
@@ -370,8 +365,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         except PeerUnavailableError:
             self._defer_interval()
             raise
+        self._rebase_stale_mass()
         if monitor.can_submit:
-            return self._submit_step(step_ratio, is_checked=True)
+            return self._submit_step(step_ratio)
         self._defer_interval()
         with self._undo_invalid_progress():
             progress = self._local_model.round_progress(CHECKPOINT_STEP_RATIO)
@@ -389,16 +385,14 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._deferral = replace(
             deferral,
             interval_count=deferral.interval_count + (self._deferral is None or self._deferred_norm != previous_norm),
-            is_redundant=deferral.is_redundant or (bool(monitor.unpublished) and not monitor.is_mixing),
+            unpublished_norm=deferral.unpublished_norm or (0.0 if monitor.is_mixing else monitor.measure_unpublished()),
         )
 
-    def _submit_step(self, step_ratio: float, *, is_checked: bool = False) -> bool:
-        if not is_checked:
-            self._local_model.check_model()
+    def _submit_step(self, step_ratio: float) -> bool:
         checkpoint, scale, base_round_index = self._encode_checkpoint(), 1.0, self._base_round_index
         if self._deferral and not self._monitor.is_alone:
             self._defer_interval()
-            scale = 0.0 if self._deferral.is_redundant else 1 / self._deferral.interval_count
+            scale = 0.0 if self._deferral.unpublished_norm else 1 / self._deferral.interval_count
             base_round_index = self._deferral.base_round_index
         # With no other peer the estimate has not moved, so the base is never outdated.
         base = None if self._monitor.is_alone else Estimate({}, base_round_index, is_current=True)
@@ -462,18 +456,20 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         if not keep_progress:
             self._deferral = None
 
-    def _rebase(self, stale_estimate: Estimate, weight: float) -> None:
+    def _rebase_stale_mass(self) -> None:
         """Move the mass that the peer held during its absence to the swarm's estimate, which it would pull back."""
         monitor, local_model = self._monitor, self._local_model
-        stale_updates, self._stale_updates = self._stale_updates, []
+        if monitor.stale_holding is None or not monitor.estimate.is_current:
+            return
+        (stale_estimate, weight), monitor.stale_holding = monitor.stale_holding, None
         if not self.settings.rebase or not weight or monitor.is_alone:
             return
         local_model.check_model()
         scale = weight / monitor.status.joined_weight
         delta = local_model.compute_difference(monitor.estimate.tensors, stale_estimate.tensors, scale)
-        for update in stale_updates:
-            for name, values in delta.items():
-                values -= update.receipt.scale * update.delta[name]
+        if self._deferral and compute_total_norm(delta) <= scale * self._deferral.unpublished_norm:
+            # The estimate may have moved only by this peer's own update, which must not count again.
+            return
         try:
             progress = local_model.round_progress(CHECKPOINT_STEP_RATIO) if self._deferral else None
             self._save_update(_Update(delta, self._encode_checkpoint(progress)))
