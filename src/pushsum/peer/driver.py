@@ -10,7 +10,7 @@ from collections.abc import Callable, Container
 from pathlib import Path
 from typing import Self, TypeVar
 
-from pushsum.arrays import Tensors
+from pushsum.arrays import Buffer, Tensors
 from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError
 from pushsum.forking import release_on_fork
 from pushsum.identity.credentials import Identity, load_credentials
@@ -70,12 +70,15 @@ class PeerDriver:
         self._is_new = False
 
     @classmethod
-    async def open(cls, config: PeerConfig) -> Self:
-        """Return the peer once its join is saved. On failure or cancellation every resource is released."""
+    async def open(cls, config: PeerConfig, inspect_core: Callable[[PeerCore, float], None] | None = None) -> Self:
+        """Return the peer once its join is saved. On failure or cancellation every resource is released.
+
+        `inspect_core` is called before the peer has contacted any other.
+        """
         config.validate()
         driver = cls()
         try:
-            await driver._start(config)
+            await driver._start(config, inspect_core)
         except BaseException:
             await driver._release_resources()
             raise
@@ -99,7 +102,9 @@ class PeerDriver:
         as_step: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
+        delta_buffer: Buffer = b"",
     ) -> Receipt:
+        """`delta_buffer` is memory that holds `delta` and never changes. Passing it can save a copy."""
         check_type("update_id", update_id, str)
         check_type("base", base, Estimate, is_optional=True)
         check_type("as_step", as_step, bool)
@@ -108,7 +113,7 @@ class PeerDriver:
         base_round_index = None if base is None else base.round_index
         check_type("base.round_index", base_round_index, int, is_optional=True)
         self._batches.check_running()
-        flat_delta = await self._worker.run(self.schema.flatten, delta)
+        flat_delta = await self._worker.run(self.schema.flatten, delta, delta_buffer)
         return await self._batches.submit_call(
             lambda core, now: core.submit_update(
                 flat_delta,
@@ -195,7 +200,7 @@ class PeerDriver:
         """Return once the peer has stopped and released its directory. Raise the error that stopped it, if any."""
         await self._batches.wait_closed()
 
-    async def _start(self, config: PeerConfig) -> None:
+    async def _start(self, config: PeerConfig, inspect_core: Callable[[PeerCore, float], None] | None) -> None:
         run, data_directory = self._worker.run, Path(config.data_directory)
         credentials = load_credentials(config.credentials)
         self.identity = credentials.identity
@@ -228,6 +233,8 @@ class PeerDriver:
         )
         # It runs after the last batch, and while the directory is still locked.
         self._resources.callback(self._discard_refused_join, core, data_directory)
+        if inspect_core is not None:
+            await run(inspect_core, core, now)
         processor = BatchProcessor(core, store, self.settings.round_period_s, shaping.slowdown, now)
         wakeup = asyncio.Event()
         self._transport = Transport(
