@@ -35,6 +35,7 @@ from pushsum.ledger.shares import (
     WeightShare,
     get_stripe,
     get_weight,
+    is_audited,
     read_block,
 )
 from pushsum.ledger.state import PeerState, load_shares
