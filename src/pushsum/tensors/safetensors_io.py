@@ -1,10 +1,11 @@
 """The safetensors format with NumPy only, because the reference library has no phone wheels.
 
 Layout: a little-endian u64 header length, a JSON header, then the tensors' bytes with no gaps. Encoding aliases
-contiguous arrays and decoding aliases the input, so neither copies a model.
+large contiguous arrays and decoding aliases the input, so neither copies a model.
 """
 
 import contextlib
+import itertools
 import json
 import math
 import os
@@ -32,6 +33,8 @@ from pushsum.tensors.schema import (
 MAX_HEADER_SIZE_BYTES = 8 * 2**20
 # Each JSON value costs up to about 200 bytes once parsed, although it may take only 3 in the header.
 _MAX_HEADER_VALUE_COUNT = 40 * MAX_TENSOR_COUNT
+# Copying a smaller tensor costs less than writing it separately.
+_MAX_JOINED_SIZE_BYTES = 8192
 _HEADER_LENGTH = struct.Struct("<Q")
 _DTYPE_NAMES = {code: name for name, code in DTYPE_CODES.items()}
 # One tensor's data offsets, name, dtype name and shape.
@@ -57,7 +60,7 @@ def encode_safetensors(tensors: Mapping[str, Array], metadata: Mapping[str, str]
         offset = end
     encoded_header = json.dumps(header, separators=(",", ":")).encode()
     encoded_header += b" " * (-len(encoded_header) % 8)
-    return [_HEADER_LENGTH.pack(len(encoded_header)) + encoded_header, *buffers]
+    return [_HEADER_LENGTH.pack(len(encoded_header)) + encoded_header, *_join_small_buffers(buffers)]
 
 
 def decode_safetensors(data: Buffer) -> tuple[Tensors, dict[str, str]]:
@@ -89,6 +92,12 @@ def write_safetensors(
 ) -> None:
     """Create or replace the file at `path` atomically. It is owner-only, since a model reflects private data."""
     write_private_file(Path(path), encode_safetensors(tensors, metadata), overwrite=True)
+
+
+def _join_small_buffers(buffers: list[Buffer]) -> Iterator[Buffer]:
+    for is_small, group in itertools.groupby(buffers, lambda buffer: len(buffer) <= _MAX_JOINED_SIZE_BYTES):
+        parts = list(group)
+        yield from [b"".join(parts)] if is_small and len(parts) > 1 else parts
 
 
 @contextlib.contextmanager
