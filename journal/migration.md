@@ -24,11 +24,12 @@ a type check, so any JSON value can be there. The fixture has `None`, 0, 1, a fl
 
 Identical copies number their open shares alike, and one is rolled back. Copies from different moments do not: each
 numbers its own open shares from 1. With every prefix of a fixture's log as the older copy, 9 pairs differed on a
-common channel, and 2 lost a stripe's mass when the older copy ran first. There are two causes:
+common channel, and 2 lost a stripe's mass when the older copy ran first. There were two causes, both fixed:
 
-- The older copy advances the receiver's cursor past the original's share. A `StagedShare` must be credited whenever
-  its staged mass exists, whatever the cursor says.
-- The day for which an outbox waits for a clone's original must count from the acknowledgment, not from the commit.
+- The older copy advanced the receiver's cursor past the original's share. A `StagedShare` is now credited whenever its
+  staged mass exists, whatever the cursor says.
+- The day for which an outbox waits for a clone's original counted from the commit. It now counts from the
+  acknowledgment.
 
 With both rules all 9 conserve mass. No numbering inside the migration is enough: format 1 numbers are per sender, so
 using them needs unbounded padding, and a channel for each share splits accounts that the two ends cannot agree on.
