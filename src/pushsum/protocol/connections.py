@@ -254,11 +254,11 @@ class Connections:
         for connection in (*self, *(dials if includes_dials else ())):
             self.send(connection, message)
 
-    def ask(self, connection: Connection, message: Message, key: Hashable) -> None:
+    def ask(self, connection: Connection, message: Message, key: Hashable, via: Connection | None = None) -> None:
         """Send a request. `key` stays in `connection.requests` until `fulfil`, or until the request is found lost."""
         self._start_waiting(connection)
         connection.requests[key] = self._clock.now
-        self.send(connection, message)
+        self.send(via or connection, message)
 
     def fulfil(self, connection: Connection, key: Hashable) -> float | None:
         """End a request and return its duration, or None if the reply is a duplicate or comes too late."""

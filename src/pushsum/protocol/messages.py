@@ -339,6 +339,16 @@ class Introduction:
     lan_address: str | None
 
 
+@dataclass(frozen=True, slots=True)
+class ForwardedDelivery:
+    """From an owner to a relay, with a hash in place of each publish's data; and then complete to the member."""
+
+    # The member, and then the owner.
+    peer_id: int
+    delivery: Delivery
+    is_complete: bool
+
+
 # A message's index is its tag on the wire, so new ones go at the end.
 Message = (
     Hello
@@ -374,6 +384,7 @@ Message = (
     | IntroductionRequest
     | Introduction
     | Resignation
+    | ForwardedDelivery
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES)
 

@@ -98,6 +98,7 @@ class Router:
             messages.Shuffle: self._handle_shuffle,
             messages.JoinRecord: self.joins.handle_record,
             messages.Delivery: self._handle_delivery,
+            messages.ForwardedDelivery: self._handle_forwarded,
             messages.Acknowledgment: transfers.handle_acknowledgment,
             messages.LocateRequest: self._receiver.handle_locate_request,
             messages.LocateReply: transfers.handle_locate_reply,
@@ -303,7 +304,15 @@ class Router:
             self.forks.handle_announcement(connection, announcement)
 
     def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
+        self.transfers.forwarder.record_delivery(delivery)
         self._receiver.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
+
+    def _handle_forwarded(self, connection: Connection, message: messages.ForwardedDelivery) -> None:
+        owner = self.connections.find(message.peer_id)
+        if not message.is_complete:
+            self.transfers.forwarder.forward(connection, message)
+        elif owner is not None and owner.contact.incarnation == message.delivery.channel[0]:
+            self._dispatch(owner, message.delivery)
 
     def _handle_share(self, origin: Origin, share: Share, credit: Callable[[Location], None]) -> None:
         if isinstance(share, MassShare | PublishShare) and self.mixer is not None:

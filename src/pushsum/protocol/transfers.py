@@ -33,7 +33,8 @@ from pushsum.ledger.state import load_shares
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
-from pushsum.protocol.messages import Acknowledgment, Delivery, LocateReply, LocateRequest
+from pushsum.protocol.forwarding import PublishForwarder, replace_data_by_hash
+from pushsum.protocol.messages import Acknowledgment, Delivery, ForwardedDelivery, LocateReply, LocateRequest
 from pushsum.protocol.share_receiver import Origin, ShareReceiver
 from pushsum.protocol.writer import StateWriter
 
@@ -52,6 +53,7 @@ class _Attempts:
     # The last share sent, and the last one committed at that time.
     sent_number: int = 0
     committed_number: int = 0
+    forwarded_number: int = 0
     missing_stripes: frozenset[int] = frozenset()
     # An incarnation that has said that it does not answer for the receiver.
     refuser_incarnation: int | None = None
@@ -76,6 +78,7 @@ class Transfers:
         self._rng = rng
         self._departure_timeout_s = departure_timeout_s
         self._receiver = receiver
+        self.forwarder = PublishForwarder(writer.state, connections, counters)
         self._attempts: dict[Channel, _Attempts] = {}
         # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
         self._active = dict.fromkeys(writer.state.outboxes)
@@ -120,7 +123,8 @@ class Transfers:
         return outbox is not None and (attempts is None or attempts.sent_number < outbox.last_number)
 
     def advance(self) -> None:
-        for channel in list(self._active):
+        # A relay must get a publish before it is asked to forward it.
+        for channel in sorted(self._active, key=self._is_relayed):
             outbox = self._state.outboxes.get(channel)
             if outbox is None:
                 self._attempts.pop(channel, None)
@@ -214,6 +218,11 @@ class Transfers:
             self._get_attempts(channel).failing_since is not None or outbox.acknowledged_number >= outbox.first_number
         )
 
+    def _is_relayed(self, channel: Channel) -> bool:
+        outbox = self._state.outboxes.get(channel)
+        connection = outbox and self._connections.find(outbox.receiver.peer_id)
+        return connection is not None and connection.is_relayed
+
     def _is_in_flight(self, channel: Channel) -> bool:
         connection = self._connections.find(self._state.outboxes[channel].receiver.peer_id)
         return connection is not None and channel in connection.requests
@@ -265,13 +274,27 @@ class Transfers:
                 self._writer.write(records.SharesAcknowledged(channel, last, self._state.ledger.head.incarnation))
             self._postpone(attempts, max_rounds=1)
             return
-        sent = tuple(self._prepare_share(share, attempts) for share in shares[:_MAX_DELIVERY_SHARE_COUNT])
-        attempts.sent_number, attempts.committed_number = number + len(sent) - 1, outbox.last_number
-        self._connections.ask(
-            connection,
-            Delivery(channel, number, sent, self._clock.to_swarm_time(outbox.waiting_since), self._writer.sequence),
-            channel,
-        )
+        self._send_shares(connection, channel, outbox, number, shares[:_MAX_DELIVERY_SHARE_COUNT])
+
+    def _send_shares(
+        self, connection: Connection, channel: Channel, outbox: Outbox, number: int, shares: list[Share]
+    ) -> None:
+        attempts, relay = self._attempts[channel], self.forwarder.find_forwarder(connection)
+        attempts.committed_number = outbox.last_number
+        delivery = Delivery(channel, number, (), self._clock.to_swarm_time(outbox.waiting_since), self._writer.sequence)
+        publishes = [share for share in shares if isinstance(share, PublishShare)]
+        is_first_attempt = attempts.forwarded_number < number
+        if relay and is_first_attempt and len(publishes) == len(shares) and not self.has_unsent(relay.contact):
+            # They do not count as sent, because a message in the tunnel could overtake them.
+            attempts.forwarded_number = number + len(shares) - 1
+            delivery = replace(delivery, shares=tuple(map(replace_data_by_hash, publishes)))
+            self._connections.ask(
+                connection, ForwardedDelivery(connection.contact.peer_id, delivery, False), channel, relay
+            )
+        else:
+            attempts.sent_number = number + len(shares) - 1
+            sent = tuple(self._prepare_share(share, attempts) for share in shares)
+            self._connections.ask(connection, replace(delivery, shares=sent), channel)
 
     def _prepare_share(self, share: Share, attempts: _Attempts) -> Share:
         """Return the share as it is sent, and count its bytes."""

@@ -32,6 +32,8 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             _check_range("a group's size", summary.size, 1, 2**32)
             _check_range("a group's weight", summary.weight, -MAX_UNITS, MAX_UNITS)
     match message:
+        case messages.ForwardedDelivery():
+            check_message(message.delivery, stripe_count)
         case messages.Delivery():
             _check_range("first_number", message.first_number, 1, 2**63)
             for share in message.shares:
