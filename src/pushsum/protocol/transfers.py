@@ -220,7 +220,7 @@ class Transfers:
 
     def _is_relayed(self, channel: Channel) -> bool:
         outbox = self._state.outboxes.get(channel)
-        connection = outbox and self._connections.find(outbox.receiver.peer_id)
+        connection = self._connections.find(outbox.receiver.peer_id) if outbox else None
         return connection is not None and connection.is_relayed
 
     def _is_in_flight(self, channel: Channel) -> bool:
