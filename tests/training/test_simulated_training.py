@@ -119,6 +119,17 @@ def test_the_next_update_is_weighted_by_the_new_amount_of_data(swarm, open_phone
     assert open_phone("b").trainer.weight == 3
 
 
+def test_an_interrupt_before_the_publish_defers_nothing(swarm, open_phone):
+    phone = open_phone("a")
+    phone.take_steps(1, 0.0)
+    swarm.scheduler.call_later(0.3 * swarm.period_s, phone.trainer.interrupt)
+    phone.take_steps(1, 6.0)
+    phone.model["w"] += 6
+    assert phone.trainer.synchronize()
+    assert phone.trainer.counters == {"updates": 3}
+    assert_converges_to(swarm, 3)
+
+
 def test_a_late_joiner_reads_the_swarms_round_count(swarm, open_phone):
     swarm.run_rounds(60)
     add_peer(swarm, "g")

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from pushsum import InvalidInputError, Peer, PeerTimeoutError, Trainer, TrainerSettings
+from pushsum.cluster import Cluster
 
 LISTEN = "127.0.0.1:0"
 NO_TIMEOUT = TrainerSettings(steps_per_update=1, mix_timeout_rounds=1e6)
@@ -111,3 +112,17 @@ def test_an_invalid_amount_of_data_is_refused(join_trainer, weight):
         trainer.weight = weight
     with pytest.raises(InvalidInputError, match="step_weight"):
         trainer.peer.submit_update(create_model(), update_id="step", as_step=True, step_weight=weight)
+
+
+def test_the_amount_of_data_reaches_the_peer_through_a_client(tmp_path):
+    with Cluster(tmp_path, round_period_s=0.05, staleness_limit_rounds=10**6) as cluster:
+        for index in range(2):
+            cluster.start_peer(index, model=create_model())
+        scales = []
+        trainer = Trainer(
+            cluster.get_client(0), create_model(), NO_TIMEOUT, on_update=lambda _, receipt: scales.append(receipt.scale)
+        )
+        trainer.weight = 3
+        trainer.step()
+    # Three quarters of the group's mean, from a peer with half of its weight.
+    assert scales == [1.5]

@@ -73,6 +73,11 @@ class PeerMonitor:
             self.mix_time > update.save_time for update in self.unpublished
         )
 
+    @property
+    def can_submit_last(self) -> bool:
+        """Whether a trainer that is stopping may add its unfinished interval to updates that are not overdue."""
+        return self.is_mixing and not self._has_timed_out and 0 < len(self.unpublished) <= _MAX_UNPUBLISHED_COUNT
+
     def measure_unpublished(self) -> float:
         """Return the sum of the unpublished updates' L2 norms."""
         return sum(compute_total_norm(update.delta) for update in self.unpublished)

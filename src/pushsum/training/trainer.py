@@ -366,7 +366,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             self._defer_interval()
             raise
         self._rebase_stale_mass()
-        if monitor.can_submit:
+        is_last = (self._is_suspended or self.is_interrupted) and not self._deferral
+        if monitor.can_submit or (is_last and monitor.can_submit_last):
             return self._submit_step(step_ratio)
         self._defer_interval()
         with self._undo_invalid_progress():
