@@ -18,6 +18,7 @@ from pushsum.protocol.effects import Dial, Effects, Punch, Relay, Tunnel
 from pushsum.protocol.messages import Addresses, Hello, Introduction, Message, Ping, Progress
 
 _ROUND_TRIP_DECAY = 0.9
+_BACKOFF_FACTOR = 4 / 3
 _MAX_OUTCOME_COUNT = 1024
 _MAX_NAMED_COUNT = 256
 
@@ -65,7 +66,7 @@ class Connection:
 
     def resolve(self, contact: Contact) -> Contact:
         """Return `contact` as named by the other end, which does not know its own address if that is a wildcard."""
-        if contact.incarnation == self.contact.incarnation:
+        if (contact.peer_id, contact.incarnation) == (self.contact.peer_id, self.contact.incarnation):
             return self.contact
         if contact.address is None:
             self.named_ids[contact.peer_id] = self.named_ids.pop(contact.peer_id, None)
@@ -111,7 +112,10 @@ class Connections:
         # The connections that may be awaiting something, in a dict for its order.
         self._waiting: dict[Connection, None] = {}
         self._next_id = 1
+        self._keepalive_at = clock.now
         self._slowest_round_trip_s = 0.0
+        # The timeout grows while nobody answers, until the next measured round trip.
+        self._backoff_timeout_s = 0.0
 
     def __iter__(self) -> Iterator[Connection]:
         """Iterate over one established connection for each peer."""
@@ -121,9 +125,14 @@ class Connections:
         return len(self._by_peer_id)
 
     @property
+    def min_timeout_s(self) -> float:
+        """No peer's timeout is shorter, so the intervals of heartbeats are derived from this one."""
+        return max(tuning.MIN_TIMEOUT_S, tuning.TIMEOUT_ROUNDS * self._clock.period_s)
+
+    @property
     def timeout_s(self) -> float:
-        measured_s = min(tuning.TIMEOUT_ROUND_TRIP_FACTOR * self._slowest_round_trip_s, tuning.MAX_MEASURED_TIMEOUT_S)
-        return max(tuning.MIN_TIMEOUT_S, tuning.TIMEOUT_ROUNDS * self._clock.period_s, measured_s)
+        measured_s = max(tuning.TIMEOUT_ROUND_TRIP_FACTOR * self._slowest_round_trip_s, self._backoff_timeout_s)
+        return max(self.min_timeout_s, min(measured_s, tuning.MAX_MEASURED_TIMEOUT_S))
 
     @property
     def is_dialing(self) -> bool:
@@ -144,6 +153,10 @@ class Connections:
 
     def find(self, peer_id: int) -> Connection | None:
         return self._by_peer_id.get(peer_id)
+
+    def find_carrier(self, tunnel: Connection) -> Connection | None:
+        """Return the connection to the relay of `tunnel`."""
+        return self._by_id.get(self._carrier_ids[tunnel.connection_id][0]) if tunnel.is_relayed else None
 
     def get_outcome(self, address: str | None) -> DialOutcome | None:
         return self._outcomes.get(address)
@@ -249,8 +262,11 @@ class Connections:
 
     def fulfil(self, connection: Connection, key: Hashable) -> float | None:
         """End a request and return its duration, or None if the reply is a duplicate or comes too late."""
-        sent_at = connection.requests.pop(key, None)
-        return None if sent_at is None else self._clock.now - sent_at
+        if (sent_at := connection.requests.pop(key, None)) is None:
+            return None
+        # The duration may include a payload, so it can only lower the estimate.
+        self._observe_round_trip(min(self._clock.now - sent_at, self._slowest_round_trip_s))
+        return self._clock.now - sent_at
 
     def confirm_alive(self, connection: Connection) -> bool:
         """Return whether the other end has just been heard. If not, ping it, so that it soon will have been."""
@@ -278,8 +294,11 @@ class Connections:
             if connection.progressed_at < ping_sent_at:
                 self._observe_round_trip(self._clock.now - ping_sent_at)
 
-    def record_message(self, connection: Connection) -> None:
-        connection.used_at = connection.heard_at = connection.silent_since = self._clock.now
+    def record_message(self, connection: Connection, *, is_ping: bool = False) -> None:
+        """A ping does not keep a connection from being closed as idle."""
+        connection.heard_at = connection.silent_since = self._clock.now
+        if not is_ping:
+            connection.used_at = self._clock.now
 
     def record_progress(self, connection: Connection, *, is_inbound: bool) -> None:
         """Note that a large message is moving. Socket buffers hide that from its sender, which is therefore told."""
@@ -329,6 +348,8 @@ class Connections:
 
     def advance(self) -> None:
         clock, timeout_s = self._clock, self.timeout_s
+        if self.dials_from_punch_port and self._by_peer_id and clock.is_due(self._keepalive_at):
+            self._renew_mappings()
         for connection in list(self._waiting):
             if not self._is_waiting(connection):
                 self._waiting.pop(connection, None)
@@ -336,7 +357,7 @@ class Connections:
                 self._counters["timeouts"] += 1
                 # If nobody else has answered either, it may be this peer's own link that is slow.
                 if all(each.heard_at <= connection.silent_since for each in self):
-                    self._slowest_round_trip_s = timeout_s / (tuning.TIMEOUT_ROUND_TRIP_FACTOR - 1)
+                    self._backoff_timeout_s = _BACKOFF_FACTOR * timeout_s
                 self.close(connection, f"no answer within {timeout_s:.3g} s")
             elif connection.requests and clock.is_due(min(connection.requests.values()) + timeout_s / 2):
                 self.ping(connection)
@@ -352,6 +373,14 @@ class Connections:
                 self.ping(connection)
             else:
                 self.close(connection)
+
+    def _renew_mappings(self) -> None:
+        """Ping the silent connections, which a NAT would otherwise forget without telling either end."""
+        self._keepalive_at = self._clock.now + tuning.KEEPALIVE_S / 5
+        self._clock.schedule(self._keepalive_at)
+        for connection in self:
+            if not connection.is_relayed and connection.heard_at + tuning.KEEPALIVE_S < self._keepalive_at:
+                self.ping(connection)
 
     def _may_retry(self, key: str | int, expected_peer_id: int | None) -> bool:
         if (outcome := self._outcomes.get(key)) is None:
@@ -381,6 +410,7 @@ class Connections:
 
     def _observe_round_trip(self, duration_s: float) -> None:
         self._slowest_round_trip_s = max(self._slowest_round_trip_s * _ROUND_TRIP_DECAY, duration_s)
+        self._backoff_timeout_s = 0.0
 
     def _record_outcome(self, address: str | int, outcome: DialOutcome) -> None:
         self._outcomes.pop(address, None)
