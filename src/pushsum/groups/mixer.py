@@ -57,6 +57,7 @@ class Mixer:
         # Whoever is told of it substitutes the address that it knows.
         self._contact = Contact(state.ledger.peer_id, state.ledger.head.incarnation, None)
         self.is_reachable = is_reachable
+        self._is_busy_relay = False
         self._max_size = 1 if settings.mixing == "pairs" else settings.group_size
         self.pace = Pace(clock)
         # A peer that is handing over gives up its stripes first, and its weight once its updates are published.
@@ -123,6 +124,7 @@ class Mixer:
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
             self.pace.observe_upload(duration_s)
         self.uploader.start_turn()
+        self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
         if self.heavy_shares.is_waiting:
             self._membership.sample(tuning.SAMPLE_COUNT)
         elif self.gossip.lacks_partners(1):
@@ -202,7 +204,8 @@ class Mixer:
             self._counters["stale_shares_limited"] += origin.is_stale
             return
         if isinstance(share, PublishShare) and sender and is_direct and self.replica.can_install(sender, share.publish):
-            credit(Location.ESTIMATE)
+            with self.uploader.install_publish(share):
+                credit(Location.ESTIMATE)
             return
         self._counters["stale_shares_limited"] += origin.is_stale
         if parts := self._divide_share(origin, purpose, block):
@@ -259,7 +262,7 @@ class Mixer:
         return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]
 
     def _describe_self(self) -> Member:
-        capability = Capability.SLOW if self.pace.is_slow else Capability.FAST
+        capability = Capability.SLOW if self.pace.is_slow or self._is_busy_relay else Capability.FAST
         if not self.is_reachable or self.is_leaving:
             capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE
         return Member(

@@ -1,8 +1,9 @@
 """A member's uploads: it rounds its pending mass, and commits each stripe to its owner. The remainder stays pending."""
 
+import contextlib
 import math
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -11,9 +12,9 @@ from pushsum.arrays import Float64Array
 from pushsum.codec.vectors import encode_rounded
 from pushsum.groups.budget import ByteBudget
 from pushsum.groups.configuration import GroupConfiguration
-from pushsum.groups.precision import Precision, choose_steps
+from pushsum.groups.precision import UNIT_ERROR_STEP, Precision, choose_steps
 from pushsum.ledger.records import PendingSummed
-from pushsum.ledger.shares import CodedBlock, Contact, MassShare, Purpose
+from pushsum.ledger.shares import CodedBlock, Contact, MassShare, PublishShare, Purpose
 from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
@@ -33,6 +34,8 @@ _TURN_ROUNDS = 1.5
 class _StripeUploads:
     # The steps to which the stripe's pending mass was last rounded.
     steps: Float64Array | None = None
+    # The coarsest grid onto which a publish has moved the estimate since.
+    grid_steps: Float64Array | None = None
     swarm_weight: float = 0.0
     swarm_size: float = 1.0
     # How many of the peer's updates have been uploaded, and how many published.
@@ -119,6 +122,23 @@ class Uploader:
                 and (uploads.steps > _STEP_HYSTERESIS * self._compute_fine_steps(stripe)).any()
             ):
                 self._changed.add(stripe.index)
+            if (
+                uploads.grid_steps is not None
+                and (uploads.grid_steps > UNIT_ERROR_STEP * self._precision.compute_tolerances(stripe)).any()
+            ):
+                self._changed.add(stripe.index)
+
+    @contextlib.contextmanager
+    def install_publish(self, share: PublishShare) -> Iterator[None]:
+        """Moving onto the grid leaves pending mass, which needs no upload while the grid is within the tolerance."""
+        index = share.publish.stripe_index
+        was_changed, uploads = index in self._changed, self._stripes[index]
+        yield
+        if not was_changed and share.counted_weight == self._state.holding.weight and index in self._changed:
+            self._changed.remove(index)
+            uploads.grid_steps = np.maximum(
+                share.publish.grid_steps, 0 if uploads.grid_steps is None else uploads.grid_steps
+            )
 
     def record_update(self) -> None:
         self._changed.update(range(len(self._stripes)))
@@ -209,6 +229,7 @@ class Uploader:
             self._turn.discard(stripe.index)
             return
         self._changed.discard(stripe.index)
+        uploads.grid_steps = None
         number = state.ledger.committed_counts.get(owner.incarnation, 0)
         if stripe.index in self._rebased:
             self._rebased.remove(stripe.index)

@@ -47,6 +47,8 @@ DIAL_BACK_ROUNDS = 256
 KEEPALIVE_S = 25.0
 # A relayed pair counts as this many connections when peers compare their loads.
 RELAY_LOAD = 8
+# Relaying this many pairs costs about as much as owning two stripes, so such a peer owns none if others can.
+BUSY_RELAY_COUNT = 40
 MAX_RELAY_COUNT = 512
 # Punches and tunnels that a peer starts at one time.
 MAX_TRAVERSAL_COUNT = 32
