@@ -20,6 +20,9 @@ from pushsum.protocol.messages import MESSAGE_SERIALIZER
 from pushsum.serialization import DecodeError
 from pushsum.storage.store import Store
 
+# Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
+MAX_INLINE_PARAMETER_COUNT = 100_000
+
 
 class Pending:
     """The type of `PENDING`, which `Call.poll` returns to be polled again in the next batch."""
@@ -88,6 +91,13 @@ class BatchProcessor:
         self.core.advance(now)
         for call in calls:
             self._poll_call(call, now)
+        # A small update and its upload then share one sync. A large one gets its receipt first.
+        is_small = self.core.state.schema.size <= MAX_INLINE_PARAMETER_COUNT
+        if calls and is_small and self.core.phase == "active" and self.core.get_deadline() <= now:
+            self.core.advance(now)
+            for call in calls:
+                if not call.is_finished:
+                    self._poll_call(call, now)
         effects = self.core.take_effects()
         self._store.save(effects, self.core.state)
         output.openings = effects.openings

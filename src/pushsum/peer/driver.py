@@ -20,7 +20,7 @@ from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
 from pushsum.peer import startup
-from pushsum.peer.batch import PENDING, BatchProcessor, Pending
+from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, PENDING, BatchProcessor, Pending
 from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.config import PeerConfig, check_step_weight, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
@@ -34,8 +34,6 @@ from pushsum.storage.store import Store
 from pushsum.tensors.schema import TensorSchema
 
 T = TypeVar("T")
-# Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
-MAX_INLINE_PARAMETER_COUNT = 100_000
 _PROGRESS_PERIOD_ROUNDS = 0.1
 # Handshakes and control messages do not shrink with the model.
 _MIN_RELAY_PARAMETER_COUNT = 500_000
