@@ -7,6 +7,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 |---|---|---|
 | Reference | [Baseline](baseline.md) | What do float32 shares and textbook push-sum cost? |
 | Exactness | [Exchange protocol](exchange-protocol.md) | How does a share arrive exactly once? |
+| | [Channels](channels.md) | Why does the sender commit alone, and how do shares settle after a leave or a fork? |
 | | [Number formats](number-formats.md) | How are weight and mass represented? |
 | | [Storage](storage.md) | What is logged, and how is damage told from a torn tail? |
 | | [Migration](migration.md) | How does a directory of format 1 open whole? |

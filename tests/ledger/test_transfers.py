@@ -66,7 +66,9 @@ class Sender:
             self.transfers.commit(RECEIVER, share)
 
     def connect_to(self, contact=RECEIVER):
-        self.connections[:] = [SimpleNamespace(contact=contact, requests={}, resolve=lambda contact: contact)]
+        self.connections[:] = [
+            SimpleNamespace(contact=contact, requests={}, resolve=lambda contact: contact)
+        ]
         self.transfers.resume_with(self.connections[0])
         return self
 
@@ -225,3 +227,22 @@ def test_bytes_are_counted_by_kind_and_only_updates_measure_the_link():
     expected = {"publish": size, "gossip": 48, "upload": 96, "handover": 48, "payload": size + 192}
     assert sender.counters == {f"{kind}_bytes_sent": count for kind, count in expected.items()} | {"shares_sent": 5}
     assert [sender.transfers.take_fastest_upload_s() for _ in range(2)] == [3, None]
+
+
+def test_former_fellow_member_is_dialed_once_the_receiver_has_long_been_unreachable():
+    sender = Sender(create_mass_share(1))
+    sender.state.recent_partners = (create_contact(3),)
+    for duration_s in (0, 5, 20):
+        sender.advance_time(duration_s)
+    assert [call.args[0].peer_id for call in sender.connections.connect.call_args_list] == [2, 2, 2, 3]
+
+
+def test_acknowledged_share_is_offered_to_another_copy_that_a_neighbor_reports():
+    sender = Sender(create_mass_share(1)).connect_to(create_contact(7, peer_id=2))
+    sender.advance_time()
+    sender.receive_acknowledgment(1)
+    sender.connect_to(create_contact(5)).advance_time(1)
+    sender.connections.connect.assert_not_called()
+    sender.transfers.handle_locate_reply(sender.connections[0], LocateReply({2: create_contact(8, peer_id=2)}))
+    sender.advance_time()
+    sender.connections.connect.assert_called_once_with(create_contact(8, peer_id=2))

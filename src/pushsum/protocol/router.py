@@ -332,6 +332,9 @@ class Router:
 
     def _accept_estate(self, estate: Estate) -> None:
         check_estate(estate, self._state.stripe_count)
+        # Earlier shares of a channel can only be put before ones that are in memory.
+        for channel in estate.outboxes:
+            self.transfers.restore_outbox(channel)
         for name, data in estate.blobs.items():
             self.writer.archive.save_blob(name, [data])
         for observation in estate.observations:

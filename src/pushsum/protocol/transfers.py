@@ -112,6 +112,10 @@ class Transfers:
         self._active.update(dict.fromkeys(channels))
         self._clock.schedule(self._clock.now)
 
+    def restore_outbox(self, channel: Channel) -> None:
+        if (outbox := self._state.outboxes.get(channel)) is not None and outbox.archived:
+            self._writer.write(records.OutboxRestored(channel, load_shares(outbox, self._writer.archive.load_blob)))
+
     def count_unacknowledged(self, receiver: Contact) -> int:
         outbox = self._state.outboxes.get(self._get_channel(receiver))
         return len(outbox.list_shares_after(outbox.acknowledged_number)) if outbox else 0
@@ -263,10 +267,13 @@ class Transfers:
             return
         if connection is None and not is_local:
             self._connections.connect(outbox.receiver)
+            # If the receiver has left, a former fellow member knows its successor, and is asked once it connects.
+            since, partners = attempts.failing_since, self._state.recent_partners
+            if partners and since is not None and self._clock.now - since > 2 * self._connections.timeout_s:
+                self._connections.connect(self._rng.choice(partners))
             self._postpone(attempts)
             return
-        if outbox.archived:
-            self._writer.write(records.OutboxRestored(channel, load_shares(outbox, self._writer.archive.load_blob)))
+        self.restore_outbox(channel)
         shares = outbox.list_shares_after(number - 1)
         if connection is None or is_local:
             self._receiver.credit_shares(Origin(None, is_direct=False, is_stale=True), channel, number, tuple(shares))
