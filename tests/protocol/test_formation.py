@@ -2,6 +2,7 @@
 
 from pushsum.protocol.messages import CoordinatorReport, Progress, Redirect, Resignation, Shuffle
 from tests.protocol.support import (
+    add_peer,
     assert_converges_to,
     create_swarm,
     find_coordinator,
@@ -41,9 +42,11 @@ def test_a_member_stays_in_its_group_after_a_partition_has_raised_its_timeout():
 
 
 def test_a_member_that_is_redirected_to_its_failed_coordinator_tries_it_again():
-    swarm = create_swarm("abcd", stripe_count=1)
+    swarm = create_swarm("abc", stripe_count=1)
     coordinator = find_coordinator(swarm, "a")
-    member = max(set("abcd") - {coordinator}, key=lambda name: swarm.devices[name].state.ledger.peer_id)
+    # It cannot coordinate, so it turns to the others.
+    member = add_peer(swarm, "d", is_dial_only=True).name
+    assert_converges_to(swarm, 1.0)
     redirect, redirect_times = Redirect(get_contact(swarm, member, coordinator)), []
 
     def separate_from_coordinator(sender, receiver, message):
@@ -53,6 +56,7 @@ def test_a_member_that_is_redirected_to_its_failed_coordinator_tries_it_again():
         return None if {sender, receiver} == {member, coordinator} else message
 
     swarm.network.intercept = separate_from_coordinator
+    swarm.devices[member].node.expire_mappings()
     swarm.run_rounds(10)
     assert 0 < len(redirect_times) <= 10
     swarm.network.heal()
@@ -68,4 +72,4 @@ def test_a_publish_after_sleep_is_not_a_new_mix():
     swarm.network.set_offline(device.name, True)
     swarm.run_rounds(20)
     device.node.resume()
-    assert not device.get_estimate().is_current
+    assert device.get_status().is_stale

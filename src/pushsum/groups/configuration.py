@@ -104,6 +104,13 @@ class GroupConfiguration:
         return not all(self.can_take_updates(member) for member in self.members)
 
     @cached_property
+    def queued_ids(self) -> frozenset[int]:
+        """The members that wait to fetch the estimate, so that those who can pass it on get the owners' bandwidth."""
+        unsynced = sorted((each for each in self.members if not each.is_synced), key=lambda each: -each.capability)
+        admitted_count = tuning.SYNC_FANOUT * (len(self.members) - len(unsynced))
+        return frozenset(each.contact.peer_id for each in unsynced[admitted_count:])
+
+    @cached_property
     def summary(self) -> GroupSummary:
         capability = max(member.capability for member in self.members)
         return GroupSummary(
@@ -123,7 +130,8 @@ class GroupConfiguration:
             (each.contact, each.weight, each.joined_weight, each.target_weight, each.capability)
             for each in self.members
         ]
-        return self.group_id, members, self.owner_ids, self.is_current, self.is_mixed, self.training_weight
+        flags = self.is_current, self.is_mixed
+        return self.group_id, members, self.owner_ids, flags, self.training_weight, self.queued_ids
 
     def can_take_updates(self, member: Member) -> bool:
         """Return whether the group has enough weight not to magnify the member's updates."""

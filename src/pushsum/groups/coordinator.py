@@ -147,7 +147,7 @@ class Coordinator:
         if len(members) <= self._max_size:
             return False
         lacks_weight = any(
-            each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
+            2 * each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
         )
         return not lacks_weight or len(members) > 2 * self._max_size + tuning.VIEW_SIZE
 

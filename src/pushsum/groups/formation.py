@@ -6,7 +6,7 @@ coordinator fails, its members turn to the next in a fixed order. A peer that fi
 
 import math
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import replace
 
 from pushsum.groups.configuration import GroupConfiguration, GroupSummary, Member, get_min_size
@@ -21,6 +21,7 @@ from pushsum.protocol.messages import CoordinatorReport, MemberReport, Redirect,
 from pushsum.protocol.writer import StateWriter
 
 _REPORT = "report"
+_MAX_FAILOVER_TIMEOUTS = 4
 
 
 class Formation:
@@ -54,8 +55,6 @@ class Formation:
         self._leader_digest: int | None = None
         # Since when the configuration's coordinator has been known to have failed.
         self._failover_at: float | None = None
-        # The successors that have not been tried since then. Each is tried once, so a failover ends.
-        self._successors: Iterator[Contact] = iter(())
         self._merge_candidate: GroupSummary | None = None
         self.may_merge = True
         self.restart()
@@ -229,14 +228,14 @@ class Formation:
         others.sort(key=lambda each: (not each.is_synced, -each.capability, each.contact.peer_id))
         candidates = [each.contact for each in (coordinator, *others) if each.capability]
         if self._failover_at is None:
-            self._failover_at, self._successors = self._answered_at, iter(candidates)
+            self._failover_at = self._answered_at
             # All candidates are tried at once, since a partition may have taken most of them.
             for contact in candidates if failed.peer_id == coordinator.contact.peer_id else ():
                 if contact.peer_id != self._own_id and (connection := connections.connect(contact)) is not None:
                     connections.ping(connection)
         since = self._failover_at
-        successor = next((each for each in self._successors if not connections.has_failed(each, since)), None)
-        if successor is None:
+        successor = next((each for each in candidates if not connections.has_failed(each, since)), None)
+        if successor is None or self._clock.now > since + _MAX_FAILOVER_TIMEOUTS * connections.timeout_s:
             self.restart()
         elif successor.peer_id == self._own_id:
             self._take_over()

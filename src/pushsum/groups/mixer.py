@@ -138,7 +138,9 @@ class Mixer:
         self.apply_configuration()
         self.publish_if_alone()
         self.replica.advance()
-        self.publisher.advance(may_publish=self._is_mixing)
+        # A publish that makes nobody current would only delay the syncs of the members that are still merging.
+        has_merged = self.configuration.is_mixed or len(self.configuration.members) == 1
+        self.publisher.advance(may_publish=self._is_mixing and has_merged)
         if self._is_mixing and not self.is_waiting_for_weight:
             self.uploader.advance(self.replica.confirm_counted)
         if self._may_gossip:

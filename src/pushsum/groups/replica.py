@@ -181,6 +181,8 @@ class Replica:
             for index in self._configuration.stripes_by_owner[owner_id]
             if self._unsynced.get(index) in (_Sync.DIFFERENT, _Sync.DISTANT)
         ]
+        if indexes and state.ledger.peer_id in self._configuration.queued_ids:
+            return
         samples = {
             index: take_samples(state.stripes[index].select(state.holding.estimate))
             if self._unsynced[index] is _Sync.DIFFERENT

@@ -181,7 +181,7 @@ class Connections:
         """Dial `address`, unless that is under way or has just been tried."""
         if address in self._dials or not self._may_retry(address, expected_peer_id):
             return
-        if occupant := next((each for each in self if each.contact.address == address), None):
+        if occupant := next((each for each in self if each.contact.address == address and not each.is_relayed), None):
             self._record_outcome(address, DialOutcome(self._clock.now, occupant.contact.peer_id))
             self.confirm_alive(occupant)
         else:

@@ -204,15 +204,11 @@ class Membership:
     def _merge(self, entries: list[tuple[Contact, int]]) -> None:
         """Add `entries` in place of those that were sent, which keeps in-degrees even."""
         ledger = self._writer.state.ledger
-        occupant_ids = {each.contact.address: each.contact.peer_id for each in self._connections}
         for contact, age in entries:
             observation = ledger.observations.get(contact.peer_id)
             if contact.address is None or contact.peer_id == ledger.peer_id or (observation and observation.has_left):
                 continue
-            # The former occupant of an address never fails to answer, so nothing else would remove it.
-            if occupant_ids.get(contact.address, contact.peer_id) != contact.peer_id:
-                self._view.pop(contact.peer_id, None)
-            elif contact.peer_id in self._view:
+            if contact.peer_id in self._view:
                 self._view[contact.peer_id] = min(self._view[contact.peer_id], (contact, age), key=lambda each: each[1])
             # A shuffle does not restore a lost address, or small swarms would circulate dead ones forever.
             elif contact.address in self._lost:
@@ -222,6 +218,9 @@ class Membership:
                     self._view.pop(self._sent_ids.pop(), None)
                 if len(self._view) < tuning.VIEW_SIZE:
                     self._view[contact.peer_id] = (contact, age)
+        # The former occupant of an address never fails to answer, so nothing else would remove it.
+        occupant_ids = {each.contact.address: each.contact.peer_id for each in self._connections}
+        self._view = {key: entry for key, entry in self._view.items() if occupant_ids.get(entry[0].address, key) == key}
 
     def _save(self) -> None:
         """Save a view that is filling at once. In a full one, most saved contacts stay useful for long."""

@@ -38,7 +38,9 @@ class Reachability:
         self.addresses = Addresses()
         # Whether two peers have seen the punch port at different ports of one host.
         self.is_symmetric = False
-        self._observed: tuple[str, int] | None = None
+        self._observed_host: str | None = None
+        self._observed_port: int | None = None
+        self._punch_port: int | None = None
         # The peer that has been asked to dial back, and until when it may.
         self._dial_back: tuple[int, float] | None = None
         self._dial_back_at = clock.now
@@ -136,14 +138,22 @@ class Reachability:
     def _observe_own_address(self, connection: Connection, address: str) -> None:
         if is_ipv6(address):
             return
-        previous, (host, port) = self._observed, split_address(address)
-        self._observed = host, port if connection.local_address else 0
-        if previous is not None and previous[0] != host:
-            self._dial_back_at, self.is_symmetric = -math.inf, False
-        elif previous is not None and previous[1] and connection.local_address:
-            self.is_symmetric = previous[1] != port
-        if connection.local_address and not self.is_public:
-            self._announce(replace(self.addresses, local=connection.local_address))
+        host, port = split_address(address)
+        if self._observed_host not in (None, host):
+            self._dial_back_at, self.is_symmetric, self._observed_port = -math.inf, False, None
+            # Connections from the previous address are dead, and nothing tells either end.
+            for each in self._connections:
+                self._connections.confirm_alive(each)
+        self._observed_host = host
+        if connection.local_address is None:
+            return
+        # While an old socket to the same destination holds the punch port, a dial uses another one.
+        local_port = split_address(connection.local_address)[1]
+        self._punch_port = self._punch_port or local_port
+        if local_port == self._punch_port:
+            self.is_symmetric, self._observed_port = self._observed_port not in (None, port), port
+            if not self.is_public:
+                self._announce(replace(self.addresses, local=connection.local_address))
 
     def _set_public(self, is_public: bool) -> None:
         if is_public == self.is_public:

@@ -96,7 +96,6 @@ class Traversal:
         for peer_id, attempt in list(self._attempts.items()):
             connection = self._connections.find(peer_id)
             is_opening = attempt.connection is not None and self._connections.is_opening(attempt.connection)
-            # An introduction from a peer that seems connected means that the old connection is dead.
             if connection is not None and connection is not attempt.replaced and not is_opening:
                 del self._attempts[peer_id]
                 if connection is attempt.connection:
@@ -159,21 +158,28 @@ class Traversal:
             ):
                 return
             attempt = self._attempts[contact.peer_id] = _Attempt(contact, _Stage.PUNCHING, 0.0, is_initiator=False)
+            # The other end has lost this connection, and a punch needs the same two ports.
+            if not introduction.is_relayed and (previous := connections.find(contact.peer_id)) is not None:
+                connections.close(previous)
         self._set_stage(attempt, _Stage.TUNNELING if introduction.is_relayed else _Stage.PUNCHING)
         attempt.connection = connections.open_introduced(via, introduction)
 
     def _reroute_tunnels(self) -> None:
-        """A tunnel may have been opened when a slow peer was the only common neighbor."""
+        """A tunnel may have been opened before one end was public, or when only a slow peer could relay."""
         connections = self._connections
         self._reroute_at = self._clock.now + 2 * connections.timeout_s
+        for connection in connections:
+            if connection.is_relayed and connection.contact.address is not None:
+                connections.dial(connection.contact.address)
         tunnels = [
-            each
-            for each in connections
-            if each.is_outbound and (carrier := connections.find_carrier(each)) and carrier.load >= _FULL_LOAD
+            (each, carrier) for each in connections if each.is_outbound and (carrier := connections.find_carrier(each))
         ]
-        for tunnel in self._rng.sample(tunnels, min(len(tunnels), tuning.SAMPLE_COUNT)):
+        for tunnel, carrier in self._rng.sample(tunnels, min(len(tunnels), tuning.SAMPLE_COUNT)):
             attempt = _Attempt(tunnel.contact, _Stage.FINDING_RELAY, 0.0, is_initiator=True, replaced=tunnel)
-            if self._attempts.setdefault(tunnel.contact.peer_id, attempt) is attempt:
+            if carrier.load < _FULL_LOAD:
+                # The reply has the relay's present load.
+                self._ask_for_route(attempt, carrier)
+            elif self._attempts.setdefault(tunnel.contact.peer_id, attempt) is attempt:
                 self._start_search(attempt, _Stage.FINDING_RELAY)
 
     def _admit_punch(self) -> bool:

@@ -55,6 +55,8 @@ MAX_TRAVERSAL_COUNT = 32
 
 # A small group compares the groups of this many random peers before it merges.
 SAMPLE_COUNT = 4
+# How many new members may fetch a group's estimate at one time, for each member that has it.
+SYNC_FANOUT = 2
 # Where members outnumber stripes, one stripe changes owner this often.
 ROTATION_ROUNDS = 64
 # How long an owner that a member could not reach owns nothing.

@@ -26,7 +26,7 @@ class NatTraversal:
             socket.relay = self._relays.get(opening.token)
             self._attach(socket, [own_sockets.get(opening.via_connection_id), socket.relay])
             if socket.relay is not None:
-                socket.relay.dependents.append(socket)
+                socket.dependents.append(socket.relay)
         other, other_opening = self._first_ends.setdefault(opening.token, (socket, opening))
         is_punched = (
             _is_aimed_at(opening, other) and _is_aimed_at(other_opening, socket) and self._can_punch(socket, other)
