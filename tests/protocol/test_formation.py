@@ -56,7 +56,9 @@ def test_a_member_that_is_redirected_to_its_failed_coordinator_tries_it_again():
         return None if {sender, receiver} == {member, coordinator} else message
 
     swarm.network.intercept = separate_from_coordinator
-    swarm.devices[member].node.expire_mappings()
+    for socket in swarm.devices[member].node.sockets.values():
+        if socket.remote_host.name == coordinator:
+            swarm.network.expire_mapping(socket)
     swarm.run_rounds(10)
     assert 0 < len(redirect_times) <= 10
     swarm.network.heal()

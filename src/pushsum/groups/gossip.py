@@ -169,7 +169,7 @@ class Gossip:
         if decline.owner is None or decline.owner.peer_id != connection.contact.peer_id:
             owned.partners.pop(connection.contact.peer_id, None)
             if decline.owner is not None:
-                self.add_partner(decline.stripe_index, decline.owner, may_replace=False)
+                self.add_partner(decline.stripe_index, connection.resolve(decline.owner), may_replace=False)
 
     def handle_mean(self, connection: Connection, message: GossipMean) -> None:
         self._observe(message)

@@ -138,9 +138,9 @@ class Mixer:
         self.apply_configuration()
         self.publish_if_alone()
         self.replica.advance()
-        # A publish that makes nobody current would only delay the syncs of the members that are still merging.
-        has_merged = self.configuration.is_mixed or len(self.configuration.members) == 1
-        self.publisher.advance(may_publish=self._is_mixing and has_merged)
+        # A publish that makes nobody current would only delay the members that are queued for a sync.
+        is_useful = self.configuration.is_mixed or not self.configuration.queued_ids
+        self.publisher.advance(may_publish=self._is_mixing and is_useful)
         if self._is_mixing and not self.is_waiting_for_weight:
             self.uploader.advance(self.replica.confirm_counted)
         if self._may_gossip:
@@ -182,6 +182,10 @@ class Mixer:
             self.gossip.add_partner(index, connection.contact, may_replace=False)
         for index, contact in shuffle.owners:
             self.gossip.add_partner(index, connection.resolve(contact), may_replace=may_replace)
+        # No sample finds a group with no public member. Its coordinator declines an offer by naming the owner.
+        if may_replace and (other := shuffle.other_group) is not None and other.coordinator.address is None:
+            for index in self.configuration.stripes_by_owner.get(self._contact.peer_id, ()):
+                self.gossip.add_partner(index, other.coordinator, may_replace=False)
 
     def handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
         self.gossip.handle_offer(connection, offer, may_gossip=self._may_gossip)

@@ -7,6 +7,7 @@ stop the peer, or be saved and stop it again at every start. The codecs validate
 from collections.abc import Iterable
 
 from pushsum.errors import ProtocolError
+from pushsum.groups.census import GROUP_ID_BIT_COUNT
 from pushsum.groups.configuration import GroupConfiguration, Member
 from pushsum.ledger.estate import Estate, decode_estate
 from pushsum.ledger.shares import EstateShare, PublishShare, Share, WeightShare, get_weight
@@ -89,6 +90,7 @@ def _check_share(share: Share, stripe_count: int) -> None:
 
 
 def _check_configuration(configuration: GroupConfiguration, stripe_count: int) -> None:
+    _check_range("group_id", configuration.group_id, 0, 2**GROUP_ID_BIT_COUNT)
     for member in configuration.members:
         _check_member(member)
     member_ids = configuration.by_peer_id.keys()
