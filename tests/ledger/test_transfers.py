@@ -42,6 +42,9 @@ class FakeConnections(list):
     def find(self, peer_id):
         return next((each for each in self if each.contact.peer_id == peer_id), None)
 
+    def find_carrier(self, connection):
+        return None
+
     def send(self, connection, message):
         self.sent.append(message)
 
@@ -67,7 +70,7 @@ class Sender:
 
     def connect_to(self, contact=RECEIVER):
         self.connections[:] = [
-            SimpleNamespace(contact=contact, requests={}, resolve=lambda contact: contact)
+            SimpleNamespace(contact=contact, requests={}, is_relayed=False, resolve=lambda contact: contact)
         ]
         self.transfers.resume_with(self.connections[0])
         return self
