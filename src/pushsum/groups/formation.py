@@ -120,9 +120,11 @@ class Formation:
             self._follow(new.coordinator)
 
     def handle_redirect(self, connection: Connection, redirect: Redirect) -> None:
-        self._connections.fulfil(connection, _REPORT)
+        duration_s = self._connections.fulfil(connection, _REPORT) or 0.0
         if not self._is_leader(connection):
             return
+        # The time that the request spent behind a payload does not count.
+        self._answered_at += max(0.0, duration_s - self._connections.timeout_s / 4)
         if redirect.coordinator is None:
             self._report_at = self._clock.now + 2 * self._clock.retry_s
         elif redirect.coordinator.peer_id == self._own_id:
