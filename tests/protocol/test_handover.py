@@ -112,13 +112,10 @@ def test_a_leave_outlasts_the_failure_of_its_only_successor():
 
 
 def test_a_leave_that_starts_over_without_weight_does_not_wait_for_published_updates():
-    swarm = create_swarm("abc")
-    add_peer(swarm, "d", weight=100.0)
-    submit_update(swarm, "a", 103.0)
-    assert_converges_to(swarm, 2.0)
-    swarm.destroy_disk("d")
-    swarm.run_rounds(4)
-    device = swarm.devices["a"]
+    swarm = create_swarm("bc")
+    device = add_peer(swarm, "a", weight=98.0)
+    submit_update(swarm, "a", 1.0)
+    assert_converges_to(swarm, 1.98)
     device.hand_over(20 * swarm.period_s, is_permanent=True)
     wait_until(swarm, lambda: not device.state.ledger.inboxes)
     ((successor, _),) = device.state.ledger.inbox_successors.values()
