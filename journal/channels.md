@@ -29,8 +29,8 @@ moves exactly once, with no new protocol. Retention bounds what successors colle
 At a54f943, 7 of seeds 0 to 399 and 5 of seeds 1000 to 1599 failed a check of conservation, settlement or staleness, or
 raised an exception. Seeds marked * ran with only the faults that copy disks, stop peers, join, leave, update and
 partition. Any change to the protocol changes what a seed does, so a seed that passes later is weak evidence. The
-scripted tests are in `tests/protocol/test_successors.py`, `test_exchange.py`, `test_handover.py` and
-`tests/ledger/test_transfers.py`. I did not measure the fixes apart.
+scripted tests are in `tests/protocol/test_successors.py`, `test_exchange.py`, `test_handover.py`,
+`test_rollback.py` and `tests/ledger/test_transfers.py`. I did not measure the fixes apart.
 
 | Check and seeds | Cause | Fix |
 |---|---|---|
@@ -39,6 +39,7 @@ scripted tests are in `tests/protocol/test_successors.py`, `test_exchange.py`, `
 | Settlement: 1189 | A rollback changed the receiver's peer id, and neighbors kept naming the winner under the old id. | They look the incarnation up in their partners' lineages first. The sender also asks one partner each round. |
 | Settlement: 1803* | A `leave` timed out after passing on an inbox. The peer refused shares for it, and did not know who had it. | It saves who got each inbox. |
 | Settlement: 3548* | The receiver left. Its successor and the sender were behind NAT, and their one common neighbor was new. | Each late retry also dials one former fellow member. |
+| Settlement: 11734 | Two old copies each had evidence against the other, and each closed the connection before reading the other's. | A peer reads one more message before it refuses an old copy. |
 | Stale share: 124 | A stale share that was deferred whole was not counted. | It is counted before the deferral. |
 | Stale share: 1828* | The sender's wall clock was set back while it was off, and its first partner had been off too. | Jumps of the swarm time count as downtime for three rounds. The receiver also dates a share by the end of the incarnation addressed. |
 | Exception in the oracle: 372 | A start was kept although its sequence number was 0, if it had paid a debt. | A rollback raises the sequence number, and that special case is gone. |

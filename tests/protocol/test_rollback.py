@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from pushsum.ledger.ledger import LINEAGE_LENGTH, build_lineage
+from pushsum.ledger.ledger import LINEAGE_LENGTH, PeerObservation, build_lineage
 from pushsum.ledger.lineage import SHARE_INCREMENT, Lineage, LineageEntry, find_fork
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
@@ -127,6 +127,20 @@ def test_a_loser_keeps_the_evidence_against_its_other_copies():
     wait_until(swarm, lambda: list_rollback_counts(swarm, "z") == [1])
     swarm.network.heal()
     assert_converges_to(swarm, 3.0)
+
+
+def test_two_old_disks_that_refuse_each_other_both_roll_back():
+    swarm = create_swarm("ab")
+    backup = swarm.take_backup("a")
+    submit_update(swarm, "a", 4.0)
+    assert_converges_to(swarm, 3.0)
+    other_backup = swarm.take_backup("b")
+    submit_update(swarm, "b", 4.0)
+    evidence = PeerObservation(build_lineage(swarm.devices["b"].state.ledger.chain), 0, None, 0.0)
+    swarm.restore_backup(other_backup, "b").start()
+    swarm.restore_backup(backup, "a").start()
+    swarm.devices["a"].call(lambda core, now: core._router.forks.add_observation(evidence))
+    wait_until(swarm, lambda: list_rollback_counts(swarm, "ab") == [1, 1])
 
 
 def test_a_whole_swarm_restarts_without_a_rollback():

@@ -132,6 +132,8 @@ class Router:
             check_message(message, self._state.stripe_count)
             if connection.remote is not None:
                 self._dispatch(connection, message)
+            elif connection.lineage is not None and not isinstance(message, messages.Addresses):
+                self._refuse_old_copy(connection, message)
             elif isinstance(message, messages.Hello):
                 self._handle_hello(connection, message)
             elif isinstance(message, messages.ModelDescription):
@@ -274,12 +276,18 @@ class Router:
                 self.membership.remove_own_address(connection.dialed_address)
             self.forks.check_evidence(hello.lineage)
         elif not self.forks.handle_hello(connection, hello, contact.address):
-            self.connections.close(connection, "it runs on an old copy of a data directory")
+            # The connection stays open for one more message, which may be evidence against this peer.
+            return
         elif self.connections.register(connection, contact, ledger.peer_id):
             self.clock.observe(hello.swarm_time)
             self.reachability.handle_hello(connection, hello)
             self.membership.add_partner(connection)
             self.transfers.resume_with(connection)
+
+    def _refuse_old_copy(self, connection: Connection, last_message: messages.Message) -> None:
+        self.connections.close(connection, "it runs on an old copy of a data directory")
+        if isinstance(last_message, messages.ForkCheckReply) and last_message.conflicting_lineage is not None:
+            self.forks.check_evidence(last_message.conflicting_lineage)
 
     def _handle_goodbye(self, connection: Connection, goodbye: messages.Goodbye) -> None:
         contact = connection.contact
