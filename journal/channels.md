@@ -42,6 +42,7 @@ scripted tests are in `tests/protocol/test_successors.py`, `test_exchange.py`, `
 | Settlement: 11734 | Two old copies each had evidence against the other, and each closed the connection before reading the other's. | A peer reads one more message before it refuses an old copy. |
 | Stale share: 124 | A stale share that was deferred whole was not counted. | It is counted before the deferral. |
 | Stale share: 1828* | The sender's wall clock was set back while it was off, and its first partner had been off too. | Jumps of the swarm time count as downtime for three rounds. The receiver also dates a share by the end of the incarnation addressed. |
+| Stale share: 8082 | A clone's acknowledgment reset the age of shares that stayed in the outbox for the original. | Only an acknowledgment that releases shares resets it. |
 | Exception in the oracle: 372 | A start was kept although its sequence number was 0, if it had paid a debt. | A rollback raises the sequence number, and that special case is gone. |
 | Handover progress: 2844, 3137 | A `leave` that started over forgot that its updates were published, and waited for weight to publish them. | The count outlives the incarnation. |
 
@@ -76,6 +77,9 @@ Both were in the `old disk` check, which matches a leaver's liability to a disk.
   original's very last state. That is a restart, not a fork.
 
 ## Limits
+
+A handover can wait for the departure timeout although its update is published: the stripe's owner changed before it
+confirmed the upload, and the group then had too little weight for another (seed 4790).
 
 A sender finds a successor only through a peer that saw the `leave`, or by meeting it. If all such peers are gone from
 a large swarm, the share stays in doubt until its retention ends.

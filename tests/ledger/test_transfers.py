@@ -249,3 +249,11 @@ def test_acknowledged_share_is_offered_to_another_copy_that_a_neighbor_reports()
     sender.transfers.handle_locate_reply(sender.connections[0], LocateReply({2: create_contact(8, peer_id=2)}))
     sender.advance_time()
     sender.connections.connect.assert_called_once_with(create_contact(8, peer_id=2))
+
+
+def test_share_that_a_possible_clone_acknowledged_keeps_its_age():
+    sender = Sender(create_mass_share(1)).connect_to(create_contact(7, peer_id=2))
+    sender.advance_time(100)
+    sender.receive_acknowledgment(1)
+    sender.connect_to().advance_time()
+    assert sender.connections.sent[0].committed_at == 0

@@ -108,12 +108,12 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
 def acknowledge_shares(state: PeerState, record: records.SharesAcknowledged) -> None:
     outbox = state.outboxes[record.channel]
     outbox.acknowledged_number, outbox.acknowledger_incarnation = record.number, record.acknowledger_incarnation
-    if record.is_caught_up:
-        outbox.waiting_since = state.clock.local_time
     if record.acknowledger_incarnation != record.channel[1]:
         # The wait for the original of a clone starts now, however old the commit is.
         outbox.committed_at = state.clock.local_time
         return
+    if record.is_caught_up:
+        outbox.waiting_since = state.clock.local_time
     count = record.number - outbox.first_number + 1
     if (account := state.ledger.accounts.get(record.channel)) is not None:
         account.unacknowledged -= sum(map(get_weight, outbox.shares[:count]))
