@@ -14,6 +14,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | | [Ledger and old disks](ledger-and-old-disks.md) | How is weight audited, and a restored backup caught? |
 | | [Staleness](staleness.md) | How old is a share, without a wall clock? |
 | Convergence | [Persistent groups](persistent-groups.md) | Who holds mass between an upload and a publish? |
+| | [Group formation](group-formation.md) | Which faults kept groups from forming or mixing? |
 | | [NAT traversal](nat-traversal.md) | Who introduces two phones, and at which addresses? |
 | | [Membership](membership.md) | Whom does a peer know, and how does a partition heal? |
 | | [Pairwise policy](pairwise-policy.md) | Who pushes to whom? |

@@ -126,3 +126,42 @@ An example is `python -m tests.model.search regroup --rules local --measure --bu
 
 Two baseline searches were stopped after 170 s with no result: `gossip` with that last budget, and `late_gossip` with
 five exchanges and equal weights. The factor 2.00 is the worst within these budgets, and is not a bound for more faults.
+
+## What the code implements
+
+| Rule | In the code |
+|---|---|
+| 2, 5, 10 | As stated. Rule 10 first waited only until the share was sent, which a lost delivery defeats. |
+| 4 | Weight waits for the publish of a rebase, and a leaver's for that of its updates, but not for the whole sum. |
+| 7 | An owner returns the part of the weight that its members have lost, less what others have gained. |
+| 1, 6, 8, 9 | One rule replaces them. A share's scale is the weight that it was meant for, and it is credited only where at least half of that is: to the receiver's pending mass, or else to its group's sum. Otherwise it is divided among recently seen groups, or waits until the departure timeout (`groups/heavy_shares.py`). |
+| 3 | Not implemented. |
+
+A new owner also waits a quarter of a timeout for the previous owner's sum before it gossips.
+
+The first version of the replacing rule compared a share with the connected weight. The census counts a lost member
+for 16 rounds, and a group publishes before gossip has spread a share, so that version failed in four traces.
+
+`tests/protocol/test_model_traces.py` replays the traces on the real code, with weights of 1,000, 900 and 1. It drops
+messages, moves the stripe and skips timeouts; the peers choose every other step. So a factor of at most 1 means that
+this schedule does not magnify, and not that none does. The table has the largest factor in any current estimate.
+
+| Scenario | At a54f943 | Now |
+|---|---|---|
+| `forwarded_sum` | 500 | 1.00 |
+| `weight_crosses_publish`, `counted_weight_leaves` | 237 | 0.53 |
+| `gossip_to_smaller_group` | 237 | 1.00 |
+| `crossing_gossip` | 2.99 | 1.00 |
+| `regroup`, `handover`, `surplus_weight` | 1.00 | 1.00 |
+| `weight_left_elsewhere` | 0.53 | 0.53 |
+| `two_owners`, `publish_before_upload` | 1.00 | 1.00 |
+| `late_returned_part` | 1.33 | 1.33 |
+| `late_gossip` | 1.52 | 1.52 |
+| `late_publish` | 1.99 | 1.99 |
+
+## What remains in the code
+
+Same model does not hold in the last three rows. The replays of `two_owners` and `publish_before_upload` did not reach
+the model's violation, and no rule prevents it. The replacing rule itself allows a factor of 2. Nor is 2 a bound: the
+fault search found 2.31 (seed 13832), after four partitions, where late shares and gossip reached one light group. It
+found `same model` violated in 3 of about 4,500 seeds with the replacing rule, by 1.09, 1.19 and 2.31.

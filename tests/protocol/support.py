@@ -86,7 +86,7 @@ def wait_for_delivery(swarm, kind, *, is_lost):
 
 
 def list_owners(swarm):
-    return [name for name, device in swarm.devices.items() if device.get_status().owned_stripe_count]
+    return [name for name, device in swarm.devices.items() if device.node and device.get_status().owned_stripe_count]
 
 
 def get_router(swarm, name):

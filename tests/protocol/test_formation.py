@@ -1,6 +1,17 @@
 """Groups recover from disagreements about who is in them."""
 
-from pushsum.protocol.messages import CoordinatorReport, Progress, Redirect, Resignation, Shuffle
+from dataclasses import replace
+
+from pushsum.protocol.messages import (
+    CoordinatorReport,
+    GossipMean,
+    GossipOffer,
+    Progress,
+    Redirect,
+    Resignation,
+    Shuffle,
+)
+from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
@@ -11,6 +22,7 @@ from tests.protocol.support import (
     list_owners,
     send_message,
     submit_update,
+    sum_counter,
     wait_until,
 )
 
@@ -75,3 +87,33 @@ def test_a_publish_after_sleep_is_not_a_new_mix():
     swarm.run_rounds(20)
     device.node.resume()
     assert device.get_status().is_stale
+
+
+def test_a_slow_owner_does_not_serve_every_new_member_at_once():
+    swarm = create_swarm("", size=2000, stripe_count=4)
+    # The estimate takes about one round on the slow link.
+    swarm.network.links = replace(swarm.network.links, model_scale=150.0)
+    for name in "ab":
+        add_peer(swarm, name, None, slowdown=10, is_dial_only=name == "b")
+    swarm.run_rounds(30)
+    for index in range(24):
+        add_peer(swarm, f"peer{index}", None, seeds="a")
+    wait_for_convergence(swarm)
+    assert swarm.devices["a"].get_status().counters["sync_bytes_sent"] <= sum_counter(swarm, "sync_bytes_sent") / 2
+
+
+def test_a_new_owner_does_not_gossip_before_the_previous_owner_can_forward_its_sum():
+    swarm = create_swarm("abcdef", group_size=4, stripe_count=1)
+    previous_owners, gossiping_names = list_owners(swarm), set()
+
+    def record_gossip(sender, receiver, message):
+        if isinstance(message, GossipOffer | GossipMean):
+            gossiping_names.add(sender)
+        return message
+
+    swarm.run_rounds(0.55)
+    swarm.network.intercept = record_gossip
+    swarm.devices[previous_owners[0]].hand_over(60.0, is_permanent=False)
+    swarm.run_rounds(0.2)
+    assert set(list_owners(swarm)) - set(previous_owners)
+    assert gossiping_names <= set(previous_owners)

@@ -100,11 +100,6 @@ class Uploader:
         return self.has_merged and all(each.merge_number is None for each in self._stripes)
 
     @property
-    def swarm_weight(self) -> float:
-        """The connected weight, as the owners have last reported it."""
-        return min(each.swarm_weight for each in self._stripes)
-
-    @property
     def is_idle(self) -> bool:
         return not self._changed
 
