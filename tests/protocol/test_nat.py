@@ -9,7 +9,7 @@ from pushsum.protocol import tuning
 from pushsum.protocol.effects import Dial, Punch
 from pushsum.protocol.messages import Addresses, DialBackRequest, Hello, Introduction, IntroductionRequest, Shuffle
 from pushsum.testing.simulator.node import Node
-from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
@@ -185,3 +185,17 @@ def test_a_tunnel_moves_off_a_slow_relay():
     swarm.run_rounds(15)
     assert swarm.devices["c"].get_status().relayed_connection_count
     assert swarm.devices["slow"].get_status().relay_count == 0
+
+
+def test_a_resumed_phone_finds_its_weight_in_a_group_with_no_public_member():
+    swarm = create_swarm("", mixing="pairs")
+    add_peer(swarm, "public", weight=0.01)
+    for name in "abc":
+        add_peer(swarm, name, nat_kind="home")
+    swarm.run_rounds(20)
+    complete_handover(swarm, "a", is_permanent=False)
+    swarm.run_rounds(5)
+    swarm.devices["a"].start()
+    swarm.run_rounds(10)
+    submit_update(swarm, "a", 3.01)
+    assert assert_converges_to(swarm, 2.0) <= 20

@@ -185,8 +185,9 @@ class Mixer:
         for index, contact in shuffle.owners:
             self.gossip.add_partner(index, connection.resolve(contact), may_replace=may_replace)
         # No sample finds a group with no public member. Its coordinator declines an offer by naming the owner.
-        if may_replace and (other := shuffle.other_group) is not None and other.coordinator.address is None:
-            for index in self.configuration.stripes_by_owner.get(self._contact.peer_id, ()):
+        if (other := shuffle.other_group) is not None and other.coordinator.address is None:
+            self.formation.observe_group(connection, other)
+            for index in self.configuration.stripes_by_owner.get(self._contact.peer_id, ()) if may_replace else ():
                 self.gossip.add_partner(index, other.coordinator, may_replace=False)
 
     def handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
