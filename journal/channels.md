@@ -43,6 +43,7 @@ scripted tests are in `tests/protocol/test_successors.py`, `test_exchange.py`, `
 | Stale share: 124 | A stale share that was deferred whole was not counted. | It is counted before the deferral. |
 | Stale share: 1828* | The sender's wall clock was set back while it was off, and its first partner had been off too. | Jumps of the swarm time count as downtime for three rounds. The receiver also dates a share by the end of the incarnation addressed. |
 | Stale share: 8082 | A clone's acknowledgment reset the age of shares that stayed in the outbox for the original. | Only an acknowledgment that releases shares resets it. |
+| Stale share: 9557 | The receiver measured the age on a swarm time that lagged the sender's. | A delivery carries the sender's swarm time. |
 | Exception in the oracle: 372 | A start was kept although its sequence number was 0, if it had paid a debt. | A rollback raises the sequence number, and that special case is gone. |
 | Handover progress: 2844, 3137 | A `leave` that started over forgot that its updates were published, and waited for weight to publish them. | The count outlives the incarnation. |
 
@@ -77,6 +78,9 @@ Both were in the `old disk` check, which matches a leaver's liability to a disk.
   original's very last state. That is a restart, not a fork.
 
 ## Limits
+
+If both ends were off, both wall clocks were set back, and neither has yet met a peer that kept running, an old share
+passes as new (seed 9220).
 
 A handover can wait for the departure timeout although its update is published: the stripe's owner changed before it
 confirmed the upload, and the group then had too little weight for another (seed 4790).

@@ -257,3 +257,4 @@ def test_share_that_a_possible_clone_acknowledged_keeps_its_age():
     sender.receive_acknowledgment(1)
     sender.connect_to().advance_time()
     assert sender.connections.sent[0].committed_at == 0
+    assert sender.connections.sent[0].swarm_time == 100

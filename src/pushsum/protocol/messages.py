@@ -128,6 +128,8 @@ class Delivery:
     # About when the first was committed, in swarm time.
     committed_at: float
     sequence: int
+    # The receiver's may lag, which would understate the age.
+    swarm_time: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)

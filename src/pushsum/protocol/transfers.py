@@ -288,7 +288,14 @@ class Transfers:
     ) -> None:
         attempts, relay = self._attempts[channel], self.forwarder.find_forwarder(connection)
         attempts.committed_number = outbox.last_number
-        delivery = Delivery(channel, number, (), self._clock.to_swarm_time(outbox.waiting_since), self._writer.sequence)
+        delivery = Delivery(
+            channel,
+            number,
+            (),
+            self._clock.to_swarm_time(outbox.waiting_since),
+            self._writer.sequence,
+            swarm_time=self._clock.swarm_time,
+        )
         publishes = [share for share in shares if isinstance(share, PublishShare)]
         is_first_attempt = attempts.forwarded_number < number
         if relay and is_first_attempt and len(publishes) == len(shares) and not self.has_unsent(relay.contact):
