@@ -1,6 +1,102 @@
 # The trainer
 
-## Problem
+## On persistent groups
+
+A group now publishes the weighted mean of its members' steps, so the swarm is FedAvg with at most a round of staleness.
+The step cap, the outlier limit, the weight-ratio scales, drift correction and smoothing all compensated for magnified
+estimates, and were deleted together. Version 0.1's record follows this section.
+
+Ratios are perplexity over central FedAvg's, median / worst, from `examples/gemline/compare.py`. Each is one run on 10
+cores of a shared 32-core machine at a load of 35 to 75. Repeats of the small case differ by about 0.5%.
+
+### Learning rates
+
+They are FedAvg's best after 40 rounds on `--split validation`, which is cut from the training text.
+
+| Task | Rate: perplexity |
+|---|---|
+| small, SGD | 1: 61.2, 2: 54.5, 3: 51.8, 4: 50.4, **6: 50.1**, 8: 51.3 |
+| LSTM, AdamW | 0.01: 51.1, 0.02: 47.7, **0.04: 46.2**, 0.08: 47.7 |
+@RATES@
+
+### Each rule by itself
+
+`--task small --split validation --rounds 60 --round-period-s 0.8`. "Stale" forces every update to overlap, in groups of at
+most 12: `--swarm group_size=12 --trainer overlap_threshold_rounds=0 --trainer min_update_interval_rounds=0`.
+
+| Variant | Median / worst | kB written a round |
+|---|---|---|
+| Defaults (the second with 0.7 s rounds) | 1.012 / 1.013 and 1.009 / 1.009 | 83 and 90 |
+| Deltas not rounded | 1.009 / 1.009 | 218 |
+| Groups of at most 12, 1.5 s rounds | 1.005 / 1.005 | 102 |
+| Stale, base has none of the unpublished updates | 4.3 / 41 | |
+| Stale, half of them (chosen) | 1.043 / 1.043 | |
+| Stale, three quarters | 1.049 / 1.049 | |
+
+Staleness costs about 3.5% at equal steps, so a loop whose steps fit into the upload phase waits for its own publish. The
+threshold of 0.3 rounds is that phase, 0.45, less an allowance for receiving the publish and saving; it was not searched.
+
+Deltas are rounded to a power of two of a quarter to half of their RMS. The remainder stays in the model as progress, so
+it needs no buffer. `synchronize()` does not round, because it may be the last call.
+
+### Outer momentum: not kept
+
+Each fast peer added `beta` times the estimate's last change to its delta.
+
+| `beta` | Final ratio | Perplexity at rounds 6, 12, 24, 36, 48 |
+|---|---|---|
+| 0 | 1.012 | 83, 68, 60, 57, 50 |
+| 0.5 | 0.978 | 100, 69, 59, 56, 50 |
+| 0.9 | 1.091 | 264, 110, 75, 73, 58 |
+| 0, stale | 1.043 | 92, 73, 65, 60, 53 |
+| 0.5, stale | 1.041 | 113, 116, 81, 63, 56 |
+
+At 0.5 it ends 3% better once the learning rate has decayed, but saves no rounds before that, and it is far worse mid-run
+with staleness, which a trainer cannot rule out. The local rate was not retuned for it.
+
+### Training offline
+
+A suspended phone that trained offline submitted an update every round. All were pending, and their sum moved the swarm to 70
+where at most 2.67 was right. The options, of which only the last was built:
+
+| Option | Verdict |
+|---|---|
+| Save nothing offline | A restart loses the night's training. |
+| Submit, and retract with each later update | Any prefix may be uploaded before its retraction, and the peer refuses a stale base. |
+| Let the peer clip its pending mass | Receipts would no longer define the target. |
+| Keep the progress in the checkpoint of a zero update, and submit its mean later | Nothing is pending, and one atomic write both submits and clears it. |
+
+The simulator found two ways to exceed one update. A publish in flight at the cut made the next base look fresh, so two updates
+went out (2.0 times); a second one now needs a mix later than the first one's save. And the rebase repeated part of the phone's own
+update (1.17 times); it is now skipped unless the estimate moved by more than that update.
+
+### The rebase stays
+
+A peer that held weight while away pulls the average back by its share of all progress since. In
+`tests/training/test_simulated_training.py`, one of six peers returns to a swarm at 61, which ends at 51 without the rebase and above 59
+with it. It no longer downloads a partner's estimate. On loopback the group replaced the old estimate before `Peer` had opened, so
+`Peer` keeps a copy for the trainer. A `Client` that attaches late has none; an exact rebase for both belongs in the protocol.
+
+### Interrupts
+
+Slicing the long polls would not end a call to a stalled peer, so each call runs in a thread that the trainer can abandon. That has
+the meaning of `PeerUnavailableError`, and the update is retried with its id. With 5M parameters, `step()` returned 0.21 to 0.56 s after
+each of eight interrupts, one of them with the peer under SIGSTOP.
+
+### Worse runs
+
+| Run | Median / worst | Updates in rounds |
+|---|---|---|
+| 5M, load up to 95 | 1.028 / 1.031, and 55 MB to a perplexity of 100 | 38 in 60 |
+| 5M, validation | 1.033 / 1.042 | 20 in 20 |
+| Small, validation, load up to 95: relays, grown, 96 peers | 1.042, 1.029, 1.040 | 31 in 60, 17 in 60, 19 in 50 |
+
+Every run of about 30 updates or fewer is 3 to 4% behind. Version 0.1 without smoothing, with the 5M defaults, made 28 updates in 60
+rounds and ended at 93.6 (1.000 / 1.025), against 86.3 now.
+@K@
+## Version 0.1
+
+### Problem
 
 An update moves a peer's estimate by joined weight over held weight. With a loop that submits its raw progress, the
 small model on 32 real peers diverged (median perplexity 1e15 times FedAvg's; the machine was overloaded in that run).
@@ -11,7 +107,7 @@ Two tools. An idealized simulation (arrays, synchronous rounds, no codec; not ke
 same local steps, for the median / worst peer. All real runs shared a 32-core machine at a load of 25 to 470, and each
 is a single run. Repeats of the small case differ by about 3% in the median, so smaller differences mean nothing.
 
-## Measuring fairly
+### Measuring fairly
 
 - **Tune the baseline first.** At learning rate 1 the swarm "beat" FedAvg by 16%. The model was undertrained, so any
   larger effective rate wins, and a trainer tends to submit just after a share has raised its weight. The small task now
@@ -22,7 +118,7 @@ is a single run. Repeats of the small case differ by about 3% in the median, so 
   from 111 to 195. Each author's steps are now spread evenly over the rounds.
 - The final sample is taken while the peers still train. After they settle, median and worst are nearly equal.
 
-## Each rule by itself
+### Each rule by itself
 
 Small model, 32 real peers, pairs, churn, 10% slow, 150 rounds, before smoothing:
 
@@ -67,7 +163,7 @@ writes, so it restarts from zero.
 **The rebase** first used `as_step`, and overshot by 0.9% in a test when a share arrived between reading the estimate and
 saving. It now scales by the weight that it read together with the estimate.
 
-## The worst peer
+### The worst peer
 
 The median was easy. The worst peer took five changes:
 
@@ -87,7 +183,7 @@ updates each, and the settled median was 1.06, so most of that gap is the lag of
 
 FedAvg's model is not smoothed. Smoothing lags while the loss falls, and removes some noise at the end.
 
-## Divergence under severe overload
+### Divergence under severe overload
 
 The causes were in the protocol, and are fixed: see [slow peers](slow-peers.md#training-diverged-on-an-overloaded-machine).
 This is what was known before that.

@@ -23,7 +23,7 @@ def main(result_file, image_path):
         [sample["perplexity"] for sample in fedavg],
         "s-",
         color="C1",
-        label="central FedAvg, float32 uploads",
+        label="central FedAvg, float16 uploads",
     )
     title = f"{result['peer_count']} peers, equal local steps"
     if result["alone"]:
