@@ -18,7 +18,7 @@ from dataclasses import dataclass
 import numpy as np
 import xxhash
 
-from pushsum.arrays import Buffer
+from pushsum.arrays import Buffer, allocate_array
 from pushsum.errors import CorruptDataError, StorageError
 from pushsum.storage.files import File
 
@@ -68,6 +68,17 @@ class FrameFile:
             yield frame
         if self.size < self.synced_size:
             raise self._create_error(f"synced data is missing or overwritten, up to offset {self.synced_size}")
+
+    def read_range(self, offset: int, size: int) -> Buffer:
+        """Return writable bytes of a verified frame, in memory that the allocator does not retain once it is freed."""
+        data = allocate_array(size, np.uint8).data
+        for start in range(0, size, _CHUNK_SIZE):
+            target = data[start : start + _CHUNK_SIZE]
+            chunk = self.file.read(offset + start, len(target))
+            if len(chunk) != len(target):
+                raise self._create_error(f"the file was truncated before offset {offset + size} while it was read")
+            target[:] = chunk
+        return data
 
     def repair_tail(self) -> None:
         """Drop a torn tail, and make every frame before it durable."""

@@ -266,7 +266,7 @@ def _list_blob_names(files: FileSystem) -> set[str]:
 
 def _load_blob(files: FileSystem, name: str) -> Buffer:
     with _open_first_frame(files, _BLOB_PREFIX + name) as (frames, frame):
-        return frames.file.read(frame.offset, frame.size)
+        return frames.read_range(frame.offset, frame.size)
 
 
 def _read_log(files: FileSystem) -> _Replay:
@@ -312,4 +312,4 @@ def _replay_batch(state: PeerState, records: list[Record]) -> float:
 
 def _decode_frame(serializer: Serializer[T], log: FrameFile, frame: Frame) -> T:
     # Each array gets its own allocation, so that a long-lived one does not keep the whole frame in memory.
-    return serializer.decode_ranges(lambda offset, size: log.file.read(frame.offset + offset, size), frame.size)
+    return serializer.decode_ranges(lambda offset, size: log.read_range(frame.offset + offset, size), frame.size)
