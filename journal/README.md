@@ -26,6 +26,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | Cost | [Share codec](share-codec.md) | How few bits does a share need? |
 | | [Group mixing](group-mixing.md) | Do groups beat pairs? |
 | | [Exchange roofline](exchange-roofline.md) | Where do CPU and memory go? |
+| | [Group roofline](group-roofline.md) | Where do they go with persistent groups? |
 | | [Resource bounds](resource-bounds.md) | What grows on a peer, and where does it stop? |
 | Runtime | [Transport](transport.md) | How do TLS and the driver stay small and responsive? |
 | | [NAT transport](nat-transport.md) | How are connections punched and relayed, and tested on real NAT? |
