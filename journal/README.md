@@ -3,31 +3,34 @@
 One entry for each key design decision: the problem, the options tried with their numbers, the wrong guesses, and the
 choice. Entries describe the commits that they name. The current figures are in [the docs](../docs/performance.md).
 
+[Persistent groups](persistent-groups.md) replaced the protocol of 0.1. An entry marked *replaced* describes that protocol.
+One marked *partly replaced* was written for it, and some of its decisions still hold.
+
 | Area | Entry | Question |
 |---|---|---|
 | Reference | [Baseline](baseline.md) | What do float32 shares and textbook push-sum cost? |
-| Exactness | [Exchange protocol](exchange-protocol.md) | How does a share arrive exactly once? |
-| | [Number formats](number-formats.md) | How are weight and mass represented? |
+| Exactness | [Exchange protocol](exchange-protocol.md), *replaced* | How does a share arrive exactly once? |
+| | [Number formats](number-formats.md), *partly replaced* | How are weight and mass represented? |
 | | [Storage](storage.md) | What is logged, and how is damage told from a torn tail? |
 | | [Migration](migration.md) | How does a directory of format 1 open whole? |
-| | [Ledger and old disks](ledger-and-old-disks.md) | How is weight audited, and a restored backup caught? |
-| | [Staleness](staleness.md) | How old is a share, without a wall clock? |
+| | [Ledger and old disks](ledger-and-old-disks.md), *partly replaced* | How is weight audited, and a restored backup caught? |
+| | [Staleness](staleness.md), *partly replaced* | How old is a share, without a wall clock? |
 | Convergence | [Persistent groups](persistent-groups.md) | Who holds mass between an upload and a publish? |
 | | [NAT traversal](nat-traversal.md) | Who introduces two phones, and at which addresses? |
-| | [Membership](membership.md) | Whom does a peer know, and how does a partition heal? |
-| | [Pairwise policy](pairwise-policy.md) | Who pushes to whom? |
-| | [Slow peers](slow-peers.md) | How do stragglers keep up? |
-| | [Liveness](liveness.md) | Which states kept a swarm from converging? |
-| | [Trainer](trainer.md) | How does exact averaging train well? |
+| | [Membership](membership.md), *partly replaced* | Whom does a peer know, and how does a partition heal? |
+| | [Pairwise policy](pairwise-policy.md), *replaced* | Who pushes to whom? |
+| | [Slow peers](slow-peers.md), *replaced* | How do stragglers keep up? |
+| | [Liveness](liveness.md), *replaced* | Which states kept a swarm from converging? |
+| | [Trainer](trainer.md), *partly replaced* | How does exact averaging train well? |
 | Models | [Frozen tensors](frozen-tensors.md) | What happens when a tensor that the swarm lacks is trained? |
 | | [Module adapter](module-adapter.md) | How does any module join, with no side effects? |
 | | [Framework front ends](framework-front-ends.md) | Where do JAX, transformers and Lightning call the trainer? |
 | | [Export metadata](export-metadata.md) | What does a loader need in an exported file? |
 | Cost | [Share codec](share-codec.md) | How few bits does a share need? |
-| | [Group mixing](group-mixing.md) | Do groups beat pairs? |
-| | [Exchange roofline](exchange-roofline.md) | Where do CPU and memory go? |
+| | [Group mixing](group-mixing.md), *replaced* | Do groups beat pairs? |
+| | [Exchange roofline](exchange-roofline.md), *replaced* | Where do CPU and memory go? |
 | | [Group roofline](group-roofline.md) | Where do they go with persistent groups? |
-| | [Resource bounds](resource-bounds.md) | What grows on a peer, and where does it stop? |
+| | [Resource bounds](resource-bounds.md), *partly replaced* | What grows on a peer, and where does it stop? |
 | Runtime | [Transport](transport.md) | How do TLS and the driver stay small and responsive? |
 | | [NAT transport](nat-transport.md) | How are connections punched and relayed, and tested on real NAT? |
 | | [Local API](local-api.md) | How do other programs call a peer? |
@@ -36,10 +39,11 @@ choice. Entries describe the commits that they name. The current figures are in 
 | | [A plus sign in a query](plus-in-queries.md) | How is an update id decoded over HTTP? |
 | | [File descriptors](descriptors.md) | How does a peer survive its process's limit? |
 | | [Running on phones](phone-platforms.md) | What do Android and iOS lack? |
-| Evidence | [Simulator](simulator.md) | What did seeded faults find? |
+| Evidence | [Simulator](simulator.md), *partly replaced* | What did seeded faults find? |
 | | [Model check](model-check.md) | Which orders of messages magnify an update? |
 | | [Promise checker](promise-checker.md) | How are real runs judged? |
 | | [One runner](one-runner.md) | Can the benchmark and the demo be scenarios? |
 | | [Process launcher](process-launcher.md) | How are 1,000 processes started and observed? |
-| | [Independent check](independent-check.md) | What did a separate harness find? |
-| | [Design review](design-review.md) | What did a separate reading find? |
+| | [Runs on several machines](multi-machine-runs.md), *partly replaced* | How does one scenario span machines, and what did the runs find? |
+| | [Independent check](independent-check.md), *partly replaced* | What did a separate harness find? |
+| | [Design review](design-review.md), *partly replaced* | What did a separate reading find? |

@@ -72,3 +72,28 @@ With `fdatasync` removed from the store, the first real power cut failed the run
 - When the original of a clone was lost, the checker assumed that the clone had replaced it, although the clone had long
   been rolled back and only its disk had not been read yet. Seeds 6 and 8 of `everything.toml` failed with a negative
   departed weight, while the audit was right. A copy now stays open until a disk of either peer shows a rollback.
+
+## Scenario results of 0.1, before persistent groups
+
+Each is `pushsum run examples/scenarios/NAME.toml` on one virtual machine with 2 or 8 AMD EPYC cores. The weight error
+was 0 in every run that passed.
+
+| Scenario | Commit | Result |
+|---|---|---|
+| `broken-exchanges` | `90a8f63`, seed 1 | 100,600 shares delivered. Peers counted 22,582 broken exchanges, at least 10% of all even if both ends counted each. Mass drift 5e-15. |
+| `broken-exchanges` | `da3c7de`, on 12 shared cores | 93,466 shares delivered and 12,555 agreements, with 16,415 broken exchanges counted. Mass drift 4e-15. |
+| `lost-together` | `dec4d5f` | 20 seeds in pairs and 20 in groups: the audit's departed weight equalled the destroyed disks' in all. |
+| `split` | `dec4d5f` | 6 seeds: each side converged alone, and both within 17 rounds of healing. |
+| `everything` | `2935eb1` | 159 of 159 runs passed, in pairs and in groups. |
+
+The soak ran for its hour at `ed03eaf`, on a 32-core machine shared with other tests, and passed: 14,441 rounds, 65,428 updates,
+a weight error of 0 and a mass drift of 7e-15. Its churn shrinks the swarm from 16 peers to 6. Resource use is for the largest peer.
+
+| Median of | Resident memory | Descriptors | Disk use | Held-out loss, median and worst |
+|---|---|---|---|---|
+| The first sixth | 53.5 MB | 31 | 1.2 MB | 1.99, 2.01 |
+| The last sixth | 59.3 MB | 21 | 1.8 MB | 1.85, 1.86 |
+
+Memory levels off at the receipt limit. With 3 peers and an update every 10 ms, a peer's anonymous memory rose from
+34.0 MB to 41.1 MB at 12,000 updates, and stayed between 41.1 and 42.5 MB up to 43,000
+([journal](resource-bounds.md)).
