@@ -4,6 +4,7 @@ import pytest
 
 from pushsum.ledger import records
 from pushsum.ledger.audit import build_ledger_report, compute_audit
+from pushsum.ledger.estate import Estate, encode_estate
 from pushsum.results import AuditReport
 from tests.ledger.support import UNIT, apply_records, commit_share, create_peer, create_weight_share, credit_share
 
@@ -56,7 +57,8 @@ def test_one_unit_that_the_accounts_do_not_explain_is_a_mismatch():
 
 def test_copied_disk_is_a_mismatch_but_disks_that_never_started_are_distinct():
     state = create_peer()
-    assert "more than one disk" in compute_audit([build_ledger_report(state)] * 2).mismatches[0]
+    audit = compute_audit([build_ledger_report(state)] * 2)
+    assert ("more than one disk" in audit.mismatches[0], audit.weight_error) == (True, 3)
     state.ledger.chain.clear()
     audit = compute_audit([build_ledger_report(state)] * 2)
     assert (audit.is_balanced, audit.joined_weight) == (True, 6)
@@ -84,3 +86,47 @@ def test_leaver_reports_only_its_join_records():
     ]
     assert compute_audit(reports) == AuditReport(2, 8, 8, 0, 0, 0, 0, 0, 0, 0, (), (), False)
     assert (reports[0].accounts, reports[0].incarnations) == ((), ())
+
+
+def compute_weights(*states):
+    """Return the live, in-flight and departed weight of an audit that must balance."""
+    audit = compute_audit([build_ledger_report(state) for state in states])
+    assert audit.is_balanced, audit
+    return audit.live_weight, audit.in_flight_weight, audit.departed_weight
+
+
+def test_expired_share_is_departed_although_both_ends_are_audited():
+    sender, receiver = create_states(3, 1, 1)
+    assert compute_weights(apply_records(sender, records.OutboxExpired((1, 2))), receiver) == (6, 0, 2)
+
+
+def pass_inboxes(states, leaver_id):
+    """Pass a peer's inboxes to the next, which credits a share of peer 1. Yield the credited weight after each step."""
+    leaver, successor = states[leaver_id - 1 : leaver_id + 1]
+    commit_share(leaver, leaver_id + 1, estate := encode_estate(Estate(inboxes=leaver.ledger.inboxes)))
+    yield 0
+    credit_share(successor, (leaver_id, leaver_id + 1), estate)
+    assert successor.ledger.inboxes[leaver_id + 1].credited_weights == {leaver_id: (0, 0)}
+    credit_share(successor, (1, 2), create_weight_share(successor, 1))
+    yield 1
+
+
+@pytest.fixture
+def states():
+    return [*create_states(4, 1, 1), create_peer(3, weight=1), create_peer(4, weight=1)]
+
+
+def test_share_stays_live_while_its_inbox_passes_through_an_unfinished_leave(states):
+    for credited_weight in pass_inboxes(states, 2):
+        assert compute_weights(*states) == (10, 3 - credited_weight, 0)
+    list(pass_inboxes(states, 3))
+    assert states[3].ledger.inboxes[2].credited_weights == {1: (3 * UNIT, UNIT)}
+    assert compute_weights(states[0], states[3]) == (4, 1, 5)
+    assert compute_weights(*states[:2], states[3]) == (8, 1, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="the audit drops a successor's credits once it has passed the inbox on")
+def test_audit_balances_during_two_successive_unfinished_leaves(states):
+    list(pass_inboxes(states, 2))
+    for credited_weight in pass_inboxes(states, 3):
+        assert compute_weights(*states) == (10, 2 - credited_weight, 0)

@@ -2,9 +2,10 @@ import random
 
 import pytest
 
-from pushsum.ledger.lineage import SHARE_INCREMENT, Lineage, LineageEntry, choose_lineage, find_fork
+from pushsum.ledger.lineage import Lineage, LineageEntry, choose_lineage, find_fork
 
-SPENT = SHARE_INCREMENT
+# The increment for one share, which is part of the format.
+SPENT = 2**32
 ROOT = (1, SPENT, 0)
 
 

@@ -8,8 +8,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from pushsum.ledger.records import Location
-from pushsum.ledger.shares import PublishShare, Purpose
+from pushsum.ledger.records import Location, OutboxExpired
+from pushsum.ledger.shares import Inbox, PublishShare, Purpose
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.effects import Effects
@@ -20,6 +20,7 @@ from pushsum.protocol.writer import StateWriter
 from pushsum.settings import SwarmSettings
 from tests.ledger.support import (
     UNIT,
+    commit_share,
     create_contact,
     create_mass_share,
     create_peer,
@@ -162,7 +163,7 @@ def test_share_that_a_possible_clone_acknowledged_waits_a_day_for_the_original(a
     sender.advance_time()
     sender.advance_time(1000)
     assert (sender.receive_acknowledgment(1), sender.transfers.is_delivering) == ([], False)
-    assert sender.state.outboxes[CHANNEL].receiver.incarnation == 7
+    assert (sender.state.outboxes[CHANNEL].receiver.incarnation, sender.connections.sent) == (7, [])
     assert (sender.advance_time(age_s), sender.connections.sent) == ([], [LocateRequest({2: 2})] * len(expected))
     assert list_share_values(sender.connect_to().advance_time()) == expected
 
@@ -225,3 +226,32 @@ def test_bytes_are_counted_by_kind_and_only_updates_measure_the_link():
     expected = {"publish": size, "gossip": 48, "upload": 96, "handover": 48, "payload": size + 192}
     assert sender.counters == {f"{kind}_bytes_sent": count for kind, count in expected.items()} | {"shares_sent": 5}
     assert [sender.transfers.take_fastest_upload_s() for _ in range(2)] == [3, None]
+
+
+def test_success_ends_the_backoff_and_forgets_the_missing_stripes():
+    sender = Sender(*[create_weight_share(create_peer(), 1)] * 2).connect_to()
+    sender.advance_time()
+    sender.receive_acknowledgment(None)
+    sender.advance_time(9)
+    sender.receive_acknowledgment(0, (1,))
+    assert [share.copies for share in sender.receive_acknowledgment(1)] == [{}]
+    assert (sender.receive_acknowledgment(None), sender.transfers.is_delivering) == ([], True)
+
+
+def test_replies_about_other_or_expired_outboxes_change_nothing():
+    sender = Sender(create_mass_share(1))
+    sender.advance_time()
+    sender.connect_to().advance_time()
+    sender.effects.take()
+    sender.transfers.handle_locate_reply(sender.connections[0], LocateReply({9: create_contact(9)}))
+    sender.advance_time(tuning.RETENTION_S + 1)
+    assert (sender.receive_acknowledgment(1), sender.effects.records) == ([], [OutboxExpired(CHANNEL)])
+
+
+@pytest.mark.parametrize(("incarnation", "is_local"), [(2, False), (7, True)])
+def test_inherited_inbox_takes_a_share_unless_the_addressed_incarnation_is_connected(incarnation, is_local):
+    sender = Sender().connect_to(create_contact(incarnation, peer_id=2))
+    sender.state.ledger.inboxes[2] = Inbox(1)
+    commit_share(sender.state, 2, create_mass_share(1))
+    sender.transfers.schedule_delivery([CHANNEL])
+    assert (len(sender.advance_time()), sender.handle_share.call_count) == (not is_local, is_local)

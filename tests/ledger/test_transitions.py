@@ -207,3 +207,25 @@ def test_replay_cost_counts_passes_over_the_model():
 
 def test_activation_counts_as_spending():
     assert build_lineage(apply_records(create_peer(), records.Activated()).ledger.chain).has_spent_since(0)
+
+
+def test_leaver_that_loses_a_fork_forfeits_what_it_had_inherited_before_it():
+    state, blobs = create_peer(), {}
+    ledger = state.ledger
+    # Leaver 5 succeeded leaver 7, and then restarted as 6.
+    ledger.liabilities[6] = Liability(restart_peer(create_peer(5, 4.0, 1), 6, blobs).ledger.chain, 1)
+    ledger.liabilities[8] = Liability(restart_peer(create_peer(7, 1.0, 2), 8, blobs).ledger.chain, 1, 0.0, {6: 5})
+    ledger.inboxes |= {key: Inbox(1, former_holders={6: key}) for key in (5, 6)}
+    roll_back(state, 1, blobs, liability_key=8)
+    assert (state.holding.weight, get_mass(state)) == (UNIT, [4, 4])
+    roll_back(state, 1, blobs, liability_key=6)
+    assert (state.holding.weight, get_mass(state)) == (2 * UNIT, [2, 2])
+    assert (list(ledger.liabilities), list(ledger.inboxes)) == ([6], [1, 6])
+
+
+def test_rollback_owes_nothing_that_was_resumed_within_the_losing_branch():
+    state, blobs = create_peer(), {}
+    apply_records(restart_peer(state, 2, blobs), create_update(1.0), records.Started(3, 0, None))
+    roll_back(restart_peer(state, 4, blobs), 1, blobs)
+    assert [entry.incarnation for entry in state.ledger.chain] == [2, 4]
+    assert (state.holding.weight, get_mass(state)) == (0, [3, 3])
