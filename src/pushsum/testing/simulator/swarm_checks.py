@@ -37,6 +37,10 @@ def wait_for_convergence(
     due_ids = set(oracle.list_in_flight(oracle.list_live()))
     while passed_count < _STABLE_ROUND_COUNT:
         before_round()
+        if names is not None and (round_count + 1) * swarm.period_s >= swarm.config.settings.departure_timeout_s:
+            # The other side's weight now counts as departed, so this side's own average is its target.
+            side = oracle.compute_total([swarm.devices[name].history for name in names])
+            oracle.raise_marker_limits(side.mass * (UNITS_PER_WEIGHT / side.weight if side.weight > 0 else 0))
         swarm.run_rounds(1)
         round_count += 1
         devices = [swarm.devices[name] for name in names or swarm.devices]
@@ -139,6 +143,8 @@ def _check_forks(swarm: Swarm) -> None:
     for copy, original in itertools.product(peer_ids, swarm.oracle.histories):
         if copy is original or peer_ids[copy] != peer_ids.get(original, original.current.peer_id):
             continue
+        if not copy.is_live and _is_continuation(original.current, copy.current):
+            continue
         counts = copy.current.committed_counts
         spent = [
             channel for channel, count in original.current.committed_counts.items() if count > counts.get(channel, 0)
@@ -148,6 +154,14 @@ def _check_forks(swarm: Swarm) -> None:
                 has_evidence = observer.current.obligations.cursors.get(channel, 0) > counts.get(channel, 0)
                 details = f"{copy.name} has not rolled back, although {observer.name} has a share from {original.name}"
                 require(observer is copy or not has_evidence, "old disk", details)
+
+
+def _is_continuation(later: Version, leaver: Version) -> bool:
+    """Return whether `later` resumed the very last state of `leaver`, whose estate was by then committed."""
+    return any(
+        previous.incarnation == leaver.chain[-1].incarnation and start.change_count == leaver.change_count
+        for previous, start in itertools.pairwise(later.chain)
+    )
 
 
 def _is_provably_older(copy: Version, original: Version, spender_incarnations: set[int]) -> bool:
