@@ -75,4 +75,4 @@ def test_damaged_saved_list_stops_the_start_until_it_is_replaced(swarm, open_pee
     with pytest.raises(CredentialsError, match=r"revocations\.crl is damaged.*replace"):
         open_peer("first")
     path.write_bytes((swarm.directory / "revocations.crl").read_bytes())
-    open_peer("first")
+    assert open_peer("first").get_status().phase == "active"

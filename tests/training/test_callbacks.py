@@ -6,7 +6,6 @@ from types import SimpleNamespace
 import pytest
 
 import pushsum
-from tests.peer.support import wait_until
 from tests.training.torch_support import nn, torch
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -115,9 +114,7 @@ def test_an_exception_closes_the_peer_at_its_last_update(framework, create_callb
     assert read_saved_value() == pytest.approx(3)
 
 
-def test_the_callback_joins_a_swarm_of_plain_modules(
-    join_trainer, create_callback, train_model, tmp_path, credentials_path
-):
+def test_the_callback_joins_a_swarm_of_plain_modules(join_trainer, create_callback, train_model):
     seed_model, model = CountingModel(), CountingModel()
     nn.init.constant_(seed_model.value, 100)
     seed = join_trainer(seed_model)
@@ -125,9 +122,7 @@ def test_the_callback_joins_a_swarm_of_plain_modules(
         model, create_callback(seeds=[seed.peer.address], settings=pushsum.TrainerSettings(mix_timeout_rounds=1000)), 7
     )
     assert model.value.item() > 100.5
-    # Closing hands nothing over, so only a running peer is certain to deliver its saved update.
-    with pushsum.Peer(tmp_path / "peer", credentials=credentials_path, listen=None, seeds=[seed.peer.address]):
-        wait_until(lambda: seed.peer.get_estimate().tensors["value"].item() > 100.5)
+    assert seed.peer.get_estimate().tensors["value"].item() > 100.5
 
 
 @pytest.mark.parametrize("framework", ["transformers"], indirect=True)
