@@ -149,7 +149,7 @@ def _inject_faults(swarm: Swarm, schedule: FaultSchedule, fault_names: Collectio
 def _limit_model_scale(swarm: Swarm) -> None:
     """With few stripes and only slow owners, one publish could otherwise take most of the convergence limit."""
     slowdown = min((each.config.slowdown for each in swarm.devices.values() if each.config.is_public), default=1)
-    broadcast_bytes = 8 * swarm.schema.size / swarm.config.stripe_count * max(1, len(swarm.devices) - 1)
+    broadcast_bytes = 4 * swarm.schema.size / swarm.config.stripe_count * max(1, len(swarm.devices) - 1)
     max_scale, links = _MAX_BROADCAST_ROUNDS * _LINK_BYTES_PER_ROUND / slowdown / broadcast_bytes, swarm.network.links
     swarm.network.links = replace(links, model_scale=min(links.model_scale, max_scale))
 
