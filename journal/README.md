@@ -38,6 +38,7 @@ choice. Entries describe the commits that they name. The current figures are in 
 | | [Running on phones](phone-platforms.md) | What do Android and iOS lack? |
 | Evidence | [Simulator](simulator.md) | What did seeded faults find? |
 | | [Model check](model-check.md) | Which orders of messages magnify an update? |
+| | [Mutation testing](mutation-testing.md) | Which changes to the ledger does no test notice? |
 | | [Promise checker](promise-checker.md) | How are real runs judged? |
 | | [One runner](one-runner.md) | Can the benchmark and the demo be scenarios? |
 | | [Process launcher](process-launcher.md) | How are 1,000 processes started and observed? |

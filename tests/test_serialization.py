@@ -25,7 +25,8 @@ MEMBER_NAMES = {
         Hello ModelDescription Ping Progress ForkCheckReply Activation Goodbye Shuffle JoinRecord Delivery
         Acknowledgment LocateRequest LocateReply MemberReport CoordinatorReport Redirect OwnerReport SyncRequest
         GossipOffer GossipDecline GossipMean GossipRefinement EstimateRequest EstimateReply AuditRequest AuditReply
-        Addresses DialBackRequest RouteRequest RouteReply IntroductionRequest Introduction Resignation""",
+        Addresses DialBackRequest RouteRequest RouteReply IntroductionRequest Introduction Resignation
+        ForwardedDelivery""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged

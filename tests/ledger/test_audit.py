@@ -106,7 +106,7 @@ def pass_inboxes(states, leaver_id):
     commit_share(leaver, leaver_id + 1, estate := encode_estate(Estate(inboxes=leaver.ledger.inboxes)))
     yield 0
     credit_share(successor, (leaver_id, leaver_id + 1), estate)
-    assert successor.ledger.inboxes[leaver_id + 1].credited_weights == {leaver_id: (0, 0)}
+    assert successor.ledger.inboxes[leaver_id + 1].audit_cursors == {leaver_id: 1}
     credit_share(successor, (1, 2), create_weight_share(successor, 1))
     yield 1
 
@@ -120,12 +120,11 @@ def test_share_stays_live_while_its_inbox_passes_through_an_unfinished_leave(sta
     for credited_weight in pass_inboxes(states, 2):
         assert compute_weights(*states) == (10, 3 - credited_weight, 0)
     list(pass_inboxes(states, 3))
-    assert states[3].ledger.inboxes[2].credited_weights == {1: (3 * UNIT, UNIT)}
+    assert states[3].ledger.inboxes[2].audit_cursors == {1: 3}
     assert compute_weights(states[0], states[3]) == (4, 1, 5)
     assert compute_weights(*states[:2], states[3]) == (8, 1, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="the audit drops a successor's credits once it has passed the inbox on")
 def test_audit_balances_during_two_successive_unfinished_leaves(states):
     list(pass_inboxes(states, 2))
     for credited_weight in pass_inboxes(states, 3):

@@ -174,7 +174,7 @@ def test_estate_moves_every_record_to_the_successor():
     )
     assert [(each.holder_incarnation, each.received_at) for each in ledger.liabilities.values()] == [(2, 50)] * 2
     credit_share(successor, (3, 11), create_weight_share(successor, 1))
-    assert ledger.accounts == {(2, 11): Account(credited=UNIT)}
+    assert ledger.accounts == {(2, 0): Account(credited=UNIT)}
 
 
 def create_estate(numbers):

@@ -3,7 +3,6 @@
 import math
 import random
 from collections import Counter
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -12,6 +11,7 @@ from pushsum.ledger.records import Location, OutboxExpired
 from pushsum.ledger.shares import Inbox, PublishShare, Purpose
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connection
 from pushsum.protocol.effects import Effects
 from pushsum.protocol.messages import Acknowledgment, Delivery, LocateReply, LocateRequest
 from pushsum.protocol.share_receiver import ShareReceiver
@@ -43,6 +43,9 @@ class FakeConnections(list):
     def find(self, peer_id):
         return next((each for each in self if each.contact.peer_id == peer_id), None)
 
+    def find_carrier(self, connection):
+        return None
+
     def send(self, connection, message):
         self.sent.append(message)
 
@@ -67,7 +70,7 @@ class Sender:
             self.transfers.commit(RECEIVER, share)
 
     def connect_to(self, contact=RECEIVER):
-        self.connections[:] = [SimpleNamespace(contact=contact, requests={}, resolve=lambda contact: contact)]
+        self.connections[:] = [Connection(1, None, 0.0, 0.0, 0.0, 0.0, remote=contact)]
         self.transfers.resume_with(self.connections[0])
         return self
 
