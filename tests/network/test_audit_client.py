@@ -70,11 +70,16 @@ def test_silence_past_the_departure_timeout_is_final(swarm_factory, tmp_path):
         assert report.is_balanced and report.departed_weight > 0
 
 
-def test_dial_only_peer_is_listed_as_unreachable(swarm, credentials_path, tmp_path):
+def test_dial_only_peer_is_read_through_a_neighbor_and_is_unreachable_once_stopped(swarm, credentials_path, tmp_path):
     with run_peers(swarm, tmp_path, last_listen=None) as peers:
         report = audit_swarm(load_credentials(credentials_path), [peers[0].address])
+        assert report.is_balanced and not report.is_provisional
+        assert (report.peer_count, report.live_weight, report.unreachable) == (3, 7, ())
+        peer_id = peers[2].get_status().peer_id
+        peers[2].close()
+        report = audit_swarm(load_credentials(credentials_path), [peers[0].address])
         assert report.is_balanced and report.is_provisional
-        assert report.unreachable == (f"{peers[2].get_status().peer_id} (dial-only)",)
+        assert report.unreachable == (f"{peer_id} (not public)",)
 
 
 def test_auditor_from_another_swarm_is_told_why(swarm, swarm_factory, tmp_path):
