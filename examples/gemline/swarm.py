@@ -206,14 +206,14 @@ class Swarm:
         list(self.executor.map(self.start_peer, self.authors))
         if self.scenario == "grown":
             # Peers that have joined and left have passed their weight on to the others.
-            donors = list(itertools.islice(self.free_indexes, math.ceil(len(self.authors) / 4)))
-            donor_weight = (WEIGHT_GROWTH - 1) * sum(self.weights) / len(donors)
+            leavers = list(itertools.islice(self.free_indexes, math.ceil(len(self.authors) / 4)))
+            leaver_weight = (WEIGHT_GROWTH - 1) * sum(self.weights) / len(leavers)
 
-            def donate_weight(index):
-                self.cluster.start_peer(index, model=self.task.initial_tensors, weight=donor_weight)
+            def hand_over_weight(index):
+                self.cluster.start_peer(index, model=self.task.initial_tensors, weight=leaver_weight)
                 self.cluster.leave_peer(index, timeout_s=100 * self.period_s)
 
-            list(self.executor.map(donate_weight, donors))
+            list(self.executor.map(hand_over_weight, leavers))
         if self.scenario == "relays":
             # A third of the peers never train.
             for index in itertools.islice(self.free_indexes, len(self.authors) // 2):

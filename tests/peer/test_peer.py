@@ -155,12 +155,12 @@ def test_last_peer_cannot_leave(open_peer):
 
 
 def test_leave_hands_over_everything_and_is_permanent(open_peer, tmp_path):
-    heir = open_peer(value=1.0)
-    leaver = open_peer("leaver", value=5.0, weight=3.0, seeds=[heir.address])
+    successor = open_peer(value=1.0)
+    leaver = open_peer("leaver", value=5.0, weight=3.0, seeds=[successor.address])
     leaver.leave()
     assert read_holdings(tmp_path / "leaver").weight_units == 0
-    assert heir.get_status().weight == 4.0
-    wait_for_average([heir], 4.0)
+    assert successor.get_status().weight == 4.0
+    wait_for_average([successor], 4.0)
     with pytest.raises(PeerUnavailableError):
         leaver.get_status()
     with pytest.raises(PeerStateError, match="has left"):
@@ -201,8 +201,9 @@ def test_adopting_peer_contributes_the_swarm_estimate(open_peer):
 
 
 def test_adoption_times_out_and_can_be_retried(open_peer, unreachable_seeds):
-    with pytest.raises(PeerTimeoutError, match="join_timeout_s"):
+    with pytest.raises(PeerTimeoutError, match="join_timeout_s") as error:
         open_peer("adopter", value=100.0, adopt=True, seeds=unreachable_seeds, join_timeout_s=0.1)
+    assert all(seed in str(error.value) for seed in unreachable_seeds)
     first = open_peer(value=2.0)
     assert is_near(open_peer("adopter", adopt=True, seeds=[first.address]).get_estimate().tensors, 2.0)
 

@@ -50,9 +50,9 @@ def find_broken_promises(records, tmp_path):
     def find():
         path = tmp_path / "history.jsonl"
         path.write_text("".join(record.model_dump_json() + "\n" for record in records))
-        verdict, _ = check_summaries([summarize_history(path)])
-        assert verdict.passed == all(verdict.promises_kept.values())
-        return {name for name, is_kept in verdict.promises_kept.items() if not is_kept}
+        result, _ = check_summaries([summarize_history(path)])
+        assert result.passed == all(result.promises_kept.values())
+        return {name for name, is_kept in result.promises_kept.items() if not is_kept}
 
     return find
 
@@ -149,10 +149,10 @@ def test_exceeded_limit_fails_a_run_that_keeps_every_promise(history_path, name,
         history.Measured(time_s=index * SCENARIO.duration_s / 6, series={name: value})
         for index, value in enumerate(values, 1)
     ]
-    verdict, _ = check_summaries([summary])
-    assert all(verdict.promises_kept.values())
-    assert verdict.passed == (not expected_violations)
-    for violation, prefix in zip(verdict.violations, expected_violations, strict=True):
+    result, _ = check_summaries([summary])
+    assert all(result.promises_kept.values())
+    assert result.passed == (not expected_violations)
+    for violation, prefix in zip(result.violations, expected_violations, strict=True):
         assert violation.startswith(prefix)
 
 

@@ -66,21 +66,21 @@ def check_samples(tmp_path):
 )
 def test_magnified_update_in_a_current_estimate_is_caught(check_samples, multiple, noise_scale, is_current, is_kept):
     estimate = MODEL + multiple * DELTAS[2] + 0.25 * DELTAS[0] + noise_scale * NOISE
-    verdict = check_samples([create_sample(1, 0, estimate, is_current=is_current)])
-    assert verdict.passed == verdict.promises_kept["same_model"] == is_kept
+    result = check_samples([create_sample(1, 0, estimate, is_current=is_current)])
+    assert result.passed == result.promises_kept["same_model"] == is_kept
 
 
 @pytest.mark.parametrize(
     ("isolated_s", "is_current", "is_kept"), [(40, True, True), (43, True, False), (43, False, True)]
 )
 def test_current_estimate_of_an_isolated_peer_is_caught(check_samples, isolated_s, is_current, is_kept):
-    verdict = check_samples([create_sample(1, 0, TARGET, isolated_s=isolated_s, is_current=is_current)])
-    assert verdict.passed == verdict.promises_kept["current"] == is_kept
+    result = check_samples([create_sample(1, 0, TARGET, isolated_s=isolated_s, is_current=is_current)])
+    assert result.passed == result.promises_kept["current"] == is_kept
 
 
 def test_pairs_are_held_to_five_promises(check_samples):
-    verdict = check_samples([create_sample(1, 0, MODEL + 40 * DELTAS[0], isolated_s=100)], mixing="pairs")
-    assert verdict.passed and len(verdict.promises_kept) == 5
+    result = check_samples([create_sample(1, 0, MODEL + 40 * DELTAS[0], isolated_s=100)], mixing="pairs")
+    assert result.passed and len(result.promises_kept) == 5
 
 
 @pytest.mark.parametrize("machine_count", [1, 2])

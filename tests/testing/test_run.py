@@ -27,26 +27,26 @@ def read_result(process, expected_exit_code=0):
 
 
 def run_example(name, *arguments):
-    verdict = read_result(start_command("run", EXAMPLES / f"{name}.toml", *arguments))
-    assert verdict["violations"] == []
-    assert verdict["weight_error"] == 0
-    assert verdict["mass_drift"] <= 1e-12
-    assert verdict["tensor_error"] <= 1e-3
-    return verdict
+    result = read_result(start_command("run", EXAMPLES / f"{name}.toml", *arguments))
+    assert result["violations"] == []
+    assert result["weight_error"] == 0
+    assert result["mass_drift"] <= 1e-12
+    assert result["tensor_error"] <= 1e-3
+    return result
 
 
 def test_crashes_under_load_lose_nothing(tmp_path):
-    verdict = run_example("crashes", "--report", tmp_path / "report.html")
-    assert verdict["departed_weight"] == 0
-    assert verdict["error_against_receipts"] <= 1e-3
-    assert verdict["update_count"] > verdict["peer_count"]
+    result = run_example("crashes", "--report", tmp_path / "report.html")
+    assert result["departed_weight"] == 0
+    assert result["error_against_receipts"] <= 1e-3
+    assert result["update_count"] > result["peer_count"]
     assert "Weight ledger" in (tmp_path / "report.html").read_text(encoding="utf-8")
 
 
 def test_departed_weight_equals_the_destroyed_disks():
-    verdict = run_example("departures")
-    assert verdict["departed_weight"] > 0
-    assert verdict["error_against_receipts"] > verdict["error"]
+    result = run_example("departures")
+    assert result["departed_weight"] > 0
+    assert result["error_against_receipts"] > result["error"]
 
 
 def test_old_disks_are_never_spent_twice(tmp_path):
@@ -61,9 +61,9 @@ def test_old_disks_are_never_spent_twice(tmp_path):
 
 
 def test_split_groups_converge_alone_and_reconcile():
-    verdict = run_example("split")
-    assert verdict["departed_weight"] == 0
-    assert verdict["error_against_receipts"] <= 1e-3
+    result = run_example("split")
+    assert result["departed_weight"] == 0
+    assert result["error_against_receipts"] <= 1e-3
 
 
 def test_training_under_faults_is_fully_receipted(tmp_path):
@@ -73,9 +73,9 @@ def test_training_under_faults_is_fully_receipted(tmp_path):
         '[load]\nworkload = "training"\nupdate_period_s = 0.2\n'
         '[[faults]]\naction = "kill"\ninterval_s = 1.5\nduration_s = 0.3\n[[faults]]\naction = "join"\nat_s = 2'
     )
-    verdict = read_result(start_command("run", path))
-    assert verdict["update_count"] > 0
-    assert verdict["error_against_receipts"] <= 1e-3
+    result = read_result(start_command("run", path))
+    assert result["update_count"] > 0
+    assert result["error_against_receipts"] <= 1e-3
 
 
 def test_broken_promise_gives_exit_code_1(tmp_path):
@@ -83,8 +83,8 @@ def test_broken_promise_gives_exit_code_1(tmp_path):
     path.write_text(
         "peer_count = 3\n[swarm]\nround_period_s = 0.1\n[checks]\ntarget_error = 1e-30\nconvergence_rounds = 2"
     )
-    verdict = read_result(start_command("run", path), expected_exit_code=1)
-    assert [name for name, is_kept in verdict["promises_kept"].items() if not is_kept] == ["convergence"]
+    result = read_result(start_command("run", path), expected_exit_code=1)
+    assert [name for name, is_kept in result["promises_kept"].items() if not is_kept] == ["convergence"]
 
 
 def test_machine_that_starts_late_gets_a_warning(tmp_path):
@@ -93,9 +93,9 @@ def test_machine_that_starts_late_gets_a_warning(tmp_path):
         "peer_count = 2\nduration_s = 5\n[swarm]\nround_period_s = 0.1\n[load]\nupdate_period_s = 1\n"
         "[checks]\nconvergence_rounds = 2000"
     )
-    verdict = read_result(start_command("run", path, "--start-time", time.time() - 10))
-    assert verdict["update_count"] == 0
-    assert verdict["warnings"][0].startswith("machine 0 was ready")
+    result = read_result(start_command("run", path, "--start-time", time.time() - 10))
+    assert result["update_count"] == 0
+    assert result["warnings"][0].startswith("machine 0 was ready")
 
 
 def wait_for_receipts(process, history_path, count):
@@ -134,9 +134,9 @@ def test_run_on_three_machines_survives_one_crash_and_one_loss(tmp_path, free_po
     finally:
         for process in processes:
             process.kill()
-    verdict = read_result(start_command("check", *summary_paths))
-    assert (verdict["peer_count"], verdict["weight_error"]) == (4, 0)
-    assert verdict["departed_weight"] > 0
+    result = read_result(start_command("check", *summary_paths))
+    assert (result["peer_count"], result["weight_error"]) == (4, 0)
+    assert result["departed_weight"] > 0
     error = read_result(start_command("check", *summary_paths[:2]), expected_exit_code=1)
     assert "summary of machine 2" in error["message"]
 

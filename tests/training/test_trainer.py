@@ -184,14 +184,14 @@ def test_steps_start_from_half_of_an_unpublished_update_and_do_not_pile_up_behin
 def test_suspending_inside_the_with_block_hands_over_the_progress(tmp_path, swarm):
     arguments = {"weight": 1.0, "listen": LISTEN}
     model = create_model()
-    with Peer(tmp_path / "a", credentials=swarm.enroll_device(), model=create_model(), **arguments) as heir:
-        arguments |= {"credentials": swarm.enroll_device(), "seeds": [heir.address]}
+    with Peer(tmp_path / "a", credentials=swarm.enroll_device(), model=create_model(), **arguments) as successor:
+        arguments |= {"credentials": swarm.enroll_device(), "seeds": [successor.address]}
         with Trainer.join(tmp_path / "b", model, **arguments) as trainer:
             model["w"] += 1
             assert trainer.synchronize()
             trainer.peer.suspend()
-        assert heir.get_status().weight == 2
-        assert heir.get_estimate().tensors["w"][0] > 0
+        assert successor.get_status().weight == 2
+        assert successor.get_estimate().tensors["w"][0] > 0
 
 
 def test_training_continues_when_the_only_partner_disappears(tmp_path, swarm):

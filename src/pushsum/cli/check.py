@@ -1,4 +1,4 @@
-"""`pushsum check`: the verdict on a scenario that ran on one machine or several."""
+"""`pushsum check`: the result of a scenario that ran on one machine or several."""
 
 import dataclasses
 from collections.abc import Sequence
@@ -34,15 +34,15 @@ report_option = click.option(
 @json_option
 def command(summary_paths: tuple[Path, ...], report_path: Path | None) -> None:
     """Check the summary.json.gz files that `pushsum run` wrote, one per machine, against every promise."""
-    report_verdict([read_summary(path) for path in summary_paths], report_path)
+    report_check_result([read_summary(path) for path in summary_paths], report_path)
 
 
-def report_verdict(summaries: Sequence[MachineSummary], report_path: Path | None) -> None:
-    """Print the verdict, write the report if asked to, and exit with code 1 if a promise was broken."""
-    verdict, timeline = check_summaries(summaries)
-    print_result(verdict)
-    save_report(report_path, f"pushsum run: {verdict.name}", dataclasses.asdict(verdict), timeline)
-    if not verdict.passed:
+def report_check_result(summaries: Sequence[MachineSummary], report_path: Path | None) -> None:
+    """Print the result, write the report if asked to, and exit with code 1 if a promise was broken."""
+    check_result, timeline = check_summaries(summaries)
+    print_result(check_result)
+    save_report(report_path, f"pushsum run: {check_result.name}", dataclasses.asdict(check_result), timeline)
+    if not check_result.passed:
         raise SystemExit(1)
 
 

@@ -34,7 +34,7 @@ from pushsum.tensors.safetensors_io import read_safetensors
 @seeds_option
 @click.option("--listen", default=DEFAULT_LISTEN_ADDRESS, metavar="HOST:PORT", help="Port 0 picks a free one.")
 @click.option("--advertise", metavar="HOST:PORT", help="The address that other peers dial, if it is not --listen.")
-@click.option("--dial-only", is_flag=True, help="Accept no connections, as behind NAT. Overrides --listen.")
+@click.option("--dial-only", is_flag=True, help="Accept no unsolicited connections. Overrides --listen.")
 @click.option("--socket", "socket_path", type=PATH_TYPE, help="The local API.  [default: DATA_DIRECTORY.sock]")
 @click.option("--metrics-listen", metavar="HOST:PORT", help="Also serve /metrics over unauthenticated TCP.")
 @click.option("--log-level", type=click.Choice(["debug", "info", "warning", "error"]), default="info")

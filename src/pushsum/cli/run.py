@@ -11,7 +11,7 @@ from pathlib import Path
 
 import click
 
-from pushsum.cli.check import report_option, report_verdict
+from pushsum.cli.check import report_check_result, report_option
 from pushsum.cli.output import json_option, print_result
 from pushsum.errors import InvalidInputError
 from pushsum.testing.oracle.summary import write_summary
@@ -96,7 +96,7 @@ def command(
         summary = run_scenario(scenario, directory, machine, data_directory=data_directory, abandon=abandon)
         write_summary(summary_path := directory / "summary.json.gz", summary)
     if machine_count == 1:
-        report_verdict([summary], report_path)
+        report_check_result([summary], report_path)
     else:
         print_result({"summary_path": summary_path, "peer_count": len(summary.running_peers)})
 

@@ -82,7 +82,7 @@ def _find_absent_contacts(reports: dict[_Route, LedgerReport], audited_ids: set[
         ContactReport(report.peer_id, None if hops else address, 0.0) for (address, hops), report in reports.items()
     ]
     contacts.sort(key=lambda contact: -contact.silence_s)
-    # Only a leaver's heir knows that it has left; everyone else still lists it.
+    # Only a leaver's successor knows that it has left; everyone else still lists it.
     excluded_ids = audited_ids | {contact.peer_id for contact in contacts if contact.has_left}
     return list({contact.peer_id: contact for contact in contacts if contact.peer_id not in excluded_ids}.values())
 

@@ -14,7 +14,7 @@ DEFAULT_PIECE_DURATION_S = 0.01
 class Shaping:
     """Limits that a peer imposes on itself. The protocol is never told about them."""
 
-    # Divides the bandwidth, and multiplies compute time and the period between the exchanges that the peer starts.
+    # Divides the bandwidth, and multiplies compute time and the period of the peer's own rounds.
     slowdown: float = 1.0
     # The limit in each direction, shared by all connections. None is unlimited.
     bandwidth_bits_per_s: float | None = None

@@ -101,12 +101,13 @@ def run_demo(
 
     with tempfile.TemporaryDirectory(prefix="pushsum-demo-") as directory:
         summary = run_scenario(scenario, Path(directory), workload=workload, on_progress=report_progress)
-    verdict, timeline = check_summaries([summary])
-    rounds = verdict.rounds_to_converge
+    check_result, timeline = check_summaries([summary])
+    rounds = check_result.rounds_to_converge
     copied_fields = ("parameter_count", "round_period_s", "update_count", "weight_error", "violations")
     result = DemoResult(
         **{
-            name: getattr(verdict, name) for name in (*copied_fields, "joined_weight", "live_weight", "departed_weight")
+            name: getattr(check_result, name)
+            for name in (*copied_fields, "joined_weight", "live_weight", "departed_weight")
         },
         peer_count=scenario.peer_count,
         duration_s=round(time.monotonic() - start_time, 1),
@@ -114,10 +115,10 @@ def run_demo(
         initial_loss=next_word.compute_loss(workload.get_model(0), dataset.held_out),
         final_loss=max(timeline.series["loss"])[1],
         worst_final_loss=max(timeline.series["worst_loss"])[1],
-        error=verdict.error_against_receipts,
+        error=check_result.error_against_receipts,
         convergence_rounds=scenario.checks.convergence_rounds if rounds is None else round(rounds),
-        is_converged=rounds is not None and verdict.error_against_receipts <= scenario.checks.target_error,
-        is_balanced=verdict.promises_kept["conservation"],
-        bytes_sent=verdict.counters.get("bytes_sent", 0),
+        is_converged=rounds is not None and check_result.error_against_receipts <= scenario.checks.target_error,
+        is_balanced=check_result.promises_kept["conservation"],
+        bytes_sent=check_result.counters.get("bytes_sent", 0),
     )
     return result, timeline

@@ -9,7 +9,7 @@ import numpy as np
 
 from pushsum.testing.nat_lab.presets import list_kinds
 from pushsum.testing.oracle import history
-from pushsum.testing.oracle.checker import BYTE_COUNTERS, Verdict
+from pushsum.testing.oracle.checker import BYTE_COUNTERS, CheckResult
 from pushsum.testing.scenarios.definition import Action, Scenario
 from pushsum.testing.scenarios.schedule import assign_device_options
 
@@ -28,8 +28,8 @@ def _compute_percentile(values: Sequence[float], rank: int) -> float:
 class RunRecords:
     """A finished run on one machine, without its estimates and updates."""
 
-    def __init__(self, scenario: Scenario, verdict: Verdict, records: Iterable[history.Record]) -> None:
-        self.verdict = verdict
+    def __init__(self, scenario: Scenario, result: CheckResult, records: Iterable[history.Record]) -> None:
+        self.result = result
         self.start_unix_time = self.end_round = 0.0
         self._scenario = scenario
         self._period_s = scenario.settings.round_period_s
@@ -68,7 +68,7 @@ class RunRecords:
         }
         return {
             "offered_peer_rounds_per_s": self._scenario.peer_count / self._period_s,
-            "updates_per_s": self.verdict.update_count / (self._scenario.load_end_s - self._scenario.load.start_s),
+            "updates_per_s": self.result.update_count / (self._scenario.load_end_s - self._scenario.load.start_s),
             **{f"{name}_per_s": sum(rates[counter]) / self._period_s for name, counter in counters.items()},
             **self._summarize_rates(rates),
         }
@@ -86,7 +86,7 @@ class RunRecords:
     def summarize_churn(self, start_round: float) -> Figures:
         rates = self._compute_rates(self._select_samples(start_round, 0))
         failed_count = sum(rates["dials_failed"])
-        return self.verdict.convergence | {
+        return self.result.convergence | {
             "replaced_peer_count": len(self._actions["leave"]) + len(self._actions["destroy"]),
             "dials_per_round": sum(rates["dials"]) / self._scenario.peer_count,
             "dead_dial_fraction": _divide(failed_count, sum(rates["dials"])),
@@ -96,10 +96,10 @@ class RunRecords:
         stops, returns = self._list_outage_actions()
         # From the last stop to the first return, so that the outage is never overstated.
         outage_s = min(record.time_s - record.duration_s for record in returns) - stops[-1].time_s
-        return self.verdict.convergence | {
+        return self.result.convergence | {
             "outage_rounds": outage_s / self._period_s,
             "recovery_s": max(record.duration_s for record in returns),
-            "broken_exchanges": self.verdict.counters.get("exchanges_broken", 0),
+            "broken_exchanges": self.result.counters.get("exchanges_broken", 0),
         }
 
     def summarize_publish_gaps(self) -> Figures:

@@ -76,10 +76,10 @@ def create_phases(config: BenchmarkConfig) -> dict[str, Phase]:
         load = {"start_s": convert_to_s(length)}
         add_phase("convergence", length, lambda run: run.summarize_churn(-length), load, {}, churn=churn)
     else:
-        add_phase("convergence", 0, lambda run: run.verdict.convergence, {}, precise)
+        add_phase("convergence", 0, lambda run: run.result.convergence, {}, precise)
     # The median omits the first third.
     end = math.ceil(1.5 * length)
-    add_phase("tracking", end, lambda run: run.verdict.tracking | run.summarize_costs(0, end), {"tracking": True}, {})
+    add_phase("tracking", end, lambda run: run.result.tracking | run.summarize_costs(0, end), {"tracking": True}, {})
     add_phase(
         "throughput",
         length,

@@ -14,7 +14,7 @@ from pushsum.testing.benchmark.config import ERROR_THRESHOLD, BenchmarkConfig
 from pushsum.testing.benchmark.figures import Figures, RunRecords
 from pushsum.testing.benchmark.machine import measure_sync_limit
 from pushsum.testing.benchmark.phases import create_phases
-from pushsum.testing.oracle.checker import Verdict, check_summaries
+from pushsum.testing.oracle.checker import CheckResult, check_summaries
 from pushsum.testing.oracle.history import read_history
 from pushsum.testing.scenarios.runner import HISTORY_FILE_NAME, run_scenario
 
@@ -39,9 +39,9 @@ def run_benchmark(
         report_phase(name)
         with tempfile.TemporaryDirectory(prefix="pushsum-bench-", dir=parent_directory) as directory_name:
             directory, start_unix_time = Path(directory_name), time.time()
-            verdict, _ = check_summaries([run_scenario(scenario, directory)])
-            records = RunRecords(scenario, verdict, read_history(directory / HISTORY_FILE_NAME))
-            figures = result.figures[name] = compute_figures(records) | records.summarize_nat() | verdict.resources
+            check_result, _ = check_summaries([run_scenario(scenario, directory)])
+            records = RunRecords(scenario, check_result, read_history(directory / HISTORY_FILE_NAME))
+            figures = result.figures[name] = compute_figures(records) | records.summarize_nat() | check_result.resources
             if name == "throughput" and figures["syncs_per_s"]:
                 append_size_bytes = round(figures["disk_bytes_per_s"] / figures["syncs_per_s"])
                 figures["sync_limit_per_s"] = measure_sync_limit(directory, append_size_bytes)
@@ -51,8 +51,12 @@ def run_benchmark(
             fault_free_rounds = result.figures["convergence"].get("rounds", math.nan)
             figures["extra_rounds"] = figures.get("rounds", math.nan) - figures["outage_rounds"] - fault_free_rounds
         figures["start_s"] = records.start_unix_time - start_unix_time
-        figures |= {"error": verdict.error, "weight_error": verdict.weight_error, "drift": verdict.mass_drift}
-        result.failures.extend(f"phase {name}: {failure}" for failure in _list_failures(verdict))
+        figures |= {
+            "error": check_result.error,
+            "weight_error": check_result.weight_error,
+            "drift": check_result.mass_drift,
+        }
+        result.failures.extend(f"phase {name}: {failure}" for failure in _list_failures(check_result))
     return result
 
 
@@ -72,10 +76,10 @@ def _summarize_values(values: list[float]) -> dict[str, float]:
     return {"median": statistics.median(values), "min": min(values), "max": max(values)}
 
 
-def _list_failures(verdict: Verdict) -> list[str]:
-    failures = list(verdict.violations)
-    if not verdict.departed_weight and not verdict.error_against_receipts <= ERROR_THRESHOLD:
-        failures.append(f"the error against the receipts is {verdict.error_against_receipts:.3g}")
-    if verdict.name.startswith("suspend") and (count := verdict.counters.get("handovers_timed_out")):
+def _list_failures(check_result: CheckResult) -> list[str]:
+    failures = list(check_result.violations)
+    if not check_result.departed_weight and not check_result.error_against_receipts <= ERROR_THRESHOLD:
+        failures.append(f"the error against the receipts is {check_result.error_against_receipts:.3g}")
+    if check_result.name.startswith("suspend") and (count := check_result.counters.get("handovers_timed_out")):
         failures.append(f"{count} calls to suspend timed out")
     return failures

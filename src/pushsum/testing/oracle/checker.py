@@ -28,7 +28,7 @@ BYTE_COUNTERS = ("bytes_sent", "upload_bytes_sent", "gossip_bytes_sent", "publis
 
 
 @dataclass(frozen=True, slots=True)
-class Verdict:
+class CheckResult:
     """The outcome of a run. docs/scenarios.md defines each field."""
 
     name: str
@@ -72,8 +72,8 @@ class _Point:
     bytes_sent_by_peer: Counter[int]
 
 
-def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timeline]:
-    """Return the verdict on one run, and its timeline for a report."""
+def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[CheckResult, Timeline]:
+    """Return the result of one run, and its timeline for a report."""
     _check_completeness(summaries)
     scenario, bounds = summaries[0].scenario, summaries[0].bounds
     balance = functools.reduce(operator.add, (summary.balance for summary in summaries))
@@ -108,7 +108,7 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timel
 
     bytes_sent = _sum_counters(point.bytes_sent_by_peer for point in points).values()
     median_bytes_sent = statistics.median(bytes_sent or [0])
-    verdict = Verdict(
+    check_result = CheckResult(
         name=scenario.name,
         passed=not violations,
         peer_count=len(running_peers),
@@ -147,7 +147,7 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[Verdict, Timel
         ],
         counters=dict(sorted(counters.items())),
     )
-    return verdict, _build_timeline(summaries, points, maxima, verdict)
+    return check_result, _build_timeline(summaries, points, maxima, check_result)
 
 
 def _sum_counters(counters: Iterable[Mapping[T, int]]) -> Counter[T]:
@@ -263,7 +263,10 @@ def _merge_measurements(summaries: Sequence[MachineSummary]) -> limits.Measureme
 
 
 def _build_timeline(
-    summaries: Sequence[MachineSummary], points: Sequence[_Point], maxima: limits.Measurements, verdict: Verdict
+    summaries: Sequence[MachineSummary],
+    points: Sequence[_Point],
+    maxima: limits.Measurements,
+    check_result: CheckResult,
 ) -> Timeline:
     timeline, total_bytes_sent = Timeline(), 0
     for point in points:
@@ -279,6 +282,6 @@ def _build_timeline(
         timeline.events += summary.events
     for (time_s, name), value in maxima.items():
         timeline.add_sample(time_s, **{name: value})
-    final_weights = {name: getattr(verdict, name) for name in ("joined_weight", "live_weight", "departed_weight")}
-    timeline.add_sample(points[-1].time_s, mass_drift=verdict.mass_drift, **final_weights)
+    final_weights = {name: getattr(check_result, name) for name in ("joined_weight", "live_weight", "departed_weight")}
+    timeline.add_sample(points[-1].time_s, mass_drift=check_result.mass_drift, **final_weights)
     return timeline

@@ -56,7 +56,7 @@ class RunContext:
         self._writer.append_records(*records)
 
     def compute_error(self, estimates: Iterable[Float64Array]) -> float:
-        """Return the worst tensor's error against the receipts so far. It steers the run, and is no verdict."""
+        """Return the worst tensor's error against the receipts so far. It steers the run, and is not a check."""
         target, bounds = accounting.compute_average(self.book.compute_remainder()), self.projection.bounds
         distances = accounting.compute_worst_distances(estimates, target, bounds)
         return float(accounting.divide_norms(distances, target, bounds).max())
