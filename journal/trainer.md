@@ -17,7 +17,9 @@ They are FedAvg's best after 40 rounds on `--split validation`, which is cut fro
 |---|---|
 | small, SGD | 1: 61.2, 2: 54.5, 3: 51.8, 4: 50.4, **6: 50.1**, 8: 51.3 |
 | LSTM, AdamW | 0.01: 51.1, 0.02: 47.7, **0.04: 46.2**, 0.08: 47.7 |
-@RATES@
+| 5M, SGD, 12 rounds only | 2: 123.8, 3: 116.0, **4.5: 111.6** |
+
+The 5M model's default stays at 3, which version 0.1 chose for FedAvg on the test split, so that the two versions compare.
 
 ### Each rule by itself
 
@@ -91,9 +93,10 @@ each of eight interrupts, one of them with the peer under SIGSTOP.
 | 5M, validation | 1.033 / 1.042 | 20 in 20 |
 | Small, validation, load up to 95: relays, grown, 96 peers | 1.042, 1.029, 1.040 | 31 in 60, 17 in 60, 19 in 50 |
 
-Every run of about 30 updates or fewer is 3 to 4% behind. Version 0.1 without smoothing, with the 5M defaults, made 28 updates in 60
+Short runs end 3 to 4% behind, except one of 29 updates with 300 peers, which ended at 1.014 and took 75 ms of CPU a
+round and 25 MB for each peer with its trainer. Version 0.1 without smoothing, with the 5M defaults, made 28 updates in 60
 rounds and ended at 93.6 (1.000 / 1.025), against 86.3 now.
-@K@
+
 ## Version 0.1
 
 ### Problem

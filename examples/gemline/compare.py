@@ -62,12 +62,14 @@ def summarize_sample(round_index, counters, scores, peer_count):
 @click.option("--jobs", "job_count", default=9, help="Processes that train.")
 @click.option("--seed", default=0)
 @click.option("--split", type=click.Choice(SPLITS), default="test", help="Tune on validation, and report test.")
+@click.option("--learning-rate", type=float, help="Replaces the task's, for FedAvg too.")
 @click.option("--swarm", "swarm_settings", multiple=True, callback=parse_assignments, metavar="NAME=VALUE")
 @click.option("--trainer", "trainer_settings", multiple=True, callback=parse_assignments, metavar="NAME=VALUE")
 @click.option("--alone/--no-alone", default=True, help="Also train every author alone.")
 def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_settings, trainer_settings, alone, **options):
     logging.getLogger("pushsum.training").setLevel(logging.ERROR)
     task = TASKS[task_name](peer_count, options["seed"], options.pop("split"))
+    task.learning_rate = options.pop("learning_rate") or task.learning_rate
     settings = pushsum.TrainerSettings(steps_per_update=task.steps_per_update, **trainer_settings)
     with baselines.create_pool(task, job_count) as pool:
         swarm = Swarm(task, settings, rounds=rounds, worker_count=job_count, **options)

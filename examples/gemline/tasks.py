@@ -1,6 +1,6 @@
 """The models of the comparison, behind one interface. All train on the same real text.
 
-Each learning rate is FedAvg's best on the validation split; journal/trainer.md has the search.
+Each learning rate was chosen for FedAvg, not for the swarm; journal/trainer.md has the search.
 """
 
 import model as gemline
