@@ -258,3 +258,30 @@ def test_inherited_inbox_takes_a_share_unless_the_addressed_incarnation_is_conne
     commit_share(sender.state, 2, create_mass_share(1))
     sender.transfers.schedule_delivery([CHANNEL])
     assert (len(sender.advance_time()), sender.handle_share.call_count) == (not is_local, is_local)
+
+
+def test_former_fellow_member_is_dialed_once_the_receiver_has_long_been_unreachable():
+    sender = Sender(create_mass_share(1))
+    sender.state.recent_partners = (create_contact(3),)
+    for duration_s in (0, 5, 20):
+        sender.advance_time(duration_s)
+    assert [call.args[0].peer_id for call in sender.connections.connect.call_args_list] == [2, 2, 2, 3]
+
+
+def test_acknowledged_share_is_offered_to_another_copy_that_a_neighbor_reports():
+    sender = Sender(create_mass_share(1)).connect_to(create_contact(7, peer_id=2))
+    sender.advance_time()
+    sender.receive_acknowledgment(1)
+    sender.connect_to(create_contact(5)).advance_time(1)
+    sender.connections.connect.assert_not_called()
+    sender.transfers.handle_locate_reply(sender.connections[0], LocateReply({2: create_contact(8, peer_id=2)}))
+    sender.advance_time()
+    sender.connections.connect.assert_called_once_with(create_contact(8, peer_id=2))
+
+
+def test_share_that_a_possible_clone_acknowledged_keeps_its_age():
+    sender = Sender(create_mass_share(1)).connect_to(create_contact(7, peer_id=2))
+    sender.advance_time(100)
+    sender.receive_acknowledgment(1)
+    sender.connect_to().advance_time()
+    assert sender.connections.sent[0].committed_at == 0
