@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from pushsum.errors import InvalidInputError
+from pushsum.forking import release_on_fork
 
 _MAX_PORT = 65535
 _MAX_HOST_LENGTH = 253
@@ -83,6 +84,7 @@ async def open_listener(host: str, port: int) -> socket.socket:
 
 
 def configure_socket(tcp_socket: socket.socket) -> None:
+    release_on_fork(tcp_socket)
     tcp_socket.setblocking(False)
     # Every write is a complete batch, so Nagle's algorithm could only delay it.
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
