@@ -11,11 +11,15 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | Reference | [Baseline](baseline.md) | What do float32 shares and textbook push-sum cost? |
 | Exactness | [Exchange protocol](exchange-protocol.md), *replaced* | How does a share arrive exactly once? |
 | | [Number formats](number-formats.md), *partly replaced* | How are weight and mass represented? |
+| Exactness | [Exchange protocol](exchange-protocol.md) | How does a share arrive exactly once? |
+| | [Channels](channels.md) | Why does the sender commit alone, and how do shares settle after a leave or a fork? |
+| | [Number formats](number-formats.md) | How are weight and mass represented? |
 | | [Storage](storage.md) | What is logged, and how is damage told from a torn tail? |
 | | [Migration](migration.md) | How does a directory of format 1 open whole? |
 | | [Ledger and old disks](ledger-and-old-disks.md), *partly replaced* | How is weight audited, and a restored backup caught? |
 | | [Staleness](staleness.md), *partly replaced* | How old is a share, without a wall clock? |
 | Convergence | [Persistent groups](persistent-groups.md) | Who holds mass between an upload and a publish? |
+| | [Group formation](group-formation.md) | Which faults kept groups from forming or mixing? |
 | | [NAT traversal](nat-traversal.md) | Who introduces two phones, and at which addresses? |
 | | [Membership](membership.md), *partly replaced* | Whom does a peer know, and how does a partition heal? |
 | | [Pairwise policy](pairwise-policy.md), *replaced* | Who pushes to whom? |
