@@ -164,4 +164,4 @@ this schedule does not magnify, and not that none does. The table has the larges
 Same model does not hold in the last three rows. The replays of `two_owners` and `publish_before_upload` did not reach
 the model's violation, and no rule prevents it. The replacing rule itself allows a factor of 2. Nor is 2 a bound: the
 fault search found 2.31 (seed 13832), after four partitions, where late shares and gossip reached one light group. It
-found `same model` violated in 3 of about 4,500 seeds with the replacing rule, by 1.09, 1.19 and 2.31.
+found `same model` violated in 2 of 1,800 seeds at 71e27ba, by 1.48 and 1.29.

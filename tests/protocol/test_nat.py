@@ -4,17 +4,19 @@ from dataclasses import replace
 
 import pytest
 
-from pushsum.ledger.shares import Contact
+from pushsum.ledger.shares import Contact, WeightShare
 from pushsum.protocol import tuning
 from pushsum.protocol.effects import Dial, Punch
 from pushsum.protocol.messages import Addresses, DialBackRequest, Hello, Introduction, IntroductionRequest, Shuffle
 from pushsum.testing.simulator.node import Node
-from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
     create_swarm,
     find_coordinator,
+    get_contact,
+    get_router,
     send_message,
     submit_update,
     sum_counter,
@@ -187,15 +189,16 @@ def test_a_tunnel_moves_off_a_slow_relay():
     assert swarm.devices["slow"].get_status().relay_count == 0
 
 
-def test_a_resumed_phone_finds_its_weight_in_a_group_with_no_public_member():
+def test_a_phone_finds_its_weight_in_a_group_with_no_public_member():
     swarm = create_swarm("", mixing="pairs")
-    add_peer(swarm, "public", weight=0.01)
-    for name in "abc":
+    add_peer(swarm, "public")
+    for name in "ab":
         add_peer(swarm, name, nat_kind="home")
     swarm.run_rounds(20)
-    complete_handover(swarm, "a", is_permanent=False)
-    swarm.run_rounds(5)
-    swarm.devices["a"].start()
-    swarm.run_rounds(10)
-    submit_update(swarm, "a", 3.01)
+    # Move a quarter of a's weight to b, which leaves the public peer's group with none to spare.
+    router, state, receiver = get_router(swarm, "a"), swarm.devices["a"].state, get_contact(swarm, "a", "b")
+    share = WeightShare(state.holding.weight // 4, tuple(map(state.holding.get_digest, state.stripes)), {})
+    swarm.devices["a"].call(lambda core, now: router.transfers.commit(receiver, share))
+    swarm.run_rounds(0.1)
+    submit_update(swarm, "a", 3.0)
     assert assert_converges_to(swarm, 2.0) <= 20

@@ -1,0 +1,54 @@
+# Group formation
+
+Persistent groups passed their scripted tests, but the fault search still found swarms that did not converge. This
+entry lists the causes. Any change of timing gives a seed another run, so a seed shows its fault only at the commit
+where it was found. The scripted tests are in `tests/protocol/test_formation.py` and `test_nat.py`.
+
+| Code | Seeds | Failed | Of those, in liveness, Current or Same model |
+|---|---|---|---|
+| a54f943, without the NAT faults | 10000 to 11199 | 19 | 16 |
+| With the NAT faults, the first six fixes below and `groups/heavy_shares.py` | 10000 to 10799 | 10 | 8 |
+| 71e27ba | 10000 to 11199 | 10 | 10 |
+| 71e27ba | 15000 to 15599, not run before | 4 | 3 |
+
+The ledger was fixed over the same commits, and the fixes were not measured one by one.
+
+## Causes
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 10440 | Any payload on a connection kept a member in its former group, whose stripe it never served. | A member that answers pings and sends no report is removed. Both wait behind the same payloads. |
+| 341 | A partition raised a member's timeout to 120 s. Its heartbeat followed, so its coordinator kept removing it. | Heartbeats follow the shortest timeout. The backoff ends with the first answer. |
+| 10172 | A redirect to the coordinator that had once failed started the failover again, for ever. | A redirect's target is tried anew, and a failover ends after four timeouts. |
+| 10490 | An owner's first publish after sleep made it current. | A mix is dated by the last message of a member or partner. |
+| 378 | On slow links, an exchange timed out behind its own payload, and the next one added to the queue. | An open exchange has half a timeout. |
+| 10444 | A new owner gossiped before the previous owner's sum arrived, and got an update twice. | It waits a quarter of a timeout. |
+| 10246, 11560 | A tunnel kept a slow relay, or outlived one end's becoming public. | Tunnels are rerouted, or replaced by a dial. |
+| 10208 | Former occupants of an address filled the views. | A connected occupant displaces them. |
+| 11634 | A group of three times the maximum did not split while any member lacked any weight. | Only a lack of half counts. |
+| 12484 | One slow owner served 37 syncs at once, so no member could take over a stripe. | Two members sync for each that has, the most capable first. A group that is not mixed does not publish meanwhile. |
+| 11069, 10262 | A phone that lacked weight never saw the group that held it, which had no public member. | A shuffle's reply names one other group. |
+| Scripted | After the last public peer died, one stripe's owners stayed in two sets. | That other group also becomes a gossip partner. |
+| Scripted | Only the rendezvous connection had a keepalive. | Every silent connection of a peer behind NAT is pinged. |
+| Scripted | 500 introductions caused 495 punches in 5 s. | At most 64 in a timeout. |
+| NAT lab | A dial from another local port counted as a symmetric NAT, and an old connection held a punch's ports. | Only the punch port is compared, and the old connection is closed. The simulator models neither. |
+
+With 200 peers, 10% of them slow, convergence took 31.0, 27.5 and 26.6 MB a peer on three seeds, against 33.7, 27.1
+and 27.7 MB without the changes to `gossip.py`. On a fourth seed, the changes until then together took 27.8 against 25.3 MB.
+
+## What failed
+
+- **Trying each successor once** ends a failover, but only after one timeout for each member.
+- **Publishing only in a mixed group** held back a heavy stale member's installments, which then entered all at once.
+- **Skipping a publish while any member lacks the previous one** passed 1 of 7 failing seeds, and makes fast peers wait.
+- **Reading the other group from one shuffle in four** fixed seed 11069 but not 10262.
+
+## What remains
+
+Of the 14 failures at 71e27ba, 11 are in convergence, progress or handover progress. In 9 of those, one host queued
+bytes for at least 30 of the last 57 rounds of its uplink. In the traces that were read, one payload took up to several
+rounds, and reports and introductions waited behind it. Seeds 10064 and 10474 had no such host, and are not explained.
+Two failures are in Same model ([model check](model-check.md)), and one is a stale share that is not counted.
+
+The search lowers the payload scale on healing, but not for payloads that are already queued. Those alone kept seed
+13621's only slow owner busy for the whole convergence limit.
