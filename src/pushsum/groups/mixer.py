@@ -225,7 +225,7 @@ class Mixer:
         elif purpose is Purpose.GOSSIP:
             credit(Location.SUM)
             self.gossip.handle_share(sender, block.stripe_index)
-        elif is_direct and self.publisher.accepts_upload(sender, block.stripe_index):
+        elif is_direct and not origin.is_stale and self.publisher.accepts_upload(sender, block.stripe_index):
             credit(Location.SUM)
             self.publisher.record_upload(purpose)
         else:
@@ -236,7 +236,9 @@ class Mixer:
     def _divide_share(self, origin: Origin, purpose: Purpose, block: Block) -> dict[Contact, float]:
         """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""
         weight, group = abs(block.scale), self.configuration
-        if purpose in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM) and self._would_magnify(weight, group.weight):
+        if purpose not in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM):
+            return {}
+        if self._would_magnify(weight, group.weight):
             if parts := self.heavy_shares.divide_share(weight, group):
                 return parts
             if self.heavy_shares.defer_share():
