@@ -28,6 +28,8 @@ The ledger was fixed over the same commits, and the fixes were not measured one 
 | 11634 | A group of three times the maximum did not split while any member lacked any weight. | Only a lack of half counts. |
 | 12484 | One slow owner served 37 syncs at once, so no member could take over a stripe. | Two members sync for each that has, the most capable first. A group that is not mixed does not publish meanwhile. |
 | 11069, 10262 | A phone that lacked weight never saw the group that held it, which had no public member. | A shuffle's reply names one other group. |
+| 29905 | A starved group waited out the departure timeout beside a heavy group with no surplus, and magnified an update 56 times. | It merges into any group of twice its weight, and no split leaves a half that light. |
+| Scripted | A last peer that restarted forgot that its seeds had left, and was never current. | They are derived from its saved observations. |
 | Scripted | After the last public peer died, one stripe's owners stayed in two sets. | That other group also becomes a gossip partner. |
 | Scripted | Only the rendezvous connection had a keepalive. | Every silent connection of a peer behind NAT is pinged. |
 | Scripted | 500 introductions caused 495 punches in 5 s. | At most 64 in a timeout. |
@@ -49,6 +51,9 @@ Of the 14 failures at 71e27ba, 11 are in convergence, progress or handover progr
 bytes for at least 30 of the last 57 rounds of its uplink. In the traces that were read, one payload took up to several
 rounds, and reports and introductions waited behind it. Seeds 10064 and 10474 had no such host, and are not explained.
 Two failures are in Same model ([model check](model-check.md)), and one is a stale share that is not counted.
+
+After the fix for seed 29905, 6 of the seeds 10000 to 10449 failed. In 10341, two connected peers that both count
+themselves unreachable never form a group.
 
 The search lowers the payload scale on healing, but not for payloads that are already queued. Those alone kept seed
 13621's only slow owner busy for the whole convergence limit.

@@ -4,6 +4,7 @@ from collections import Counter
 
 from pushsum.protocol.tuning import VIEW_SIZE
 from pushsum.testing.simulator.convergence import ConvergenceConfig, create_swarm
+from pushsum.testing.simulator.swarm_checks import complete_handover
 from tests.protocol import support
 
 
@@ -24,3 +25,13 @@ def test_former_occupants_of_an_address_leave_the_views():
         swarm.run_rounds(1)
     swarm.run_rounds(30)
     assert {device.get_status().contact_count for device in swarm.devices.values()} == {5}
+
+
+def test_a_last_peer_is_still_alone_after_a_restart():
+    swarm = support.create_swarm("ab")
+    complete_handover(swarm, "a", is_permanent=True)
+    swarm.run_rounds(2)
+    swarm.devices["b"].stop()
+    swarm.devices["b"].start()
+    support.submit_update(swarm, "b", 2.0)
+    support.assert_converges_to(swarm, 2.0)

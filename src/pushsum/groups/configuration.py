@@ -146,12 +146,12 @@ class GroupConfiguration:
             return True
         if other.size < min_size:
             return False
-        has_spare_weight = other.weight > other.joined_weight > 0 or own.weight <= 0 < other.weight
+        can_add_weight = other.weight > other.joined_weight > 0 or other.weight > 2 * max(0, own.weight)
         is_as_current = other.is_current >= own.is_current or own.capability <= Capability.LEAVING
         is_more_capable = (
             other.capability > own.capability and is_as_current
         ) or other.joined_weight > own.joined_weight == 0
-        return is_more_capable or (self.is_starved and has_spare_weight)
+        return is_more_capable or (self.is_starved and can_add_weight)
 
 
 def get_min_size(max_size: int) -> int:

@@ -131,7 +131,8 @@ class Coordinator:
         if eligible[0] is not members[0]:
             members.sort(key=lambda each: each is not eligible[0])
             return self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), members, is_current))
-        if self._should_split(members) and (halves := split_members(members)) is not None:
+        halves = split_members(members) if len(members) > self._max_size else None
+        if halves is not None and self._should_split(members, halves):
             members, others = halves
             self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), others, is_current))
             for member in others:
@@ -142,12 +143,13 @@ class Coordinator:
         self._owner_ids = list(configuration.owner_ids)
         return self._announce(configuration)
 
-    def _should_split(self, members: list[Member]) -> bool:
-        """A group that merged to get weight must not split before the weight has moved."""
-        if len(members) <= self._max_size:
-            return False
+    def _should_split(self, members: list[Member], halves: Sequence[list[Member]]) -> bool:
+        """A group that merged to get weight must not split before it has moved, nor into a half that lacks it."""
         lacks_weight = any(
             2 * each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
+        )
+        lacks_weight |= any(
+            2 * sum(each.weight for each in half) < max(each.joined_weight for each in half) for half in halves
         )
         return not lacks_weight or len(members) > 2 * self._max_size + tuning.VIEW_SIZE
 

@@ -39,7 +39,8 @@ class Membership:
         self._complete_shuffle = complete_shuffle
         self.seeds = list(dict.fromkeys(seeds))
         # Seeds whose peer has left. They do not keep this peer from being alone, but a new peer may start there.
-        self._vacated_seeds: set[str] = set()
+        left_addresses = {each.address for each in writer.state.ledger.observations.values() if each.has_left}
+        self._vacated_seeds = {seed for seed in self.seeds if seed in left_addresses}
         self._logged_seeds: set[str] = set()
         saved = writer.state.contacts
         # Peer id -> (contact, age in shuffles).
