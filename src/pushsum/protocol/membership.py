@@ -84,7 +84,9 @@ class Membership:
         clock = self._clock
         if not clock.is_due(self._shuffle_at):
             return
-        self._shuffle_at = clock.now + max(clock.period_s, tuning.MIN_SHUFFLE_PERIOD_S)
+        self._shuffle_at = clock.now + max(
+            clock.period_s, tuning.MIN_SHUFFLE_DIAL_PERIOD_S if self._is_full else tuning.MIN_SHUFFLE_PERIOD_S
+        )
         clock.schedule(self._shuffle_at)
         self._view = {peer_id: (contact, age + 1) for peer_id, (contact, age) in self._view.items()}
         if not self._is_full or self._rng.random() < tuning.LOST_RETRY_PROBABILITY:

@@ -30,7 +30,7 @@ FENCE_ROUNDS = 3
 
 VIEW_SIZE = 32
 SHUFFLE_SIZE = 8
-# With short rounds, these bound the CPU for shuffles and for their handshakes.
+# With short rounds, these bound the CPU for shuffles and for their handshakes. A full view uses only the second.
 MIN_SHUFFLE_PERIOD_S = 1.0
 MIN_SHUFFLE_DIAL_PERIOD_S = 4.0
 # With a full view most lost contacts are dead, and one peer's success is enough to heal a partition.
