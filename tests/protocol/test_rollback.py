@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 
 from pushsum.ledger.ledger import LINEAGE_LENGTH, PeerObservation, build_lineage
 from pushsum.ledger.lineage import SHARE_INCREMENT, Lineage, LineageEntry, find_fork
+from pushsum.protocol.messages import ForkCheckReply, Hello
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
 
@@ -176,3 +177,24 @@ lineages = st.builds(Lineage, st.just(0), st.integers(0, 3), st.lists(entries, m
 @given(lineages, lineages)
 def test_at_most_one_side_of_a_fork_loses(first, second):
     assert find_fork(first, second) is None or find_fork(second, first) is None
+
+
+def test_a_clone_is_found_if_it_and_its_original_displace_each_others_connections():
+    swarm = create_swarm("a")
+    swarm.network.set_offline("a", True)
+    add_peer(swarm, "b", is_dial_only=True)
+    swarm.run_rounds(1)
+    swarm.add_host("clone", ["a"], is_dial_only=True)
+    swarm.restore_backup(swarm.take_backup("b"), "clone").start()
+    last_dialer = None
+
+    def drop_replies_to_displaced_peer(sender, receiver, message):
+        nonlocal last_dialer
+        if isinstance(message, Hello) and sender == "a":
+            last_dialer = receiver
+        is_kept = isinstance(message, Hello) or (isinstance(message, ForkCheckReply) and receiver == last_dialer)
+        return message if is_kept else None
+
+    swarm.network.heal()
+    swarm.network.intercept = drop_replies_to_displaced_peer
+    wait_until(swarm, lambda: list_rollback_counts(swarm, ["b", "clone"]) == [0, 1], max_rounds=20)

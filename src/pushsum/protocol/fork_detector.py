@@ -109,6 +109,9 @@ class ForkDetector:
         other = self._connections.find(lineage.peer_id)
         if other is not None and other.contact.incarnation != lineage.head.incarnation:
             self._connections.send(other, ForkCheckReply(lineage))
+            # The new connection replaces `other`, which may close before that reply is sent.
+            if evidence is None:
+                self._connections.send(connection, ForkCheckReply(other.lineage))
         return conflict is None
 
     def handle_reply(self, connection: Connection, reply: ForkCheckReply) -> None:
