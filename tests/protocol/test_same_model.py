@@ -3,12 +3,17 @@
 import numpy as np
 import pytest
 
+from pushsum.ledger.shares import WeightShare
+from pushsum.ledger.weights import to_float
+from pushsum.protocol.messages import CoordinatorReport, Delivery, GossipOffer
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
     assert_converges_to,
     create_swarm,
+    find_coordinator,
+    get_router,
     list_owners,
     submit_update,
     wait_until,
@@ -91,3 +96,68 @@ def test_coding_error_never_makes_a_variance_negative():
         swarm.run_rounds(0.25)
         assert min(device.get_estimate().tensors["bn.running_var"].min() for device in devices) >= 0
     wait_for_convergence(swarm)
+
+
+def test_a_stale_group_gossips_before_it_is_current_again():
+    swarm = create_swarm("abcd", group_size=3, staleness_limit_rounds=6)
+    swarm.network.intercept = lambda _, __, message: None if isinstance(message, GossipOffer) else message
+    swarm.run_rounds(2.2)
+    for name in "abcd":
+        router = get_router(swarm, name)
+        router.mixer.replica.record_mix(range(2), router.clock.swarm_time - 7 * swarm.period_s)
+    swarm.run_rounds(1)
+    assert not any(device.get_estimate().is_current for device in swarm.devices.values())
+    swarm.network.intercept = None
+    swarm.run_rounds(1)
+    assert all(device.get_estimate().is_current for device in swarm.devices.values())
+
+
+def test_an_owner_returns_an_upload_if_its_group_has_since_lost_the_weight():
+    swarm = create_swarm("a", stripe_count=1)
+    holder = add_peer(swarm, "holder", weight=8.0, is_dial_only=True)
+    heavy = add_peer(swarm, "heavy", weight=90.0, is_dial_only=True)
+    add_peer(swarm, "b", is_dial_only=True)
+    wait_for_convergence(swarm)
+    complete_handover(swarm, "heavy", is_permanent=False)
+    wait_for_convergence(swarm, ["a", "b", "holder"])
+    get_router(swarm, "holder").mixer.formation._send_excess_weight = lambda _: None
+    heavy.start()
+    swarm.run_rounds(4)
+    (owner,) = list_owners(swarm)
+    holder_id = holder.state.ledger.peer_id
+    holder.stop()
+    swarm.run_rounds(0.02)
+    swarm.network.intercept = lambda _, __, message: None if isinstance(message, CoordinatorReport) else message
+    swarm.devices[owner].call(lambda core, now: get_router(swarm, owner).mixer.formation.remove_member(holder_id))
+    wait_until(swarm, lambda: swarm.devices[owner].get_status().group_size == 3)
+    submit_update(swarm, "heavy", 1.0)
+    swarm.run_rounds(0.05)
+    assert heavy.get_status().counters["upload_bytes_sent"]
+    swarm.network.intercept = None
+    swarm.run_rounds(4)
+    assert heavy.get_status().is_waiting_for_weight
+    holder.start()
+    assert_converges_to(swarm, 1.9)
+
+
+def test_a_coordinator_that_becomes_slow_keeps_counting_weight_in_transit():
+    swarm = create_swarm("abc")
+    heavy = add_peer(swarm, "heavy", weight=97.0, is_dial_only=True)
+    wait_for_convergence(swarm)
+    coordinator, deliveries = find_coordinator(swarm, "a"), []
+
+    def drop_weight_shares(sender, receiver, message):
+        if isinstance(message, Delivery) and any(isinstance(each, WeightShare) for each in message.shares):
+            deliveries.append(message)
+            return None
+        return message
+
+    swarm.network.intercept = drop_weight_shares
+    heavy.hand_over(20 * swarm.period_s, is_permanent=False)
+    wait_until(swarm, lambda: deliveries)
+    for _ in range(2):
+        get_router(swarm, coordinator).mixer.pace.observe_upload(swarm.period_s)
+    swarm.run_rounds(0.5)
+    assert to_float(get_router(swarm, "a").mixer.configuration.weight) == 100
+    swarm.network.intercept = None
+    wait_until(swarm, lambda: find_coordinator(swarm, "a") != coordinator)

@@ -35,6 +35,8 @@ class Member:
     # Whether it has recently saved a step, and the weight of its steps in their mean.
     is_training: bool
     step_weight: int
+    # Whether its updates have waited for missing weight until the departure timeout.
+    has_weight_timed_out: bool
     # What the member should hold. It sends any excess to the coordinator.
     target_weight: int = 0
 
@@ -127,7 +129,14 @@ class GroupConfiguration:
     def essentials(self) -> object:
         """What members act on. A change of anything else is not worth a broadcast."""
         members = [
-            (each.contact, each.weight, each.joined_weight, each.target_weight, each.capability)
+            (
+                each.contact,
+                each.weight,
+                each.joined_weight,
+                each.target_weight,
+                each.capability,
+                each.has_weight_timed_out,
+            )
             for each in self.members
         ]
         flags = self.is_current, self.is_mixed
@@ -140,11 +149,11 @@ class GroupConfiguration:
 
     def should_merge_into(self, other: GroupSummary, max_size: int) -> bool:
         own, min_size = self.summary, get_min_size(max_size)
-        if not other.capability or other.coordinator.peer_id in self.by_peer_id:
+        if other.coordinator.peer_id in self.by_peer_id:
             return False
         if min(own.size, other.size) < min_size and own.rank < other.rank:
             return True
-        if other.size < min_size:
+        if other.size < min_size or not other.capability:
             return False
         can_add_weight = other.weight > other.joined_weight > 0 or other.weight > 2 * max(0, own.weight)
         is_as_current = other.is_current >= own.is_current or own.capability <= Capability.LEAVING

@@ -26,6 +26,7 @@ from pushsum.protocol.messages import CoordinatorReport, MemberReport
 from pushsum.protocol.writer import StateWriter
 
 _CHECKS_PER_TIMEOUT = 6
+_MAX_WEIGHT_WAIT_TIMEOUTS = 4
 
 
 @dataclass(slots=True)
@@ -65,6 +66,7 @@ class Coordinator:
         self._rebuild_at = self._check_at = clock.now
         self._rotate_at = clock.now + tuning.ROTATION_ROUNDS * clock.period_s
         self._demoted_until: dict[int, float] = {}
+        self._ineligible_since: float | None = None
 
     def handle_report(self, connection: Connection, report: MemberReport) -> None:
         clock, member = self._clock, replace(report.member, contact=connection.contact, target_weight=0)
@@ -105,6 +107,7 @@ class Coordinator:
         clock, timeout_s = self._clock, self._connections.timeout_s
         self._check_at = clock.now + timeout_s / _CHECKS_PER_TIMEOUT
         clock.schedule(self._check_at)
+        self._is_changed |= self._ineligible_since is not None
         for peer_id, entry in list(self._entries.items()):
             connection, silence_s = self._connections.find(peer_id), clock.now - entry.reported_at
             # A payload delays reports and pings alike, so a member that answers only pings is in another group.
@@ -128,7 +131,9 @@ class Coordinator:
             self._rotate_at = self._clock.now + tuning.ROTATION_ROUNDS * self._clock.period_s
             if len(eligible) >= 2 * len(self._owner_ids):
                 self._owner_ids[self._rng.randrange(len(self._owner_ids))] = self._rng.choice(eligible).contact.peer_id
-        if eligible[0] is not members[0]:
+        if eligible[0] is members[0]:
+            self._ineligible_since = None
+        elif not self._wait_for_weight(members):
             members.sort(key=lambda each: each is not eligible[0])
             return self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), members, is_current))
         halves = split_members(members) if len(members) > self._max_size else None
@@ -142,6 +147,17 @@ class Coordinator:
             return self._configuration
         self._owner_ids = list(configuration.owner_ids)
         return self._announce(configuration)
+
+    def _wait_for_weight(self, members: list[Member]) -> bool:
+        """Return whether a slow coordinator keeps its role, since a successor would not count weight in transit."""
+        if self._ineligible_since is None:
+            self._ineligible_since = self._clock.now
+        deadline = self._ineligible_since + _MAX_WEIGHT_WAIT_TIMEOUTS * self._connections.timeout_s
+        is_moving = any(
+            each.weight != each.target_weight or self._weight_sender.is_in_transit(each)
+            for each in assign_target_weights(members)
+        )
+        return is_moving and members[0].capability is Capability.SLOW and self._clock.now < deadline
 
     def _should_split(self, members: list[Member], halves: Sequence[list[Member]]) -> bool:
         """A group that merged to get weight must not split before it has moved, nor into a half that lacks it."""

@@ -49,7 +49,7 @@ class Formation:
         # This peer's own coordinator role, or the peer that it reports to.
         self._leader: Coordinator | Contact | None = None
         self._answered_at = self._report_at = self._sample_at = self._merge_at = clock.now
-        self._followed_at = clock.now
+        self._followed_at = self._coordinated_at = clock.now
         self._sample_interval_s = 0.0
         self._reported: tuple[Member, int] | None = None
         self._leader_digest: int | None = None
@@ -67,11 +67,17 @@ class Formation:
         """Remember the best group to merge into: the one that gives a size nearest two thirds of the maximum."""
         if not self.configuration.should_merge_into(summary, self._max_size):
             return
+        # An unreachable coordinator is a fallback for connected peers that have found no reachable one.
+        has_searched = self._clock.now > self._coordinated_at + self._connections.min_timeout_s
+        if not (summary.capability or (has_searched and self._connections.find(summary.coordinator.peer_id))):
+            return
         summary = replace(summary, coordinator=connection.resolve(summary.coordinator))
         if self._merge_candidate is None:
             self._merge_at = self._clock.now + 2 * self._clock.retry_s
         room = 2 * self._max_size / 3 - len(self.configuration.members)
-        self._merge_candidate = min(summary, self._merge_candidate or summary, key=lambda each: abs(each.size - room))
+        self._merge_candidate = min(
+            summary, self._merge_candidate or summary, key=lambda each: (not each.capability, abs(each.size - room))
+        )
 
     def remove_member(self, peer_id: int) -> None:
         if isinstance(self._leader, Coordinator):
@@ -166,6 +172,7 @@ class Formation:
             owner_ids,
         )
         self._failover_at = self._merge_candidate = None
+        self._coordinated_at = self._clock.now
         self._sample_at, self._sample_interval_s = self._clock.now, 0.0
         self.configuration = self._leader.advance(self._describe_self())
         self._clock.schedule(self._clock.now)

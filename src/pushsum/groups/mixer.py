@@ -102,9 +102,8 @@ class Mixer:
     @property
     def is_waiting_for_weight(self) -> bool:
         """Whether updates stay pending. After the departure timeout, the missing weight is taken to be departed."""
-        since = self._starved_since
-        has_timed_out = since is not None and self._clock.now - since > self._settings.departure_timeout_s
-        return since is not None and not (has_timed_out and self.configuration.weight > 0)
+        has_timed_out = self.configuration.by_peer_id[self._contact.peer_id].has_weight_timed_out
+        return self._starved_since is not None and not (has_timed_out and self.configuration.weight > 0)
 
     def take_step_scale(self, step_weight: int) -> float:
         """Return the factor by which one step of every training member moves the estimate by their weighted mean."""
@@ -265,7 +264,7 @@ class Mixer:
         has_waited = (
             self._stale_since is None or clock.now > self._stale_since + tuning.MAX_STALE_ROUNDS * clock.period_s
         )
-        return self._is_mixing and has_waited and clock.is_due(self._gossip_at)
+        return self._is_mixing and (has_waited or self.publisher.is_awaiting_gossip) and clock.is_due(self._gossip_at)
 
     def _list_owners(self) -> list[Member]:
         return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]
@@ -274,6 +273,7 @@ class Mixer:
         capability = Capability.SLOW if self.pace.is_slow or self._is_busy_relay else Capability.FAST
         if not self.is_reachable or self.is_leaving:
             capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE
+        starved_s = 0.0 if self._starved_since is None else self._clock.now - self._starved_since
         return Member(
             self._contact,
             self._state.holding.weight,
@@ -283,6 +283,7 @@ class Mixer:
             self._is_merged,
             is_training=self._clock.now - self._stepped_at <= self._clock.staleness_limit_s,
             step_weight=0 if self.is_leaving else self._step_weight,
+            has_weight_timed_out=starved_s > self._settings.departure_timeout_s,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:

@@ -64,9 +64,15 @@ class Publisher:
         # The members that have not been told of the last publish, each with its last share that was in it.
         self._unreported: dict[Contact, int] = {}
         self.unpublished_upload_count = 0
+        # Whether the group was stale at the last publish, although its members had merged.
+        self.is_awaiting_gossip = False
 
     def accepts_upload(self, sender: Contact, stripe_index: int) -> bool:
-        return stripe_index in self._owned_stripes and self._is_counted(sender)
+        """The group may have lost weight since `sender` last heard of it."""
+        if stripe_index not in self._owned_stripes or not self._is_counted(sender):
+            return False
+        member = self._configuration.by_peer_id[sender.peer_id]
+        return member.has_weight_timed_out or self._configuration.can_take_updates(member)
 
     def record_upload(self, purpose: Purpose) -> None:
         self.unpublished_upload_count += 1
@@ -103,6 +109,8 @@ class Publisher:
             self.unpublished_upload_count = 0
             if may_publish and self._owned_stripes and configuration.weight > 0 and not self._is_congested():
                 self._publish_round()
+            elif not self._owned_stripes:
+                self.is_awaiting_gossip = False
         for index in list(self._state.holding.sums):
             if configuration.owner_ids[index] != self._state.ledger.peer_id and self._replica.is_stripe_synced(index):
                 self._forward_sum(self._state.stripes[index])
@@ -146,6 +154,10 @@ class Publisher:
     def _publish_round(self) -> None:
         state, configuration = self._state, self._configuration
         swarm_weight, swarm_size = self._gossip.measure_swarm()
+        # Late shares may have repeated an update in a stale group, so it gets one round of gossip before it is current.
+        is_stale = self._clock.mixed_at is not None and not self._clock.is_recent(self._clock.mixed_at)
+        needs_gossip = is_stale and not self.is_awaiting_gossip and not self._gossip.lacks_partners(1)
+        self.is_awaiting_gossip = is_stale and configuration.is_mixed
         for index in self._owned_stripes:
             stripe, distances = state.stripes[index], self._gossip.take_distances(index)
             useful_steps = 0.0 if distances is None else _DISTANCE_STEP_RATIO * distances
@@ -153,7 +165,8 @@ class Publisher:
             if data:
                 publish = Publish(index, data, grid_steps, state.holding.get_digest(stripe))
                 self._transfers.write_commits(StripePublished(publish), [each.contact for each in state.counted])
-            is_mixed = configuration.is_mixed or (distances is not None and len(configuration.members) == 1)
+            is_mixed = configuration.is_mixed and not needs_gossip
+            is_mixed |= distances is not None and len(configuration.members) == 1
             if is_mixed:
                 self._replica.record_own_publish(index)
             self._on_own_report(index, swarm_weight, swarm_size, math.inf if is_mixed else None)

@@ -37,6 +37,12 @@ class WeightSender:
         """Return a hash of the whole estimate."""
         return xxhash.xxh3_64_intdigest(repr(self._list_digests()).encode())
 
+    def is_in_transit(self, receiver: Member) -> bool:
+        """Return whether `receiver` has yet to acknowledge weight from this peer."""
+        ledger = self._state.ledger
+        account = ledger.accounts.get((ledger.head.incarnation, receiver.contact.incarnation))
+        return account is not None and account.unacknowledged != 0
+
     def send_weight(self, receiver: Member, weight: int, receiver_digest: int) -> bool:
         """Commit a share of `weight`, or return False if it is better to wait."""
         clock, contact = self._clock, receiver.contact
