@@ -29,6 +29,11 @@ The ledger was fixed over the same commits, and the fixes were not measured one 
 | 12484 | One slow owner served 37 syncs at once, so no member could take over a stripe. | Two members sync for each that has, the most capable first. A group that is not mixed does not publish meanwhile. |
 | 11069, 10262 | A phone that lacked weight never saw the group that held it, which had no public member. | A shuffle's reply names one other group. |
 | 29905 | A starved group waited out the departure timeout beside a heavy group with no surplus, and magnified an update 56 times. | It merges into any group of twice its weight, and no split leaves a half that light. |
+| 24 | A late returned part repeated an update in a light, stale group, which became current before it had gossiped. | Such a group gets one round of gossip first. A group that is not stale can still count a late share twice. |
+| 10341 | Two connected peers that both counted themselves unreachable never formed a group. | After a timeout, a group also merges into an unreachable one to whose coordinator it is connected. |
+| 27810 | A pause during a dial counted as a round trip, so the next lost dial took 27 s to time out. | The round trip is measured from the end of the pause. |
+| 25443 | A clone and its original displaced each other's connection to their only neighbor, whose evidence went only to the displaced one. | The new connection gets the other's lineage too. |
+| Real peers | Seven of ten peers resumed together, and an update counted up to 1.8 times. Inferred from the history: the coordinator passed on its role while most weight was in transit to it, and owners took uploads meant for that weight. | A slow coordinator keeps its role while weight moves, and an owner checks the group's weight itself. |
 | Scripted | A last peer that restarted forgot that its seeds had left, and was never current. | They are derived from its saved observations. |
 | Scripted | After the last public peer died, one stripe's owners stayed in two sets. | That other group also becomes a gossip partner. |
 | Scripted | Only the rendezvous connection had a keepalive. | Every silent connection of a peer behind NAT is pinged. |
@@ -49,11 +54,12 @@ and 27.7 MB without the changes to `gossip.py`. On a fourth seed, the changes un
 
 Of the 14 failures at 71e27ba, 11 are in convergence, progress or handover progress. In 9 of those, one host queued
 bytes for at least 30 of the last 57 rounds of its uplink. In the traces that were read, one payload took up to several
-rounds, and reports and introductions waited behind it. Seeds 10064 and 10474 had no such host, and are not explained.
+rounds, and reports and introductions waited behind it.
+Seeds 10064 and 10474 have a full downlink instead: a slow host was receiving payloads for over 550 of the last 600 s.
+In 9425, a leaver's confirmation waits behind a delivery that takes 18 s.
 Two failures are in Same model ([model check](model-check.md)), and one is a stale share that is not counted.
 
-After the fix for seed 29905, 6 of the seeds 10000 to 10449 failed. In 10341, two connected peers that both count
-themselves unreachable never form a group.
+After the fix for seed 29905, 6 of the seeds 10000 to 10449 failed.
 
 The search lowers the payload scale on healing, but not for payloads that are already queued. Those alone kept seed
 13621's only slow owner busy for the whole convergence limit.

@@ -117,3 +117,22 @@ def test_a_new_owner_does_not_gossip_before_the_previous_owner_can_forward_its_s
     swarm.run_rounds(0.2)
     assert set(list_owners(swarm)) - set(previous_owners)
     assert gossiping_names <= set(previous_owners)
+
+
+def test_two_connected_peers_that_are_both_unreachable_form_a_group(monkeypatch):
+    monkeypatch.setattr("pushsum.protocol.router.Router.is_reachable", False)
+    swarm = create_swarm("ab")
+    submit_update(swarm, "a", 2.0)
+    assert_converges_to(swarm, 2.0)
+
+
+def test_a_pause_during_a_dial_does_not_count_as_a_round_trip():
+    swarm = create_swarm("a")
+    device = add_peer(swarm, "b", is_dial_only=True)
+    wait_until(swarm, lambda: swarm.devices["a"].get_status().connection_count)
+    device.node.is_paused = True
+    swarm.run_rounds(5)
+    device.node.resume()
+    swarm.run_rounds(0.002)
+    connections = get_router(swarm, "b").connections
+    assert connections.timeout_s <= 2 * connections.min_timeout_s

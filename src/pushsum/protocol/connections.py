@@ -112,7 +112,7 @@ class Connections:
         # The connections that may be awaiting something, in a dict for its order.
         self._waiting: dict[Connection, None] = {}
         self._next_id = 1
-        self._keepalive_at = clock.now
+        self._keepalive_at = self._resumed_at = clock.now
         self._slowest_round_trip_s = 0.0
         # The timeout grows while nobody answers, until the next measured round trip.
         self._backoff_timeout_s = 0.0
@@ -228,7 +228,7 @@ class Connections:
         if connection.dialed_address is not None:
             del self._dials[connection.dialed_address]
             self._record_outcome(connection.dialed_address, DialOutcome(self._clock.now, contact.peer_id))
-            self._observe_round_trip(self._clock.now - connection.opened_at)
+            self._observe_round_trip(self._clock.now - max(connection.opened_at, self._resumed_at))
         other = self._by_peer_id.get(contact.peer_id)
         # Of two simultaneous dials, both ends keep that of the lower id. Otherwise the older connection is dead.
         is_crossed = (
@@ -343,6 +343,7 @@ class Connections:
     def excuse_stall(self, duration_s: float) -> None:
         """Hold nobody's silence against it for a time in which this peer did not run."""
         self._observe_round_trip(min(duration_s, self.timeout_s / 2))
+        self._resumed_at = self._clock.now
         for connection in self._waiting:
             connection.silent_since = min(self._clock.now, connection.silent_since + duration_s)
 
