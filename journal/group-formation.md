@@ -34,6 +34,7 @@ The ledger was fixed over the same commits, and the fixes were not measured one 
 | 27810 | A pause during a dial counted as a round trip, so the next lost dial took 27 s to time out. | The round trip is measured from the end of the pause. |
 | 25443 | A clone and its original displaced each other's connection to their only neighbor, whose evidence went only to the displaced one. | The new connection gets the other's lineage too. |
 | Real peers | Seven of ten peers resumed together, and an update counted up to 1.8 times. Inferred from the history: the coordinator passed on its role while most weight was in transit to it, and owners took uploads meant for that weight. | A slow coordinator keeps its role while weight moves, and an owner checks the group's weight itself. |
+| Scripted | The only seed of 100 peers stayed in 38 to 57 of their views of 32, over ten runs (29 to 52 before the five fixes above). | A full view takes a seed only from the seed itself: 7 to 18. |
 | Scripted | A last peer that restarted forgot that its seeds had left, and was never current. | They are derived from its saved observations. |
 | Scripted | After the last public peer died, one stripe's owners stayed in two sets. | That other group also becomes a gossip partner. |
 | Scripted | Only the rendezvous connection had a keepalive. | Every silent connection of a peer behind NAT is pinged. |

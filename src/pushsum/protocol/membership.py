@@ -216,7 +216,8 @@ class Membership:
             # A shuffle does not restore a lost address, or small swarms would circulate dead ones forever.
             elif contact.address in self._lost:
                 self._lost.insert(0, self._lost.pop(self._lost.index(contact.address)))
-            else:
+            # Every peer starts with the seeds, so passing their entries on would keep them in too many views.
+            elif not (age and contact.address in self.seeds and self._is_full):
                 while len(self._view) >= tuning.VIEW_SIZE and self._sent_ids:
                     self._view.pop(self._sent_ids.pop(), None)
                 if len(self._view) < tuning.VIEW_SIZE:
