@@ -62,5 +62,9 @@ Two failures are in Same model ([model check](model-check.md)), and one is a sta
 
 After the fix for seed 29905, 6 of the seeds 10000 to 10449 failed.
 
+After the fixes for seeds 24 to 25443, 2 of the seeds 40000 to 40399 failed. Real peers with weights of 1 to 1,000 still
+broke Same model, in one run each: by 1.13 after the mass resumption, when the group split, and by 1.51 under partitions
+and kills. Neither was traced.
+
 The search lowers the payload scale on healing, but not for payloads that are already queued. Those alone kept seed
 13621's only slow owner busy for the whole convergence limit.
