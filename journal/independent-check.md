@@ -131,3 +131,60 @@ A second reader checked that correction against the guarantee.
 | 2a0be09, two tests | Both fail without their fixes. The deadline for merging pending mass grew from 150 to 250 rounds, which is looser, and follows from the delay in finding 16. The other test's 10 rounds to catch up are justified: it needs over 6. |
 | 40a8a6a, the lost-reply test | Stricter: it now fails without the fix of ed03eaf, and passes with it. |
 | The harness waits for no share in flight | Legitimate, since one directory's holdings exclude such shares and a stripe has mass but no weight. But it left that state unchecked. The harness now also compares the joint holdings of all directories at every stop, with no wait. They matched at all 7 stops with a share in flight. |
+
+## Third check, of persistent groups, at 6ac603b
+
+A language model that wrote none of the code ran this check; it is not a human review. Its harness is new, is not part of
+this repository, and shares nothing with the oracle or the simulator. It uses `Cluster`, `Client`, `Peer`, `read_holdings`,
+the audit and the NAT lab.
+
+### Method
+
+Every join and update has its own coordinates in each quarter of the model, so its coefficient can be read from any estimate.
+Clients submit, retry and repeat updates, and read estimates, while faults are injected. An audit runs every 2 s. The expected
+mass comes from the receipts, in extended precision. Three controls with a falsified record each failed the expected checks.
+
+The 60 cases have 1 to 24 processes, mostly with 131,072 parameters (4 stripes; one has 32) and rounds of 0.5 s, in up to five
+groups. They cover kills, pauses, sleep beyond K, offline restarts, partitions, uninstalls, mass suspension, leave, restored and
+cloned disks, slow and dial-only peers, weights spanning 1,000x, NAT, and directories of 0.1 that were killed under load. The
+fault schedules are seeded, but peers' random choices and timing are not. Not checked: 1,000 peers, power loss, failing disks,
+the departure timeout, certificates and the trainer. Sleep is SIGSTOP, not a system suspend.
+
+### Results
+
+**54 of 60 cases passed at 6ac603b**, with 9,832 updates, 59,361 estimates, 1,165 audits and 1,223 faults and recoveries.
+
+| Promise | Check | Result at 6ac603b |
+|---|---|---|
+| Conservation | Audits balance; nothing is departed unless a disk is lost; disks hold the receipts' mass to 1e-12, except after a restore; only copies roll back | Every audit balanced, and mass drift was at most 2e-16. Finding 26. |
+| Saved | Receipts, checkpoints and update counts survive; a retry returns the first receipt | Held, over 1,426 repeats. |
+| Convergence | The worst tensor is within 1e-3 by round 60, and stays there for 12 rounds | Final errors were at most 5.2e-4. Finding 25. |
+| Staleness | Old bases are refused; stale mass is counted; an old update keeps a quarter of its target coefficient | All 12 old bases were refused. Finding 24. |
+| Progress | An update reaches every peer of a connected set in 60 rounds; handovers finish | At most 9 rounds in 58 probes. Finding 25. |
+| Same model | No coefficient in a current estimate exceeds 1.1 | Findings 22 and 23. With equal weights, this bound is far above the target. |
+| Current | An isolated peer is not current; a returned one is current only with the updates that it missed | Held, over 1,773 isolated reads. |
+
+| | Finding | State |
+|---|---|---|
+| 21 | A last peer whose partners had all left, reopened with its seeds, was never current and never applied its updates. | Fixed, rechecked |
+| 22 | With weights spanning 1,000x, kills and pauses made an update count 1.46 and 1.18 times in a stripe. At 6589910 the worst were 7.3, after an owner restarted; 3.1, for a peer with 5% of the weight; and 1.8, with only suspension and return. | **Two cases failed.** Documented up to about 2; larger values did not recur, which does not show that they are fixed |
+| 23 | After an upgrade, current peers served an update 3.7 times. The excess was in a migrated estimate before it was current. | **Failed.** Documented |
+| 24 | After a heavy stale peer returned, a peer that never went away was current with an old update at 0.14 in one stripe, against a target of 0.63. At 5817bc6 the value, 0.106, equalled the plain weighted average of a light group and the stale state. | **Failed** in all three runs. The floor is the checker's reading of "never silently replaces newer state" |
+| 25 | After kills, pauses and suspensions, a group of three dial-only peers stayed apart from the other six peers for about 55 rounds. All were connected and current, at an error of 0.36. They converged in round 62. | **Failed** in one of three runs. Cause not traced |
+| 26 | Just after a leave, with a fellow member paused, one audit counted a weight of 1 as departed, although no disk was lost. The next audit and the disks were exact. | **Failed** in one of three runs. Cause not traced |
+
+### Every run
+
+The machine's load average was 23 to 350, on 32 cores.
+
+| Commit | Cores | Passed | Failures |
+|---|---|---|---|
+| 6589910 | 3 | 0 of 6 | An exception in the harness. |
+| 6589910 | 3 | 49 of 58 | 21, 22 (four cases), 23, 24, and two harness faults. |
+| 8fbcc69 | 3 | 3 of 4 | 22 (1.14). This ran the two corrected cases and two new ones. |
+| 5817bc6 | 14 | 57 of 60 | 22 (1.23 and 1.16), 24. |
+| 6ac603b | 14 | 54 of 60 | 22 (two cases), 23, 24, 25, 26. |
+
+Of the two harness faults, one case destroyed every public peer and then expected a join; it now keeps one. And the progress
+check required equal coefficients in different stripes, although an absent member keeps its part of the stripes whose owners
+still counted it. It now compares peers stripe by stripe, with the same bounds. No second reader has checked these corrections.
