@@ -2,8 +2,9 @@
 
 import pytest
 
+from pushsum.protocol.messages import GossipOffer, Ping
 from pushsum.testing.simulator.swarm_checks import complete_handover
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_router, submit_update, wait_until
 
 
 @pytest.mark.parametrize(("mixing", "group_size"), [("groups", 48), ("groups", 6), ("pairs", 48)])
@@ -59,3 +60,25 @@ def test_a_peer_whose_weight_was_uninstalled_elsewhere_is_current_again(mixing):
     swarm.devices["b"].start()
     swarm.run_rounds(50)
     assert_converges_to(swarm, 5.0)
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("request_type", [GossipOffer, Ping])
+def test_a_pause_before_a_reply_does_not_lengthen_later_timeouts(request_type, seed):
+    swarm = create_swarm("ab", stripe_count=1, mixing="pairs", round_period_s=0.5, seed=seed)
+    node, connections = swarm.devices["a"].node, get_router(swarm, "a").connections
+
+    def pause_after_request(sender, receiver, message):
+        node.is_paused |= sender == "a" and isinstance(message, request_type)
+        return message
+
+    swarm.network.intercept = pause_after_request
+    swarm.devices["a"].call(lambda core, now: connections.ping(next(iter(connections))))
+    wait_until(swarm, lambda: node.is_paused)
+    swarm.network.intercept = None
+    swarm.run_rounds(19)
+    submit_update(swarm, "b", 4.0)
+    node.resume()
+    swarm.run_rounds(0.1)
+    assert connections.timeout_s <= 2 * connections.min_timeout_s
+    assert assert_converges_to(swarm, 3.0) <= 15

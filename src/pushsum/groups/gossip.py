@@ -248,7 +248,7 @@ class Gossip:
         self, connection: Connection, message: GossipDecline | GossipMean | GossipRefinement
     ) -> _OwnedStripe | None:
         if (duration_s := self._connections.fulfil(connection, message.exchange_id)) is not None:
-            self._reply_duration_s = max(duration_s, 0.9 * self._reply_duration_s)
+            self._reply_duration_s = max(min(duration_s, self._connections.uptime_s), 0.9 * self._reply_duration_s)
         owned = self._owned.get(message.stripe_index)
         is_open = owned is not None and owned.exchange is not None and owned.exchange.exchange_id == message.exchange_id
         return owned if is_open else None

@@ -135,6 +135,11 @@ class Connections:
         return max(self.min_timeout_s, min(measured_s, tuning.MAX_MEASURED_TIMEOUT_S))
 
     @property
+    def uptime_s(self) -> float:
+        """The time since this peer's last pause or sleep. A longer duration does not measure the network."""
+        return self._clock.now - self._resumed_at
+
+    @property
     def is_dialing(self) -> bool:
         return bool(self._dials)
 
@@ -228,7 +233,7 @@ class Connections:
         if connection.dialed_address is not None:
             del self._dials[connection.dialed_address]
             self._record_outcome(connection.dialed_address, DialOutcome(self._clock.now, contact.peer_id))
-            self._observe_round_trip(self._clock.now - max(connection.opened_at, self._resumed_at))
+            self._observe_round_trip(min(self._clock.now - connection.opened_at, self.uptime_s))
         other = self._by_peer_id.get(contact.peer_id)
         # Of two simultaneous dials, both ends keep that of the lower id. Otherwise the older connection is dead.
         is_crossed = (
@@ -292,7 +297,7 @@ class Connections:
             connection.ping_sent_at = None
             connection.requests = {key: time for key, time in connection.requests.items() if time >= ping_sent_at}
             if connection.progressed_at < ping_sent_at:
-                self._observe_round_trip(self._clock.now - ping_sent_at)
+                self._observe_round_trip(min(self._clock.now - ping_sent_at, self.uptime_s))
 
     def record_message(self, connection: Connection, *, is_ping: bool = False) -> None:
         """A ping does not keep a connection from being closed as idle."""
