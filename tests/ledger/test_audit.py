@@ -48,6 +48,12 @@ def test_skew_between_running_peers_is_explained_only_by_later_growth(counts):
     assert not compute_audit(reports, reports).is_balanced
 
 
+def test_departed_weight_that_arrives_between_the_passes_is_provisional():
+    before, after = create_reports(1, 0, 0)[1:], create_reports(1, 1, 1)[1:]
+    assert compute_audit(before, after).is_provisional
+    assert not compute_audit(after, after).is_provisional
+
+
 def test_one_unit_that_the_accounts_do_not_explain_is_a_mismatch():
     sender, receiver = create_reports(1, 1, 1)
     audit = compute_audit([replace(sender, held_weight=sender.held_weight + 1), receiver])

@@ -135,6 +135,11 @@ def compute_audit(
     open_counts = [item for report in reports for item in report.open_share_counts.items()]
     absent_receivers = {receiver for receiver, _ in open_counts} - totals.incarnations
     in_doubt = sum(weight for (_, receiver), weight in totals.unacknowledged.items() if receiver in absent_receivers)
+    # A leaver that is read after its successor has handed over weight that only the later pass shows.
+    has_arrivals = any(
+        edge[0] not in totals.incarnations and total > totals.credited.get(edge, 0)
+        for edge, total in later.credited.items()
+    )
     return AuditReport(
         peer_count=len(reports),
         joined_weight=to_float(joined),
@@ -148,7 +153,7 @@ def compute_audit(
         weight_error=to_float(abs(joined - live - departed)),
         mismatches=tuple(mismatches),
         unreachable=tuple(unreachable),
-        is_provisional=is_provisional,
+        is_provisional=is_provisional or has_arrivals,
     )
 
 
