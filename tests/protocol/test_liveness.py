@@ -2,6 +2,7 @@
 
 import pytest
 
+from pushsum.protocol import tuning
 from pushsum.protocol.messages import GossipOffer, Ping
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_router, submit_update, wait_until
@@ -82,3 +83,17 @@ def test_a_pause_before_a_reply_does_not_lengthen_later_timeouts(request_type, s
     swarm.run_rounds(0.1)
     assert connections.timeout_s <= 2 * connections.min_timeout_s
     assert assert_converges_to(swarm, 3.0) <= 15
+
+
+def test_swarms_that_filled_their_views_apart_meet_through_their_seeds(monkeypatch):
+    monkeypatch.setattr(tuning, "VIEW_SIZE", 4)
+    swarm, sides = create_swarm(""), ("abcdef", "uvwxyz")
+    for name in "".join(sides):
+        swarm.add_host(name, ["a", "u"])
+    swarm.network.set_partition(sides[0])
+    for value, names in zip((1.0, 3.0), sides, strict=True):
+        for name in names:
+            add_peer(swarm, name, value)
+    swarm.run_rounds(10)
+    swarm.network.heal()
+    assert_converges_to(swarm, 2.0)

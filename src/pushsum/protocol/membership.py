@@ -42,6 +42,7 @@ class Membership:
         left_addresses = {each.address for each in writer.state.ledger.observations.values() if each.has_left}
         self._vacated_seeds = {seed for seed in self.seeds if seed in left_addresses}
         self._logged_seeds: set[str] = set()
+        self._failed_seeds: set[str | None] = set()
         saved = writer.state.contacts
         # Peer id -> (contact, age in shuffles).
         self._view = {contact.peer_id: (contact, 0) for contact in saved.view}
@@ -106,7 +107,8 @@ class Membership:
     def add_partner(self, connection: Connection) -> None:
         """Learn from a peer's Hello."""
         contact, address = connection.contact, connection.contact.address
-        was_lost = address in self._lost
+        was_lost = address in self._lost or connection.dialed_address in self._failed_seeds
+        self._failed_seeds.discard(connection.dialed_address)
         if address is not None:
             is_known = contact.peer_id in self._view and self._view[contact.peer_id][0] == contact
             self._vacated_seeds.discard(address)
@@ -134,6 +136,7 @@ class Membership:
 
     def remove_failed(self, address: str) -> None:
         self._dialed.discard(address)
+        self._failed_seeds.update({address} & set(self.seeds))
         outcome = self._connections.get_outcome(address)
         if address in self.seeds and address not in self._logged_seeds and outcome and not self._connections:
             self._logged_seeds.add(address)
@@ -177,8 +180,12 @@ class Membership:
         for _ in range(min(count, len(self._lost))):
             self._lost.append(self._lost.pop(0))
             self._shuffle_with(self._lost[-1])
-        # Every peer has the same seeds, so only those that lack contacts turn to them.
-        seeds = [] if self._is_full else [seed for seed in self.seeds if self._get_answerer(seed) not in self._view]
+        # Every peer has the same seeds, so one with a full view retries only those that may be in a separate swarm.
+        seeds = [
+            seed
+            for seed in self.seeds
+            if (seed in self._failed_seeds or not self._is_full) and self._get_answerer(seed) not in self._view
+        ]
         for _ in range(min(count, len(seeds))):
             self._seed_index += 1
             self._shuffle_with(seeds[self._seed_index % len(seeds)])
