@@ -107,7 +107,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._deferred_norm = self._local_model.measure_progress() if self._deferral else 0.0
         self._next_poll_time = self._next_update_time = 0.0
         self._start_interval()
-        if not self._monitor.can_submit or self._deferral:
+        if not self._monitor.can_submit or self._deferral or self._monitor.stale_holding:
             # A resumed peer gets a few rounds to reach the swarm, so that the first steps start from a current model.
             with self._tolerate_unavailable_peer():
                 self._monitor.wait_until(lambda: self._monitor.can_submit, self.settings.mix_timeout_rounds)
