@@ -9,11 +9,11 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | Area | Entry | Question |
 |---|---|---|
 | Reference | [Baseline](baseline.md) | What do float32 shares and textbook push-sum cost? |
+| | [Figures of 0.1](figures-of-0.1.md), *replaced* | What did the first protocol cost? |
+| | [Measuring persistent groups](group-measurements.md) | Which targets does the second protocol meet, and which does it miss? |
 | Exactness | [Exchange protocol](exchange-protocol.md), *replaced* | How does a share arrive exactly once? |
 | | [Number formats](number-formats.md), *partly replaced* | How are weight and mass represented? |
-| Exactness | [Exchange protocol](exchange-protocol.md) | How does a share arrive exactly once? |
 | | [Channels](channels.md) | Why does the sender commit alone, and how do shares settle after a leave or a fork? |
-| | [Number formats](number-formats.md) | How are weight and mass represented? |
 | | [Storage](storage.md) | What is logged, and how is damage told from a torn tail? |
 | | [Migration](migration.md) | How does a directory of format 1 open whole? |
 | | [Ledger and old disks](ledger-and-old-disks.md), *partly replaced* | How is weight audited, and a restored backup caught? |

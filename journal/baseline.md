@@ -42,7 +42,7 @@ A third run with 1,000 peers was stopped at a time limit of 85 s.
 
 These runs alternated with `ec1518b`, but all three of that commit's runs exceeded the same limits, which I had sized
 for the baseline, and printed nothing. With longer limits, `fcbd58c` and `8dd7c9f` alternated three times; those are the
-two comparison tables in `docs/performance.md`.
+two comparison tables in [figures of 0.1](figures-of-0.1.md).
 
 At 1,000 peers, `8dd7c9f` made 1,754, 2,227 and 1,961 exchanges a second, and `70a45ca` made 1,708 in one run. The codec's
 CPU sets that limit: offered 2,857 a second, the same protocol makes 1,977 with the codec and 2,855 with float32 shares.

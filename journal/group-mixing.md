@@ -69,8 +69,7 @@ peer, and costs everyone another. They now ask a random contact for its matchmak
 Groups are the default from 1,000,000 parameters. They send 45% fewer bytes in under half the rounds, for twelve times the
 syncs and four times the handshakes a round. Each pair in a group costs about 5 kB of handshake and messages, so for small
 models the overhead would exceed the stripes; that threshold is computed, not tuned. The measurements on running peers
-are in [performance](../docs/performance.md), [multi-machine runs](../docs/multi-machine-runs.md) and
-[training](../docs/training.md).
+are in [figures of 0.1](figures-of-0.1.md).
 
 **Misses.** A dial-only peer cannot own a stripe, so with half of the peers dial-only the busiest sends 3.6 times the
 median, where pairs give 1.9. The long-term goal of 20 MB is out of this design's reach: the idealized loop gives 24 MB

@@ -188,3 +188,16 @@ The machine's load average was 23 to 350, on 32 cores.
 Of the two harness faults, one case destroyed every public peer and then expected a join; it now keeps one. And the progress
 check required equal coefficients in different stripes, although an absent member keeps its part of the stripes whose owners
 still counted it. It now compares peers stripe by stripe, with the same bounds. No second reader has checked these corrections.
+
+### After the check
+
+The protocol's author traced two findings and reran the unchanged harness at 620df67: **56 of 60 passed**.
+
+- Finding 25: a peer was paused for 9.6 s while a reply was due, and took that as the reply's duration. One unfinished exchange
+  then blocked its stripe for three times as long. A ping likewise raised every timeout, from 2 to 38 s in the simulator. Both
+  measurements now exclude the peer's own pause.
+- Finding 26, inferred and not reproduced: the audit read the successor before the handover and the leaver after it. An audit
+  during which departed weight returns is now marked provisional.
+- Findings 22 (1.15 and 1.66) and 23 (3.2) recurred. 24, 25 and 26 did not; nothing was changed for 24.
+- **New, not traced:** in `uninstalls_weights`, an update that was saved over 12 rounds after the last uninstall was off by 0.24
+  of its size on the live disks. All disks together, the removed ones included, were exact.

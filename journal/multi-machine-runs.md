@@ -1,6 +1,6 @@
 # Runs on several machines
 
-The figures are in [the guide](../docs/multi-machine-runs.md). This is how the runs were designed and what they found.
+The figures are in [figures of 0.1](figures-of-0.1.md#several-machines). This is how the runs were designed and what they found.
 
 ## No coordinator
 
