@@ -34,7 +34,7 @@ In the simulator, with 256 peers:
 - **Seed 2 of the reference workload did not converge at `6ac603b`.** Its error stayed at 0.229. On two of the 20 machines, all
   50 peers agreed with each other and with nobody else. Each of those machines had one of its own peers as a seed, and its other
   seed started later. The views filled first, and a peer with a full view never tried a seed again. Failed seeds are now retried
-  like lost addresses.
+  like lost addresses. The rerun passed, with those two seeds' machines started another 20 s late.
 - A tracking run of 128 peers on 8 machines filled their disks after 320 s, at 542 MB a peer.
 - 1,000 processes in the NAT lab overloaded a 32-core machine, and the run was stopped.
 - Six throughput runs with rounds of 0.25 s timed out. The one with rounds of 1 s failed its limit of 30 rounds, at 31.9.
@@ -47,8 +47,8 @@ In the simulator, with 256 peers:
 | Target | Measured | What is known |
 |---|---|---|
 | 0.6 s of CPU at 32 peers | 0.8 s | See [the roofline](group-roofline.md). |
-| 160 MB of memory | 161 to 167 MB at 1,000 peers; 190 MB while tracking | Single early suspend runs peaked at 172 and 249 MB. |
-| Tracking error of 0.3 and 1 with a small model | 0.95 and 3.7 | Inferred: one owner a group, and control traffic that does not shrink with the scaled link. |
+| 160 MB of memory | 161 to 171 MB at 1,000 peers; 190 MB while tracking | Single early suspend runs peaked at 172 and 249 MB. |
+| Tracking error of 0.3 and 1 with a small model | 0.95 and 3.7 | A group's only owner needs 2.4 times the scaled link. With no link limit, the target is met. |
 | 3,600 peer-rounds a second | 864 | 30 ms of CPU each, on a loaded machine. |
 | NAT mix: 1.2 times the bytes, 1.5 times the rounds | 1.13 and 1.6; with 30% failed punches, 1.7 and 2.1 | A relayed byte is sent twice. |
 | Busiest peer under 3.5 times the median | 3.1; with failed punches, 5.3 | |
