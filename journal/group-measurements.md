@@ -16,7 +16,7 @@ The current figures and their commands are in [performance](../docs/performance.
 
 With 1 s rounds, 0.1 needed 26.8 to 44.0 MB, so the comparison uses the period that favors it.
 
-The 1,000-peer runs were at `5c80730` (seed 0, and slow peers), `6ac603b` (seed 1, and power loss) and `3adcad7` (seed 2).
+The runs on several machines were at `5c80730` (seed 0, and slow peers), `6ac603b` (seed 1, and power loss) and `3adcad7` (seed 2, and tracking).
 The 8-core and NAT figures were at `5817bc6`.
 
 ## What saved bytes
@@ -47,7 +47,7 @@ In the simulator, with 256 peers:
 | Target | Measured | What is known |
 |---|---|---|
 | 0.6 s of CPU at 32 peers | 0.8 s | See [the roofline](group-roofline.md). |
-| 160 MB of memory | 161 to 171 MB at 1,000 peers; 190 MB while tracking | Single early suspend runs peaked at 172 and 249 MB. |
+| 160 MB of memory | 161 to 171 MB at 1,000 peers; 162 MB while tracking, and 190 in the run that filled its disks | Single early suspend runs peaked at 172 and 249 MB. |
 | Tracking error of 0.3 and 1 with a small model | 0.95 and 3.7 | A group's only owner needs 2.4 times the scaled link. With no link limit, the target is met. |
 | 3,600 peer-rounds a second | 864 | 30 ms of CPU each, on a loaded machine. |
 | NAT mix: 1.2 times the bytes, 1.5 times the rounds | 1.13 and 1.6; with 30% failed punches, 1.7 and 2.1 | A relayed byte is sent twice. |
