@@ -201,3 +201,7 @@ The protocol's author traced two findings and reran the unchanged harness at 620
 - Findings 22 (1.15 and 1.66) and 23 (3.2) recurred. 24, 25 and 26 did not; nothing was changed for 24.
 - **New, not traced:** in `uninstalls_weights`, an update that was saved over 12 rounds after the last uninstall was off by 0.24
   of its size on the live disks. All disks together, the removed ones included, were exact.
+
+At 3adcad7, after the last change to the protocol, the same four cases failed: **56 of 60 passed**. Finding 22 was 1.21 and 1.58,
+and finding 23 was 2.2. `uninstalls_weights` had 12 updates off on the live disks, the first by 0.08. The three upgrade cases first
+could not start without the source of 0.1, and ran separately.
