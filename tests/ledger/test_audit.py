@@ -3,7 +3,7 @@ from dataclasses import replace
 import pytest
 
 from pushsum.ledger import records
-from pushsum.ledger.audit import build_ledger_report, compute_audit
+from pushsum.ledger.audit import build_ledger_report, compute_audit, compute_running_audit
 from pushsum.ledger.estate import Estate, encode_estate
 from pushsum.results import AuditReport
 from tests.ledger.support import UNIT, apply_records, commit_share, create_peer, create_weight_share, credit_share
@@ -26,6 +26,10 @@ def create_reports(*counts):
     return [build_ledger_report(state) for state in create_states(*counts)]
 
 
+def audit_passes(reports, later_reports):
+    return compute_running_audit(dict(enumerate(reports)), dict(enumerate(later_reports)))
+
+
 def test_open_share_is_in_flight_between_audited_disks_and_otherwise_in_doubt():
     sender, receiver = create_reports(3, 1, 1)
     assert compute_audit([sender, receiver]) == AuditReport(2, 8, 8, 0, 2, 2, 0, 0, 0, 0, (), (), False)
@@ -43,15 +47,15 @@ def test_share_that_was_credited_twice_or_lost_is_a_mismatch(counts):
 @pytest.mark.parametrize("counts", [(0, 1, 0), (1, 2, 1), (2, 1, 2), (1, 0, 1)])
 def test_skew_between_running_peers_is_explained_only_by_later_growth(counts):
     reports, count = create_reports(*counts), max(counts)
-    audit = compute_audit(reports, create_reports(count, count, count))
+    audit = audit_passes(reports, create_reports(count, count, count))
     assert (audit.is_balanced, audit.live_weight, audit.in_flight_weight) == (True, 8, counts[0] > counts[1])
-    assert not compute_audit(reports, reports).is_balanced
+    assert not audit_passes(reports, reports).is_balanced
 
 
 def test_departed_weight_that_arrives_between_the_passes_is_provisional():
     before, after = create_reports(1, 0, 0)[1:], create_reports(1, 1, 1)[1:]
-    assert compute_audit(before, after).is_provisional
-    assert not compute_audit(after, after).is_provisional
+    assert audit_passes(before, after).is_provisional
+    assert not audit_passes(after, after).is_provisional
 
 
 def test_one_unit_that_the_accounts_do_not_explain_is_a_mismatch():
@@ -84,14 +88,40 @@ def test_debt_and_retired_accounts_balance():
     assert (audit.is_balanced, audit.live_weight, audit.owed_weight, audit.departed_weight) == (True, -1, 1, 9)
 
 
-def test_leaver_reports_only_its_join_records():
+def test_peer_that_retires_accounts_between_the_passes_makes_the_audit_provisional():
+    sender, receiver = create_states(1, 1, 1)
+    apply_records(sender, records.Started(3, 0, None), records.RecordsExpired(1.0))
+    later_reports = [build_ledger_report(sender), build_ledger_report(receiver)]
+    audit = audit_passes([create_reports(0, 0, 0)[0], later_reports[1]], later_reports)
+    assert (audit.is_balanced, audit.is_provisional, audit.joined_weight) == (True, True, 8)
+
+
+def test_leaver_contributes_only_its_join_records():
     leaver, successor = create_states(5, 5, 5)
     reports = [
         build_ledger_report(apply_records(leaver, records.Left())),
         replace(build_ledger_report(successor), joins={}),
     ]
     assert compute_audit(reports) == AuditReport(2, 8, 8, 0, 0, 0, 0, 0, 0, 0, (), (), False)
-    assert (reports[0].accounts, reports[0].incarnations) == ((), ())
+    assert compute_audit([replace(reports[0], accounts=()), reports[1]]) == compute_audit(reports)
+
+
+@pytest.mark.parametrize("debited_count", [4, 5])
+def test_peer_that_leaves_between_the_passes_explains_exactly_what_it_debited(debited_count):
+    leaver, successor = create_states(debited_count, 5, debited_count)
+    later_reports = [build_ledger_report(apply_records(leaver, records.Left())), build_ledger_report(successor)]
+    audit = audit_passes([create_reports(0, 0, 0)[0], later_reports[1]], later_reports)
+    assert (audit.is_balanced, audit.weight_error) == (debited_count == 5, 5 - debited_count)
+    assert (audit.departed_weight, audit.is_provisional) == (0, False)
+
+
+@pytest.mark.parametrize("credited_weight", [1, 2])
+def test_weight_that_passes_through_an_unread_peer_is_excused_only_up_to_the_later_debit(credited_weight):
+    receiver = create_peer(3, weight=1)
+    credit_share(receiver, (2, 3), create_weight_share(receiver, 3 + credited_weight))
+    audit = audit_passes(*([create_reports(*[count] * 3)[0], build_ledger_report(receiver)] for count in (0, 1)))
+    assert (audit.is_balanced, audit.departed_weight) == (credited_weight == 1, 1 - credited_weight)
+    assert audit.is_provisional
 
 
 def compute_weights(*states):

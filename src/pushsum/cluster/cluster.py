@@ -23,7 +23,7 @@ from pushsum.cluster.partition import BlockedPeers, format_peer_name
 from pushsum.cluster.ports import PortAllocator
 from pushsum.cluster.swarm_directory import issue_credentials, open_swarm
 from pushsum.errors import InvalidInputError, PeerStateError, PeerUnavailableError, PushsumError
-from pushsum.ledger.audit import LedgerReport, compute_audit
+from pushsum.ledger.audit import LedgerReport, compute_running_audit
 from pushsum.network.addresses import format_address, parse_address
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S, Shaping
 from pushsum.peer.client import Client
@@ -39,6 +39,8 @@ _SEED_COUNT = 4
 # Seeds are the best of a sample, so that starting a peer does not cost more in a larger cluster.
 _SEED_CANDIDATE_COUNT = 64
 _PROBE_BATCH_SIZE = 1024
+# An audit during a leave can be provisional. Each further attempt reads every peer once more.
+_MAX_AUDIT_ATTEMPT_COUNT = 4
 
 
 class Cluster:
@@ -224,13 +226,13 @@ class Cluster:
         """Audit every data directory, running or not; destroyed peers are departed. Exchanges may continue."""
         with self._audit_lock:
             reports, unreadable = self._read_ledgers()
-            later_reports, later_unreadable = self._read_ledgers()
-        indexes = sorted(reports.keys() & later_reports.keys())
-        return compute_audit(
-            [reports[index] for index in indexes],
-            [later_reports[index] for index in indexes],
-            unreachable=sorted({*unreadable, *later_unreadable}),
-        )
+            for _ in range(_MAX_AUDIT_ATTEMPT_COUNT):
+                later_reports, later_unreadable = self._read_ledgers()
+                unreadable += later_unreadable
+                if not (audit := compute_running_audit(reports, later_reports)).is_provisional:
+                    break
+                reports = later_reports
+        return dataclasses.replace(audit, unreachable=tuple(sorted(set(unreadable))))
 
     def read_ledger_reports(self) -> dict[int, LedgerReport]:
         """Return one audit pass, by index, for an audit that spans several clusters."""

@@ -3,19 +3,24 @@
 Departed weight is derived from the audited disks' records of everyone else: the joins of the others, plus debits
 to them, less credits from them. Weight between two audited disks must be explained by unacknowledged shares. The
 sum can therefore fail to match the joined weight, which is what makes it a check.
+
+Running peers cannot be read at one instant, so they are read twice. The figures come from the first pass. The second
+shows what changed meanwhile, and a difference is excused only up to that change (journal/running-audit.md).
 """
 
 from collections import Counter
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import TypeVar
 
-from pushsum.ledger.channel_summaries import compute_deliverable_weights, summarize_channels
+from pushsum.ledger.channel_summaries import compute_deliverable_weights, list_inboxes, summarize_channels
 from pushsum.ledger.shares import ChannelSummary
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.results import AuditReport
 from pushsum.serialization import Serializer
 
+K = TypeVar("K")
 # (sender incarnation, receiver incarnation)
 _Edge = tuple[int, int]
 
@@ -47,6 +52,7 @@ class LedgerReport:
     # Receiver incarnation -> the number of committed shares that it has not acknowledged.
     open_share_counts: dict[int, int]
     channels: tuple[ChannelSummary, ...] = ()
+    has_left: bool = False
 
 
 LEDGER_REPORT_SERIALIZER: Serializer[LedgerReport] = Serializer(LedgerReport)
@@ -64,7 +70,7 @@ def build_ledger_report(
     open_share_counts: Counter[int] = Counter()
     for (_, receiver), outbox in state.outboxes.items():
         open_share_counts[receiver] += outbox.count_open_shares()
-    report = LedgerReport(
+    return LedgerReport(
         # A disk that crashed before its first start has no id, and nobody has a record of it.
         peer_id=format_peer_id(ledger.peer_id) if ledger.chain else "",
         address=address,
@@ -80,21 +86,58 @@ def build_ledger_report(
         joins={format_peer_id(peer_id): weight for peer_id, weight in joins.items() if weight},
         open_share_counts=dict(+open_share_counts),
         channels=tuple(summarize_channels(state.outboxes, ledger.inboxes)),
+        has_left=state.has_left,
     )
-    if not state.has_left:
-        return report
-    # A successor credits shares for a leaver, whose own accounts therefore end too early. Others' accounts explain it.
-    own_join = {report.peer_id: report.joined_weight} if report.joined_weight else {}
-    return LedgerReport("", None, contacts, 0, 0, 0, 0, (), (), report.joins | own_join, {})
 
 
-class _Totals:
-    """Debits and credits of one pass, by directed edge."""
+def compute_audit(reports: Sequence[LedgerReport]) -> AuditReport:
+    """Audit disks that do not change while they are read."""
+    only_pass = _Pass([_reduce_to_joins(report) if report.has_left else report for report in reports])
+    return _compare_passes(only_pass, only_pass)
+
+
+def compute_running_audit(reports: Mapping[K, LedgerReport], later_reports: Mapping[K, LedgerReport]) -> AuditReport:
+    """Audit running peers. Each of `later_reports` was read after all of `reports`, from the peer with the same key.
+
+    A peer is outside the audit if nothing bounds what it moved after its first report: it has no later one, or it has
+    compacted accounts since.
+    """
+    first, later, is_incomplete = [], [], False
+    for key, report in reports.items():
+        is_bounded = key in later_reports and set(report.incarnations) <= set(later_reports[key].incarnations)
+        is_audited = is_bounded and not report.has_left
+        first.append(_add_new_incarnations(report, later_reports[key]) if is_audited else _reduce_to_joins(report))
+        later.append(later_reports[key] if is_audited else first[-1])
+        is_incomplete |= not is_bounded and not report.has_left
+    audit = _compare_passes(_Pass(first), _Pass(later))
+    peer_count = len(reports.keys() & later_reports.keys())
+    return replace(audit, peer_count=peer_count, is_provisional=audit.is_provisional or is_incomplete)
+
+
+def _reduce_to_joins(report: LedgerReport) -> LedgerReport:
+    """Place a disk outside the audit, where the accounts of the others explain it.
+
+    A leaver belongs there: its successor credits shares for it, so its own accounts end too early.
+    """
+    own_join = {report.peer_id: report.joined_weight} if report.peer_id and report.joined_weight else {}
+    return LedgerReport("", None, (), 0, 0, 0, 0, (), (), report.joins | own_join, {})
+
+
+def _add_new_incarnations(report: LedgerReport, later: LedgerReport) -> LedgerReport:
+    """Add the incarnations that started between the two reports, with no accounts and with empty inboxes."""
+    new_incarnations = sorted(set(later.incarnations).difference(report.incarnations))
+    inboxes = ChannelSummary(None, {}, {incarnation: {} for incarnation in new_incarnations})
+    return replace(report, incarnations=(*report.incarnations, *new_incarnations), channels=(*report.channels, inboxes))
+
+
+class _Pass:
+    """One report of each disk, and their totals by directed edge."""
 
     def __init__(self, reports: Sequence[LedgerReport]) -> None:
-        self.debited: dict[_Edge, int] = {}
-        self.credited: dict[_Edge, int] = {}
-        self.unacknowledged: dict[_Edge, int] = {}
+        self.reports = reports
+        self.debited: Counter[_Edge] = Counter()
+        self.credited: Counter[_Edge] = Counter()
+        self.unacknowledged: Counter[_Edge] = Counter()
         self.incarnations = {incarnation for report in reports for incarnation in report.incarnations}
         for report in reports:
             for own, other, debited, credited, unacknowledged in report.accounts:
@@ -103,42 +146,47 @@ class _Totals:
                 if credited:
                     self.credited[other, own] = credited
         self.deliverable = compute_deliverable_weights([each for report in reports for each in report.channels])
+        self.joins = {peer_id: weight for report in reports for peer_id, weight in report.joins.items()}
+
+    def list_departed_terms(self, incarnations: set[int], peer_ids: set[str]) -> Counter[object]:
+        """Return the signed terms of the weight that is outside the disks with `incarnations` and `peer_ids`."""
+        terms: Counter[object] = Counter({key: weight for key, weight in self.joins.items() if key not in peer_ids})
+        terms.update({index: report.retired_outflow for index, report in enumerate(self.reports)})
+        terms.update({("debit", edge): total for edge, total in self.debited.items() if edge[1] not in incarnations})
+        terms.subtract(
+            {("credit", edge): total for edge, total in self.credited.items() if edge[0] not in incarnations}
+        )
+        terms.subtract(self.find_inherited(incarnations))
+        return terms
+
+    def find_inherited(self, incarnations: set[int]) -> dict[object, int]:
+        """The accounts place a share from or to a leaver outside, although a successor answers for that end."""
+        return {edge: weight for edge, weight in self.deliverable.items() if not incarnations.issuperset(edge)}
 
 
-def compute_audit(
-    reports: Sequence[LedgerReport],
-    later_reports: Sequence[LedgerReport] | None = None,
-    *,
-    unreachable: Sequence[str] = (),
-    is_provisional: bool = False,
-) -> AuditReport:
-    """Audit `reports`. For running peers, `later_reports` are the same peers, all read after all of `reports`."""
-    totals = _Totals(reports)
+def _compare_passes(first: _Pass, later: _Pass) -> AuditReport:
+    reports, incarnations = first.reports, first.incarnations
     mismatches = _find_disk_mismatches(reports)
-    later = totals if later_reports is None else _Totals(later_reports)
-    in_flight, undeliverable = _explain_edges(totals, later, mismatches)
-    audited_ids = {report.peer_id for report in reports}
-    joins = {peer_id: weight for report in reports for peer_id, weight in report.joins.items()}
-    outside_joined = sum(weight for peer_id, weight in joins.items() if peer_id not in audited_ids)
+    in_flight, undeliverable = _explain_edges(first, later, mismatches)
+    in_flight += sum(first.find_inherited(incarnations).values())
+    peer_ids = {report.peer_id for report in (*reports, *later.reports)}
     own_joins = {report.peer_id or str(index): report.joined_weight for index, report in enumerate(reports)}
-    joined = outside_joined + sum(own_joins.values())
-    departed = outside_joined + sum(report.retired_outflow for report in reports)
-    departed += sum(total for (_, receiver), total in totals.debited.items() if receiver not in totals.incarnations)
-    departed -= sum(total for (sender, _), total in totals.credited.items() if sender not in totals.incarnations)
-    # The accounts place a share from or to a leaver outside, although a successor answers for that end.
-    inherited = sum(weight for edge, weight in totals.deliverable.items() if not totals.incarnations.issuperset(edge))
-    departed += undeliverable - inherited
-    in_flight += inherited
+    joined = sum(own_joins.values()) + sum(weight for key, weight in first.joins.items() if key not in peer_ids)
+    terms, later_terms = (each.list_departed_terms(incarnations, peer_ids) for each in (first, later))
+    departed = terms.total() + undeliverable
+    # Weight can be read twice: on a disk before it passes to a leaver, and on the leaver's successor.
+    departed_growth = (later_terms - terms).total() + _sum_redirected_debits(first, later)
+    counted_twice = min(max(0, -departed), departed_growth)
+    departed, in_flight = departed + counted_twice, in_flight - counted_twice
     if departed < 0:
         mismatches.append(f"the audited peers hold {to_float(-departed):g} more weight than is known to have joined")
     live = sum(report.held_weight for report in reports) + in_flight
     open_counts = [item for report in reports for item in report.open_share_counts.items()]
-    absent_receivers = {receiver for receiver, _ in open_counts} - totals.incarnations
-    in_doubt = sum(weight for (_, receiver), weight in totals.unacknowledged.items() if receiver in absent_receivers)
-    # A leaver that is read after its successor has handed over weight that only the later pass shows.
-    has_arrivals = any(
-        edge[0] not in totals.incarnations and total > totals.credited.get(edge, 0)
-        for edge, total in later.credited.items()
+    absent_receivers = {receiver for receiver, _ in open_counts} - incarnations
+    in_doubt = sum(weight for (_, receiver), weight in first.unacknowledged.items() if receiver in absent_receivers)
+    has_moved_inboxes = any(
+        not list_inboxes(later_report.channels) <= list_inboxes(report.channels)
+        for report, later_report in zip(reports, later.reports, strict=True)
     )
     return AuditReport(
         peer_count=len(reports),
@@ -146,15 +194,24 @@ def compute_audit(
         live_weight=to_float(live),
         departed_weight=to_float(departed),
         in_flight_weight=to_float(max(in_flight, 0)),
-        in_flight_share_count=sum(count for receiver, count in open_counts if receiver in totals.incarnations),
+        in_flight_share_count=sum(count for receiver, count in open_counts if receiver in incarnations),
         in_doubt_weight=to_float(in_doubt),
-        in_doubt_share_count=sum(count for receiver, count in open_counts if receiver not in totals.incarnations),
+        in_doubt_share_count=sum(count for receiver, count in open_counts if receiver not in incarnations),
         owed_weight=to_float(sum(report.owed_weight for report in reports)),
         weight_error=to_float(abs(joined - live - departed)),
         mismatches=tuple(mismatches),
-        unreachable=tuple(unreachable),
-        is_provisional=is_provisional or has_arrivals,
+        unreachable=(),
+        is_provisional=terms != later_terms or departed_growth > 0 or (departed > 0 and has_moved_inboxes),
     )
+
+
+def _sum_redirected_debits(first: _Pass, later: _Pass) -> int:
+    """Return the debits between the passes to audited incarnations whose inboxes have passed to a successor.
+
+    The successor's credit of such a share counts as weight from outside.
+    """
+    redirected = {each for report in later.reports for each in set(report.incarnations) - list_inboxes(report.channels)}
+    return sum(growth for (_, receiver), growth in (later.debited - first.debited).items() if receiver in redirected)
 
 
 def _find_disk_mismatches(reports: Sequence[LedgerReport]) -> list[str]:
@@ -170,7 +227,7 @@ def _find_disk_mismatches(reports: Sequence[LedgerReport]) -> list[str]:
     return mismatches
 
 
-def _explain_edges(first: _Totals, later: _Totals, mismatches: list[str]) -> tuple[int, int]:
+def _explain_edges(first: _Pass, later: _Pass, mismatches: list[str]) -> tuple[int, int]:
     """Return the weight between audited disks that is in flight and that is undeliverable. The rest are `mismatches`.
 
     Totals only grow. If one end of an edge was read after the other, the skew is at most that end's growth between
@@ -178,12 +235,12 @@ def _explain_edges(first: _Totals, later: _Totals, mismatches: list[str]) -> tup
     """
     in_flight = undeliverable = 0
     for edge in first.debited.keys() | first.credited.keys():
-        debited, credited = first.debited.get(edge, 0), first.credited.get(edge, 0)
+        debited, credited = first.debited[edge], first.credited[edge]
         if debited == credited or not first.incarnations.issuperset(edge):
             continue
-        lowest = debited - later.debited.get(edge, debited)
-        credit_growth = later.credited.get(edge, credited) - credited
-        highest = first.unacknowledged.get(edge, 0) + credit_growth
+        lowest = min(0, debited - later.debited[edge])
+        credit_growth = max(0, later.credited[edge] - credited)
+        highest = first.unacknowledged[edge] + credit_growth
         explained = min(max(debited - credited, lowest), highest)
         if explained != debited - credited:
             mismatches.append(

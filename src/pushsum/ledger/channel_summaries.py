@@ -40,6 +40,11 @@ def summarize_shares(
         yield ChannelSummary(estate_id, weights, {})
 
 
+def list_inboxes(summaries: Iterable[ChannelSummary]) -> set[int]:
+    """Return the receiver incarnations whose inboxes are on a disk, and not in an estate."""
+    return {receiver for summary in summaries if summary.estate_id is None for receiver in summary.cursors}
+
+
 def compute_deliverable_weights(summaries: Sequence[ChannelSummary]) -> Counter[Channel]:
     """Return the weight of the uncredited shares for which `summaries` have both the outbox and the inbox."""
     weights: dict[ShareId, int] = {}

@@ -11,10 +11,11 @@ import math
 import random
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 
 from pushsum.errors import PeerUnavailableError
 from pushsum.identity.credentials import Credentials
-from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, ContactReport, LedgerReport, compute_audit
+from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, ContactReport, LedgerReport, compute_running_audit
 from pushsum.network.addresses import parse_address
 from pushsum.network.events import Disconnected, FrameReceived
 from pushsum.network.transport import Transport
@@ -53,26 +54,40 @@ async def _audit_swarm(
     reader = _ReportReader(credentials, timeout_s)
     try:
         first_pass = await reader.discover_reports(seeds)
-        # One peer may answer at several addresses. Clones share a peer id but not an incarnation, so both are kept.
-        addresses = {(report.peer_id, report.incarnations): address for address, report in first_pass.items()}
-        second_pass = await reader.read_reports(addresses.values())
+        routes = _choose_distinct_routes(first_pass)
+        second_pass = await reader.read_reports(routes)
     finally:
         await reader.close()
-    # A peer that stopped between the passes is left out, since nothing bounds what it moved after the first.
-    stable = [address for address, later in second_pass.items() if later.peer_id == first_pass[address].peer_id]
+    # A peer that restarted during the first pass looked like two clones there.
+    duplicates = second_pass.keys() - _choose_distinct_routes(second_pass)
+    reports = {route: first_pass[route] for route in routes if route not in duplicates}
+    # Another peer may have taken over an address between the passes.
+    stable = {
+        route: later
+        for route, later in second_pass.items()
+        if route in reports and later.peer_id == reports[route].peer_id
+    }
     if not stable:
         failures = "; ".join(f"{address}: {reason}" for address, reason in reader.failures.items())
         raise PeerUnavailableError(f"no peer answered the audit: {failures or 'no seed was given'}")
-    running_ids = {first_pass[address].peer_id for address in stable}
-    stopped = [report for report in stopped_reports if report.peer_id not in running_ids]
-    absent = _find_absent_contacts(first_pass, running_ids | {report.peer_id for report in stopped})
+    answered_ids = {report.peer_id for report in first_pass.values()}
+    stopped: dict[object, LedgerReport] = {
+        index: report for index, report in enumerate(stopped_reports) if report.peer_id not in answered_ids
+    }
+    audit = compute_running_audit(stopped | reports, stopped | stable)
+    absent = _find_absent_contacts(first_pass, {report.peer_id for report in (stopped | stable).values()})
     unreachable = {contact.address or f"{contact.peer_id} (not public)" for contact in absent}
-    return compute_audit(
-        [first_pass[address] for address in stable] + stopped,
-        [second_pass[address] for address in stable] + stopped,
-        unreachable=sorted(unreachable | (reader.failures.keys() & seeds)),
-        is_provisional=any(contact.silence_s < credentials.settings.departure_timeout_s for contact in absent),
+    may_return = any(contact.silence_s < credentials.settings.departure_timeout_s for contact in absent)
+    return replace(
+        audit,
+        unreachable=tuple(sorted(unreachable | (reader.failures.keys() & seeds))),
+        is_provisional=audit.is_provisional or may_return,
     )
+
+
+def _choose_distinct_routes(reports: dict[_Route, LedgerReport]) -> list[_Route]:
+    """One peer may answer on several routes. Clones share a peer id but not an incarnation, so both are kept."""
+    return list({(report.peer_id, report.incarnations): route for route, report in reports.items()}.values())
 
 
 def _find_absent_contacts(reports: dict[_Route, LedgerReport], audited_ids: set[str]) -> list[ContactReport]:

@@ -144,6 +144,7 @@ class Measured(Model):
     kind: Literal["measured"] = "measured"
     time_s: float
     series: dict[str, float]
+    audit_mismatches: tuple[str, ...] = ()
 
 
 class ActionPerformed(Model):

@@ -261,7 +261,8 @@ class _Summarizer:
         self._measurements.append(record)
         # An old copy unbalances the ledger until it is detected.
         if record.series.get("is_unbalanced") and not self._has_copies:
-            self._violations.append(("conservation", f"at {record.time_s:.1f} s, the audit did not balance"))
+            text = "; ".join([f"at {record.time_s:.1f} s, the audit did not balance", *record.audit_mismatches])
+            self._violations.append(("conservation", text))
 
     def _add_action(self, record: history.ActionPerformed) -> None:
         self._quiet_time_s = max(self._quiet_time_s, record.time_s)

@@ -45,6 +45,7 @@ def monitor_cluster(
             # A NaN has no order, so the median and the maximum could hide it.
             losses = [math.inf if math.isnan(loss) else loss for loss in losses]
             series |= {"loss": statistics.median(losses), "worst_loss": max(losses)}
+        audit_mismatches: tuple[str, ...] = ()
         if time_s >= next_audit_s:
             with context.disk_lock:
                 start_s = context.get_time_s()
@@ -52,7 +53,8 @@ def monitor_cluster(
             next_audit_s = start_s + (context.get_time_s() - start_s) / _MAX_AUDIT_TIME_FRACTION
             series |= {name: getattr(audit, name) for name in ("joined_weight", "live_weight", "departed_weight")}
             series["is_unbalanced"] = not audit.is_balanced or audit.departed_weight < 0
-        context.append_records(measured := Measured(time_s=time_s, series=series))
+            audit_mismatches = audit.mismatches
+        context.append_records(measured := Measured(time_s=time_s, series=series, audit_mismatches=audit_mismatches))
         if on_progress:
             estimates = [session.last_sample.estimate for session in running if session.last_sample]
             on_progress(measured, len(running), context.compute_error(estimates))
