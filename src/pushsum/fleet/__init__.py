@@ -1,0 +1,1 @@
+"""Fleet operation without a server: signed documents, model generations and metrics. Nothing here performs I/O."""
