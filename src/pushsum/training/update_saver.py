@@ -1,0 +1,230 @@
+"""Turns a model's training progress into saved updates, and loads the peer's estimate under it.
+
+The model is the peer's estimate, plus half of this trainer's unpublished updates, plus the progress since the last one.
+While the peer cannot mix, progress is deferred: it stays in the model and the checkpoint, and only the mean of its
+intervals is submitted later.
+"""
+
+import contextlib
+import logging
+import secrets
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field, replace
+
+from pushsum.arrays import Tensors
+from pushsum.errors import InvalidInputError, PeerUnavailableError, StaleUpdateError
+from pushsum.peer.interface import PeerInterface
+from pushsum.results import Estimate, Receipt
+from pushsum.training.checkpoint import Checkpoint, Deferral, encode_checkpoint
+from pushsum.training.interruption import Waiter
+from pushsum.training.local_model import LocalModel
+from pushsum.training.peer_monitor import PeerMonitor, UnpublishedUpdate
+from pushsum.training.rounding import CHECKPOINT_STEP_RATIO, UPDATE_STEP_RATIO, compute_total_norm
+from pushsum.training.settings import TrainerSettings
+
+logger = logging.getLogger(__name__)
+
+UpdateCallback = Callable[[Tensors, Receipt], None]
+
+# Steps that start from none of an unpublished update repeat it. Steps that start from all of it undo the part that
+# averaging is about to remove.
+_UNPUBLISHED_FRACTION = 0.5
+
+
+@dataclass(frozen=True, slots=True)
+class _Update:
+    """Kept until the peer answers, because a retry must repeat the same id and the same data."""
+
+    delta: Tensors
+    checkpoint: bytes
+    base: Estimate | None = None
+    # None unless the update is a step.
+    step_weight: float | None = None
+    # Random, because a request of a crashed trainer may still be saved after its successor has read the checkpoint.
+    update_id: str = field(default_factory=lambda: f"trainer-{secrets.token_hex(8)}")
+
+
+class UpdateSaver:
+    """`checkpoint` is the one to resume from. `build_checkpoint` returns the trainer's state to save with an update."""
+
+    def __init__(
+        self,
+        peer: PeerInterface,
+        waiter: Waiter,
+        monitor: PeerMonitor,
+        local_model: LocalModel,
+        settings: TrainerSettings,
+        counters: Counter[str],
+        checkpoint: Checkpoint,
+        build_checkpoint: Callable[[], Checkpoint],
+        on_update: UpdateCallback | None,
+    ) -> None:
+        self._peer = peer
+        self._waiter = waiter
+        self._monitor = monitor
+        self._local_model = local_model
+        self._settings = settings
+        self._counters = counters
+        self._build_checkpoint = build_checkpoint
+        self._on_update = on_update
+        local_model.add_progress(checkpoint.deferred_progress)
+        self._loaded_estimate: Estimate | None = monitor.estimate
+        self._unsaved_update: _Update | None = None
+        self._deferral = checkpoint.deferral
+        # The norm of the progress when an interval was last added to `_deferral`.
+        self._deferred_norm = self._local_model.measure_progress() if self._deferral else 0.0
+        self.start_interval()
+
+    @property
+    def is_deferring(self) -> bool:
+        return self._deferral is not None
+
+    @property
+    def has_unsaved_update(self) -> bool:
+        """Whether the peer has not answered an update, which `refresh_state` then retries."""
+        return self._unsaved_update is not None
+
+    def start_interval(self) -> None:
+        self._base_round_index = self._monitor.estimate.round_index
+
+    def refresh_state(self) -> None:
+        """Settle an update whose outcome is unknown, then read the peer's state."""
+        if self._unsaved_update:
+            self._save_update(self._unsaved_update)
+        self._monitor.refresh_state()
+
+    def follow_peer(self) -> None:
+        """Act on the state that was last read: settle an absence that has ended, and load a new estimate."""
+        monitor = self._monitor
+        self._rebase_stale_mass()
+        if self._deferral and monitor.can_submit:
+            self._local_model.check_model()
+            self._submit_step(UPDATE_STEP_RATIO)
+            monitor.refresh_state()
+        if monitor.estimate is not self._loaded_estimate:
+            self._load_estimate(keep_progress=True)
+
+    def save_progress(self, step_ratio: float, timeout_rounds: float, *, is_last: bool = False) -> bool:
+        """End an interval. Return False if the progress was discarded as stale."""
+        monitor = self._monitor
+        self._local_model.check_model()
+        try:
+            self.refresh_state()
+            monitor.wait_until(lambda: monitor.can_submit, timeout_rounds)
+        except PeerUnavailableError:
+            self.defer_interval()
+            raise
+        self._rebase_stale_mass()
+        is_last = (is_last or self._waiter.interrupt_event.is_set()) and not self._deferral
+        if monitor.can_submit or (is_last and monitor.can_submit_last):
+            return self._submit_step(step_ratio)
+        self.defer_interval()
+        with self._undo_invalid_progress():
+            progress = self._local_model.round_progress(CHECKPOINT_STEP_RATIO)
+        self._save_update(_Update(self._local_model.create_zero_delta(), self._encode_checkpoint(progress)))
+        self._counters["deferred_updates"] += 1
+        return True
+
+    def defer_interval(self) -> None:
+        """Count the training since the last call as one interval, if there was any."""
+        monitor = self._monitor
+        if monitor.is_alone:
+            return
+        deferral = self._deferral or Deferral(self._base_round_index)
+        previous_norm, self._deferred_norm = self._deferred_norm, self._local_model.measure_progress()
+        self._deferral = replace(
+            deferral,
+            interval_count=deferral.interval_count + (self._deferral is None or self._deferred_norm != previous_norm),
+            unpublished_norm=deferral.unpublished_norm or (0.0 if monitor.is_mixing else monitor.measure_unpublished()),
+        )
+
+    def _submit_step(self, step_ratio: float) -> bool:
+        checkpoint, scale, base_round_index = self._encode_checkpoint(), 1.0, self._base_round_index
+        if self._deferral and not self._monitor.is_alone:
+            self.defer_interval()
+            scale = 0.0 if self._deferral.unpublished_norm else 1 / self._deferral.interval_count
+            base_round_index = self._deferral.base_round_index
+        # With no other peer the estimate has not moved, so the base is never outdated.
+        base = None if self._monitor.is_alone else Estimate({}, base_round_index, is_current=True)
+        self._deferral = self._loaded_estimate = None
+        self._base_round_index = self._monitor.estimate.round_index
+        with self._undo_invalid_progress():
+            delta = self._local_model.take_step(scale, step_ratio)
+            return self._save_update(_Update(delta, checkpoint, base, self._build_checkpoint().weight))
+
+    @contextlib.contextmanager
+    def _undo_invalid_progress(self) -> Iterator[None]:
+        """Reset the model if the progress is not finite or is over max_update_norm, so that the caller can go on."""
+        try:
+            yield
+        except InvalidInputError:
+            self._load_estimate(keep_progress=False)
+            raise
+
+    def _encode_checkpoint(self, deferred_progress: Tensors | None = None) -> bytes:
+        checkpoint = self._build_checkpoint()
+        if deferred_progress:
+            checkpoint = replace(checkpoint, deferral=self._deferral, deferred_progress=deferred_progress)
+        return encode_checkpoint(checkpoint)
+
+    def _save_update(self, update: _Update) -> bool:
+        """Return False if the peer refused `update` as stale. After PeerUnavailableError it stays unsaved."""
+        self._unsaved_update = update
+        try:
+            receipt = self._waiter.run_call(
+                lambda: self._peer.submit_update(
+                    update.delta,
+                    update_id=update.update_id,
+                    base=update.base,
+                    as_step=update.step_weight is not None,
+                    checkpoint=update.checkpoint,
+                    step_weight=update.step_weight,
+                )
+            )
+        except (InvalidInputError, StaleUpdateError) as error:
+            self._unsaved_update = None
+            if isinstance(error, InvalidInputError):
+                raise
+            logger.warning("discarded the local progress: %s", error)
+            self._counters["stale_updates"] += 1
+            self._load_estimate(keep_progress=False)
+            return False
+        self._unsaved_update = None
+        if update.step_weight is not None:
+            self._monitor.unpublished.append(UnpublishedUpdate(update.delta, receipt, self._waiter.read_clock()))
+        self._counters["updates"] += 1
+        if self._on_update:
+            self._on_update(update.delta, receipt)
+        return True
+
+    def _load_estimate(self, *, keep_progress: bool) -> None:
+        offset: Tensors = {}
+        for update in self._monitor.unpublished:
+            offset = {name: _UNPUBLISHED_FRACTION * each + offset.get(name, 0) for name, each in update.delta.items()}
+        self._local_model.load_estimate(self._monitor.estimate.tensors, keep_progress=keep_progress, offset=offset)
+        self._loaded_estimate = self._monitor.estimate
+        if not keep_progress:
+            self._deferral = None
+
+    def _rebase_stale_mass(self) -> None:
+        """Move the mass that the peer held during its absence to the swarm's estimate, which it would pull back."""
+        monitor, local_model = self._monitor, self._local_model
+        if monitor.stale_holding is None or not monitor.estimate.is_current:
+            return
+        (stale_estimate, weight), monitor.stale_holding = monitor.stale_holding, None
+        if not self._settings.rebase or not weight or monitor.is_alone:
+            return
+        local_model.check_model()
+        scale = weight / monitor.status.joined_weight
+        delta = local_model.compute_difference(monitor.estimate.tensors, stale_estimate.tensors, scale)
+        if self._deferral and compute_total_norm(delta) <= scale * self._deferral.unpublished_norm:
+            # The estimate may have moved only by this peer's own update, which must not count again.
+            return
+        try:
+            progress = local_model.round_progress(CHECKPOINT_STEP_RATIO) if self._deferral else None
+            self._save_update(_Update(delta, self._encode_checkpoint(progress)))
+        except InvalidInputError as error:
+            logger.info("skipped the rebase: %s", error)
+        else:
+            self._counters["rebases"] += 1
