@@ -144,9 +144,12 @@ def test_run_on_three_machines_survives_one_crash_and_one_loss(tmp_path, free_po
 @pytest.fixture
 def free_port_range():
     """Six consecutive free ports, below the range that the kernel hands out."""
-    for first_port in range(21_000, 30_000, 6):
-        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
-            for port in range(first_port, first_port + 6):
-                stack.enter_context(socket.create_server(("", port)))
-            return range(first_port, first_port + 6)
+    for lock_port in range(21_000, 30_000, 7):
+        ports = range(lock_port + 1, lock_port + 7)
+        # The peers bind their ports seconds later. Listening on `lock_port` keeps concurrent test runs out until then.
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", lock_port)):
+            for port in ports:
+                socket.create_server(("", port)).close()
+            yield ports
+            return
     pytest.fail("no six consecutive ports are free")
