@@ -21,15 +21,16 @@ from pushsum.groups.budget import ByteBudget
 from pushsum.groups.census import Census
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.groups.gossip_coding import PartnerMean, Selection, check_segment_values
+from pushsum.groups.late_mass import LateMass
 from pushsum.groups.precision import Precision
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import CodedBlock, Contact, MassShare, Purpose
+from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, Purpose
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
-from pushsum.protocol.messages import GossipDecline, GossipMean, GossipOffer, GossipRefinement
+from pushsum.protocol.messages import GossipDecline, GossipMean, GossipOffer, GossipRefinement, MeanSummary
 from pushsum.protocol.transfers import Transfers
 from pushsum.tensors.arithmetic import add_scaled, compute_rms
 from pushsum.tensors.stripes import Stripe
@@ -48,6 +49,9 @@ class _Exchange:
     partner_mean: PartnerMean | None = None
     # What a responder has sent, for refinements.
     rounded: tuple[lattice.Lattice, Bounds] | None = None
+    # What this end has said of its mean. A responder keeps the partner's for as long as the share would be in time.
+    summary: MeanSummary | None = None
+    partner_summary: MeanSummary | None = None
 
 
 @dataclass(slots=True)
@@ -71,6 +75,7 @@ class Gossip:
         connections: Connections,
         transfers: Transfers,
         precision: Precision,
+        late_mass: LateMass,
         budget: ByteBudget,
         counters: Counter[str],
         rng: random.Random,
@@ -81,6 +86,7 @@ class Gossip:
         self._connections = connections
         self._transfers = transfers
         self._precision = precision
+        self._late_mass = late_mass
         self._budget = budget
         self._counters = counters
         self._rng = rng
@@ -98,6 +104,9 @@ class Gossip:
 
     def lacks_partners(self, count: int) -> bool:
         return any(len(owned.partners) < count for owned in self._owned.values())
+
+    def has_partners(self, index: int) -> bool:
+        return bool(self._owned[index].partners)
 
     def measure_swarm(self) -> tuple[float, float]:
         """Return the weight and the number of the connected peers."""
@@ -123,7 +132,10 @@ class Gossip:
             self._census.retire_group(previous.group_id)
         indexes = configuration.stripes_by_owner.get(self._state.ledger.peer_id, ())
         self._owned = {index: self._owned.get(index) or _OwnedStripe() for index in indexes}
+        keeps_members = previous.by_peer_id.keys() <= configuration.by_peer_id.keys()
         for owned in self._owned.values():
+            if owned.exchange is not None and not (keeps_members and previous.weight <= configuration.weight):
+                owned.exchange.partner_summary = None
             owned.partners = {key: each for key, each in owned.partners.items() if key not in configuration.by_peer_id}
 
     def add_partner(self, index: int, contact: Contact, *, may_replace: bool) -> None:
@@ -184,7 +196,7 @@ class Gossip:
             owned.exchange.partner_mean = PartnerMean(stripe, message, mean)
             self._finish_exchange(connection, owned, owned.exchange.partner_mean, mean)
         else:
-            owned.exchange = None
+            self._end_exchange(stripe.index, owned.exchange, message.summary, was_equal=True)
 
     def handle_refinement(self, connection: Connection, message: GossipRefinement) -> None:
         owned = self._find_exchange(connection, message)
@@ -201,10 +213,18 @@ class Gossip:
             self._count_bytes(len(data))
             self._connections.send(connection, GossipRefinement(message.stripe_index, message.exchange_id, True, data))
 
-    def handle_share(self, sender: Contact, index: int) -> None:
+    def handle_share(self, sender_incarnation: int, index: int) -> bool:
+        """End the exchange that a share belongs to. Return whether the share is in time."""
         owned = self._owned.get(index)
-        if owned is not None and owned.exchange is not None and owned.exchange.partner.peer_id == sender.peer_id:
-            owned.exchange = None
+        if owned is None or owned.exchange is None or owned.exchange.partner.incarnation != sender_incarnation:
+            return False
+        return self._end_exchange(index, owned.exchange, owned.exchange.partner_summary, was_equal=False)
+
+    def _end_exchange(self, index: int, exchange: _Exchange, partner: MeanSummary | None, *, was_equal: bool) -> bool:
+        self._owned[index].exchange = None
+        if exchange.summary is not None and partner is not None:
+            self._late_mass.record_average(index, exchange.summary, partner, was_equal=was_equal)
+        return partner is not None
 
     def _advance_stripe(self, stripe: Stripe, owned: _OwnedStripe) -> None:
         clock = self._clock
@@ -256,6 +276,7 @@ class Gossip:
     def _send_offer(self, connection: Connection, stripe: Stripe, owned: _OwnedStripe) -> None:
         clock, exchange_id = self._clock, self._rng.getrandbits(32) + 1
         thresholds = self._precision.compute_tolerances(stripe)
+        summary = self._late_mass.summarize_mean(stripe.index)
         if self.is_busy and (total := self._state.holding.sums.get(stripe.index)) is not None:
             changes = compute_rms(total, stripe.bounds) / to_float(self._configuration.weight)
             thresholds = np.maximum(thresholds, tuning.GOSSIP_STOP_RATIO * changes)
@@ -263,13 +284,14 @@ class Gossip:
             stripe.index,
             exchange_id,
             self._configuration.group_id,
+            summary,
             sketch.compute_sketch(self._compute_mean(stripe), stripe.bounds, exchange_id),
             thresholds,
             _EMPTY if owned.started_count else self._census.build_table(self._configuration),
             self._busy_until,
             clock.swarm_time,
         )
-        owned.exchange = _Exchange(connection.contact, clock.now, exchange_id)
+        owned.exchange = _Exchange(connection.contact, clock.now, exchange_id, summary=summary)
         owned.started_count += 1
         owned.start_at = clock.now + self._draw_pause()
         self._connections.ask(connection, offer, exchange_id)
@@ -282,12 +304,18 @@ class Gossip:
         mean = self._compute_mean(stripe)
         own_sketch = sketch.compute_sketch(mean, stripe.bounds, offer.exchange_id)
         distances = sketch.estimate_rms(own_sketch.astype(np.float64) - offer.sketch, stripe.bounds)
-        distances[distances <= offer.thresholds] = 0
+        summaries = self._late_mass.summarize_mean(stripe.index), offer.summary
+        # A coarse threshold would leave part of the late mass where it is.
+        needs_precision = any(each.late_weight and each.weight < each.heaviest.weight for each in summaries)
+        thresholds = self._precision.compute_tolerances(stripe) if needs_precision else offer.thresholds
+        distances[distances <= thresholds] = 0
         is_exact = self._precision.find_exact_segments(stripe)
         exact = Selection.from_mask(stripe, (distances > 0) & is_exact)
         coded, data = Selection.from_mask(stripe, (distances > 0) & ~is_exact), b""
         if self._record_distances(owned, distances):
             exchange = owned.exchange = _Exchange(connection.contact, self._clock.now, offer.exchange_id)
+            exchange.summary, exchange.partner_summary = summaries
+            self._late_mass.start_exchange(stripe.index)
             if coded.indexes:
                 steps = tuning.GOSSIP_STEP_RATIO * distances[coded.indexes]
                 exchange.rounded = (
@@ -295,10 +323,12 @@ class Gossip:
                     coded.bounds,
                 )
                 data = lattice.encode_points(*exchange.rounded, distances[coded.indexes])
+        else:
+            self._late_mass.record_average(stripe.index, *summaries, was_equal=True)
         message = GossipMean(
             stripe.index,
             offer.exchange_id,
-            to_float(self._configuration.weight),
+            summaries[0],
             distances,
             tuple(exact.indexes),
             exact.gather(mean),
@@ -319,10 +349,13 @@ class Gossip:
             self._connections.ask(connection, GossipRefinement(index, exchange_id, False, request), exchange_id)
             return
         owned.exchange, owned.start_at = None, self._clock.now + self._draw_pause()
-        own_weight, partner_weight = to_float(self._configuration.weight), partner.message.weight
-        if own_weight > 0 and (data := partner.encode_difference(own_mean)):
-            block = CodedBlock(index, own_weight * partner_weight / (own_weight + partner_weight), data)
-            self._transfers.commit(connection.contact, MassShare(Purpose.GOSSIP, block), Location.SUM)
+        own, other = self._late_mass.summarize_mean(index), partner.message.summary
+        if own.weight > 0 and (data := partner.encode_difference(own_mean)):
+            correction = Correction(own.weight, own.late_weight) * (other.weight / (own.weight + other.weight))
+            share = MassShare(Purpose.GOSSIP, CodedBlock(index, correction.weight, data), correction)
+            self._transfers.commit(connection.contact, share, Location.SUM)
+            self._late_mass.start_exchange(index)
+            self._late_mass.record_average(index, own, other, was_equal=False)
             self._spend_budget(len(data))
             self._counters["gossip_exchanges"] += 1
 
@@ -336,6 +369,7 @@ class Gossip:
     def _observe(self, message: GossipOffer | GossipMean) -> None:
         self._busy_until = max(self._busy_until, message.busy_until)
         self._census.merge_table(message.census)
+        self._late_mass.observe_heaviest(message.summary.heaviest)
 
     def _compute_mean(self, stripe: Stripe) -> Float64Array:
         holding = self._state.holding

@@ -10,6 +10,7 @@ from pushsum.groups.configuration import Capability, GroupConfiguration, Member,
 from pushsum.groups.formation import Formation
 from pushsum.groups.gossip import Gossip
 from pushsum.groups.heavy_shares import MAX_MAGNIFICATION, HeavyShares
+from pushsum.groups.late_mass import LateMass
 from pushsum.groups.pace import Pace
 from pushsum.groups.precision import Precision
 from pushsum.groups.publish import Publisher
@@ -17,7 +18,7 @@ from pushsum.groups.replica import Replica
 from pushsum.groups.upload import Uploader
 from pushsum.groups.weight_sender import WeightSender
 from pushsum.ledger.records import Location, PendingMerged
-from pushsum.ledger.shares import Block, Contact, MassShare, PublishShare, Purpose
+from pushsum.ledger.shares import Block, Contact, Correction, MassShare, PublishShare, Purpose
 from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
@@ -76,17 +77,28 @@ class Mixer:
         )
         self.configuration = group = self.formation.configuration
         precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
-        self.gossip = Gossip(state, clock, connections, transfers, precision, budget, counters, rng, group)
+        self._late_mass = late_mass = LateMass(writer, clock, group, may_withhold=settings.mixing != "pairs")
+        self.gossip = Gossip(state, clock, connections, transfers, precision, late_mass, budget, counters, rng, group)
         self.uploader: Uploader = Uploader(
-            writer, clock, connections, transfers, precision, budget, counters, group, self.gossip.record_upload
+            writer,
+            clock,
+            connections,
+            transfers,
+            precision,
+            late_mass,
+            budget,
+            counters,
+            group,
+            self.gossip.record_upload,
         )
-        self.replica = Replica(writer, clock, connections, group, self.uploader.record_rebase)
+        self.replica = Replica(writer, clock, connections, group, self._record_rebase)
         self.publisher = Publisher(
             writer,
             clock,
             connections,
             transfers,
             precision,
+            late_mass,
             self.replica,
             self.gossip,
             counters,
@@ -104,6 +116,10 @@ class Mixer:
         """Whether updates stay pending. After the departure timeout, the missing weight is taken to be departed."""
         has_timed_out = self.configuration.by_peer_id[self._contact.peer_id].has_weight_timed_out
         return self._starved_since is not None and not (has_timed_out and self.configuration.weight > 0)
+
+    @property
+    def is_withholding_mass(self) -> bool:
+        return self.is_waiting_for_weight or self.heavy_shares.is_waiting or bool(self.publisher.withheld_stripes)
 
     def take_step_scale(self, step_weight: int) -> float:
         """Return the factor by which one step of every training member moves the estimate by their weighted mean."""
@@ -123,6 +139,7 @@ class Mixer:
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
             self.pace.observe_upload(duration_s)
         self.uploader.start_turn()
+        self._late_mass.start_round(is_current=self.is_current)
         self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
         if self.heavy_shares.is_waiting:
             self._membership.sample(tuning.SAMPLE_COUNT)
@@ -137,6 +154,7 @@ class Mixer:
             )
         self.formation.advance(self.replica.unreachable_owner_ids)
         self.apply_configuration()
+        self._late_mass.advance()
         self.publish_if_alone()
         self.replica.advance()
         # A publish that makes nobody current would only delay the members that are queued for a sync.
@@ -193,6 +211,7 @@ class Mixer:
         self.gossip.handle_offer(connection, offer, may_gossip=self._may_gossip)
 
     def handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
+        self._late_mass.observe_heaviest(report.heaviest)
         for status in self.replica.handle_report(connection, report):
             included_number = None if status.mixed_at is None else report.included_number
             self._record_report(status.stripe_index, report.swarm_weight, report.swarm_size, included_number)
@@ -204,9 +223,11 @@ class Mixer:
         own_weight = max(abs(self._state.holding.weight), 0 if self.is_releasing else self._state.joined_weight)
         # `can_take_updates` guards pending mass only up to this peer's own weight.
         location = Location.SUM if self._would_magnify(weight, own_weight) else Location.PENDING
+        index, late_mass = block.stripe_index, self._late_mass
+        correction = share.correction if isinstance(share, MassShare) else Correction(weight)
         if is_publish and location is Location.SUM:
             credit(Location.PENDING)
-            self._transfers.commit(self._contact, MassShare(Purpose.RETURN, block))
+            self._transfers.commit(self._contact, MassShare(Purpose.RETURN, block, correction))
             self._counters["stale_shares_limited"] += origin.is_stale
             return
         if isinstance(share, PublishShare) and sender and is_direct and self.replica.can_install(sender, share.publish):
@@ -217,20 +238,27 @@ class Mixer:
         if parts := self._divide_share(origin, purpose, block):
             credit(location)
             for receiver, fraction in parts.items():
-                part = MassShare(Purpose.RETURN, replace(block, scale=fraction * block.scale))
-                self._transfers.commit(receiver, part, location)
+                part = replace(block, scale=fraction * block.scale)
+                self._transfers.commit(
+                    receiver, MassShare(Purpose.RETURN, part, correction.mark_late() * fraction), location
+                )
+            correction = correction.mark_late() * max(0.0, 1 - sum(parts.values()))
         elif sender is None or purpose is Purpose.RETURN:
             credit(location)
         elif purpose is Purpose.GOSSIP:
-            credit(Location.SUM)
-            self.gossip.handle_share(sender, block.stripe_index)
-        elif is_direct and not origin.is_stale and self.publisher.accepts_upload(sender, block.stripe_index):
-            credit(Location.SUM)
+            credit(location := Location.SUM)
+            is_in_time = self.gossip.handle_share(origin.sender_incarnation, index)
+            correction = Correction() if is_in_time else correction.mark_late()
+        elif is_direct and not origin.is_stale and self.publisher.accepts_upload(sender, index):
+            credit(location := Location.SUM)
             self.publisher.record_upload(purpose)
         else:
             # Without its sender's weight, this group could magnify the upload.
             credit(Location.PENDING)
-            self._transfers.commit(sender, MassShare(Purpose.RETURN, block))
+            self._transfers.commit(sender, MassShare(Purpose.RETURN, block, correction.mark_late()))
+            return
+        add = late_mass.add_to_sum if location is Location.SUM else late_mass.add_pending
+        add(index, correction, origin.sender_incarnation)
 
     def _divide_share(self, origin: Origin, purpose: Purpose, block: Block) -> dict[Contact, float]:
         """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""
@@ -301,6 +329,7 @@ class Mixer:
         elif self._starved_since is None or len(old.members) == 1:
             self._starved_since = self._clock.now
         self.publisher.reconfigure(new)
+        self._late_mass.reconfigure(new, moved_stripes)
         self.replica.reconfigure(new, moved_stripes)
         self.uploader.reconfigure(new, moved_stripes)
         self.gossip.reconfigure(new)
@@ -311,6 +340,10 @@ class Mixer:
         if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):
             self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)
         self._clock.schedule(self._clock.now)
+
+    def _record_rebase(self, index: int) -> None:
+        self.publisher.record_rebase(index)
+        self.uploader.record_rebase(index)
 
     def _record_report(self, index: int, swarm_weight: float, swarm_size: float, included_number: float | None) -> None:
         self.uploader.record_report(index, swarm_weight, swarm_size, included_number)

@@ -16,6 +16,7 @@ from pushsum.codec.vectors import STEP_OMITTED, check_magnitude, encode_exact, e
 from pushsum.errors import ProtocolError
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.groups.gossip import Gossip
+from pushsum.groups.late_mass import LateMass
 from pushsum.groups.precision import UNIT_ERROR_STEP, Precision, choose_steps
 from pushsum.groups.replica import MAX_SYNC_STRIPE_COUNT, Replica
 from pushsum.ledger.records import Location, MembersCounted, StripePublished, SumReleased
@@ -43,6 +44,7 @@ class Publisher:
         connections: Connections,
         transfers: Transfers,
         precision: Precision,
+        late_mass: LateMass,
         replica: Replica,
         gossip: Gossip,
         counters: Counter[str],
@@ -55,6 +57,7 @@ class Publisher:
         self._connections = connections
         self._transfers = transfers
         self._precision = precision
+        self._late_mass = late_mass
         self._replica = replica
         self._gossip = gossip
         self._counters = counters
@@ -64,6 +67,8 @@ class Publisher:
         # The members that have not been told of the last publish, each with its last share that was in it.
         self._unreported: dict[Contact, int] = {}
         self.unpublished_upload_count = 0
+        # The stripes whose last publish was left out because of late mass.
+        self.withheld_stripes: set[int] = set()
         # Whether the group was stale at the last publish, although its members had merged.
         self.is_awaiting_gossip = False
 
@@ -78,9 +83,14 @@ class Publisher:
         self.unpublished_upload_count += 1
         self._gossip.record_upload(purpose)
 
+    def record_rebase(self, index: int) -> None:
+        if index in self._state.holding.sums:
+            self._dissolve_sum(self._state.stripes[index])
+
     def reconfigure(self, configuration: GroupConfiguration) -> None:
         state, own_id = self._state, self._state.ledger.peer_id
         self._configuration = configuration
+        self.withheld_stripes.intersection_update(self._owned_stripes)
         sender_ids = {configuration.coordinator.peer_id, *configuration.owner_ids}
         counted = tuple(
             CountedMember(each.contact, each.weight, each.contact.peer_id in sender_ids)
@@ -95,6 +105,9 @@ class Publisher:
         if parts := [each for each in (*removed, *_find_lost_weight(state.counted, counted)) if each.weight]:
             for index in list(state.holding.sums):
                 self._return_parts(state.stripes[index], parts)
+        old_ids = {member.contact.peer_id for member in state.counted}
+        for index in [index for index in state.holding.sums if configuration.owner_ids[index] not in old_ids]:
+            self._dissolve_sum(state.stripes[index])
         for member in removed:
             # It may still have shares for this peer, and be unable to dial it.
             if member.is_sender and not self._transfers.count_unacknowledged(member.contact):
@@ -158,11 +171,20 @@ class Publisher:
         is_stale = self._clock.mixed_at is not None and not self._clock.is_recent(self._clock.mixed_at)
         needs_gossip = is_stale and not self.is_awaiting_gossip and not self._gossip.lacks_partners(1)
         self.is_awaiting_gossip = is_stale and configuration.is_mixed
+        self.withheld_stripes.clear()
         for index in self._owned_stripes:
             stripe, distances = state.stripes[index], self._gossip.take_distances(index)
             useful_steps = 0.0 if distances is None else _DISTANCE_STEP_RATIO * distances
             data, grid_steps = self._encode_change(stripe, math.inf if self._gossip.is_busy else useful_steps)
+            has_partners = self._gossip.has_partners(index)
+            if not data:
+                self._late_mass.clear_sum(index)
+            if not self._late_mass.confirm_publishable(index, swarm_weight, has_partners=has_partners):
+                self.withheld_stripes.add(index)
+                self._counters["publishes_withheld"] += 1
+                continue
             if data:
+                self._late_mass.record_install(index)
                 publish = Publish(index, data, grid_steps, state.holding.get_digest(stripe))
                 self._transfers.write_commits(StripePublished(publish), [each.contact for each in state.counted])
             is_mixed = configuration.is_mixed and not needs_gossip
@@ -191,11 +213,19 @@ class Publisher:
         return to_float(sum(member.weight for member in self._state.counted))
 
     def _return_parts(self, stripe: Stripe, members: list[CountedMember]) -> None:
-        data, _ = self._encode_change(stripe, 0.0)
-        for member in members:
-            if data:
-                share = MassShare(Purpose.RETURN, CodedBlock(stripe.index, to_float(member.weight), data))
+        if members and (data := self._encode_change(stripe, 0.0)[0]):
+            for member in members:
+                block = CodedBlock(stripe.index, to_float(member.weight), data)
+                share = MassShare(Purpose.RETURN, block, self._late_mass.take_from_sum(stripe.index, abs(block.scale)))
                 self._transfers.commit(member.contact, share, Location.SUM)
+
+    def _dissolve_sum(self, stripe: Stripe) -> None:
+        """Return a sum whose members must rebase. In one pending vector, their parts and their rebases cancel."""
+        state = self._state
+        others = [each for each in state.counted if each.weight and each.contact.peer_id != state.ledger.peer_id]
+        self._return_parts(stripe, others)
+        self._writer.write(SumReleased(stripe.index))
+        self._late_mass.add_pending(stripe.index, self._late_mass.take_from_sum(stripe.index))
 
     def _forward_sum(self, stripe: Stripe) -> None:
         """Pass a sum to the stripe's new owner, which counts the same members."""
@@ -203,8 +233,9 @@ class Publisher:
         if connection is None or not self._connections.confirm_alive(connection):
             return
         data, _ = self._encode_change(stripe, 0.0)
+        correction = self._late_mass.take_from_sum(stripe.index)
         if data:
-            share = MassShare(Purpose.SUM, CodedBlock(stripe.index, self._get_counted_weight(), data))
+            share = MassShare(Purpose.SUM, CodedBlock(stripe.index, self._get_counted_weight(), data), correction)
             self._transfers.commit(connection.contact, share, Location.SUM)
         self._writer.write(SumReleased(stripe.index))
         self._clock.schedule(self._clock.now)
@@ -222,14 +253,21 @@ class Publisher:
             StripeStatus(
                 index,
                 state.holding.get_digest(state.stripes[index]),
-                self._replica.get_mixed_at(index) if configuration.is_mixed else None,
+                self._replica.get_mixed_at(index)
+                if configuration.is_mixed and index not in self.withheld_stripes
+                else None,
                 data.get(index),
             )
             for index in (self._owned_stripes if self._can_report(contact) else ())
         )
         counted_weight = configuration.by_peer_id[contact.peer_id].weight if statuses else 0
         return OwnerReport(
-            statuses, counted_weight, included_number, *self._gossip.measure_swarm(), self._clock.swarm_time
+            statuses,
+            counted_weight,
+            included_number,
+            *self._gossip.measure_swarm(),
+            self._late_mass.find_heaviest(),
+            self._clock.swarm_time,
         )
 
 

@@ -12,9 +12,10 @@ from pushsum.arrays import Float64Array
 from pushsum.codec.vectors import encode_rounded
 from pushsum.groups.budget import ByteBudget
 from pushsum.groups.configuration import GroupConfiguration
+from pushsum.groups.late_mass import LateMass
 from pushsum.groups.precision import UNIT_ERROR_STEP, Precision, choose_steps
 from pushsum.ledger.records import PendingSummed
-from pushsum.ledger.shares import CodedBlock, Contact, MassShare, PublishShare, Purpose
+from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, Purpose
 from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
@@ -57,6 +58,7 @@ class Uploader:
         connections: Connections,
         transfers: Transfers,
         precision: Precision,
+        late_mass: LateMass,
         budget: ByteBudget,
         counters: Counter[str],
         configuration: GroupConfiguration,
@@ -68,6 +70,7 @@ class Uploader:
         self._connections = connections
         self._transfers = transfers
         self._precision = precision
+        self._late_mass = late_mass
         self._budget = budget
         self._counters = counters
         self._configuration = configuration
@@ -128,6 +131,7 @@ class Uploader:
         """Moving onto the grid leaves pending mass, which needs no upload while the grid is within the tolerance."""
         index = share.publish.stripe_index
         was_changed, uploads = index in self._changed, self._stripes[index]
+        self._late_mass.record_install(index)
         yield
         if not was_changed and share.counted_weight == self._state.holding.weight and index in self._changed:
             self._changed.remove(index)
@@ -143,6 +147,7 @@ class Uploader:
     def record_rebase(self, index: int) -> None:
         clock, weight = self._clock, self._state.holding.weight
         self._rebased.add(index)
+        self._late_mass.add_pending(index, Correction(abs(to_float(weight))))
         self._changed.add(index)
         if clock.mixed_at is None or clock.is_recent(clock.mixed_at) or weight <= 0:
             return
@@ -214,12 +219,14 @@ class Uploader:
             return
         purpose = Purpose.UPLOAD if not has_update else Purpose.COARSE_UPDATE if self._is_streaming else Purpose.UPDATE
         fraction = self._take_installment(uploads)
+        correction = self._late_mass.take_pending(stripe.index, fraction)
         if stripe.index in state.holding.pending and is_own:
+            self._late_mass.add_to_sum(stripe.index, correction, owner.incarnation)
             self._writer.write(PendingSummed(stripe.index, fraction))
             uploads.steps = None
             self._on_own_upload(purpose)
         elif stripe.index in state.holding.pending:
-            self._commit_rounded(stripe, owner, purpose, fraction)
+            self._commit_rounded(stripe, owner, purpose, fraction, correction)
         if fraction < 1:
             self._turn.discard(stripe.index)
             return
@@ -242,7 +249,9 @@ class Uploader:
         uploads.installment_at = now
         return (now - previous) / (self._stale_until - previous)
 
-    def _commit_rounded(self, stripe: Stripe, owner: Contact, purpose: Purpose, fraction: float) -> None:
+    def _commit_rounded(
+        self, stripe: Stripe, owner: Contact, purpose: Purpose, fraction: float, correction: Correction
+    ) -> None:
         uploads, pending = self._stripes[stripe.index], self._state.holding.pending[stripe.index]
         magnitudes, fine_steps = compute_rms(pending, stripe.bounds), self._compute_fine_steps(stripe)
         # Remainders that are left out are not independent, so they do not average down.
@@ -257,7 +266,9 @@ class Uploader:
         dither_seed = None if is_coarse else self._state.ledger.peer_id * (2 * stripe.index + 1) >> 16
         scale = math.ldexp(1.0, math.frexp(to_float(self._state.joined_weight))[1] - 1)
         if data := encode_rounded(pending, stripe.bounds, codings, dither_seed, 1 / scale):
-            self._transfers.commit(owner, MassShare(purpose, CodedBlock(stripe.index, fraction * scale, data)))
+            block = CodedBlock(stripe.index, fraction * scale, data)
+            self._transfers.commit(owner, MassShare(purpose, block, correction))
+            self._late_mass.record_mix(stripe.index)
             self._budget.spend(len(data))
             # Remainders must not use up the turn of an update that is about to be saved.
             if purpose is not Purpose.UPLOAD:

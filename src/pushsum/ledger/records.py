@@ -91,6 +91,11 @@ class MembersCounted:
 
 
 @dataclass(frozen=True, slots=True)
+class LateMassNoted:
+    is_held: bool
+
+
+@dataclass(frozen=True, slots=True)
 class ShareCommitted:
     """The one record that decides who owns a share."""
 
@@ -231,4 +236,5 @@ Record = (
     | SavedContacts
     | SavedClock
     | Left
+    | LateMassNoted
 )

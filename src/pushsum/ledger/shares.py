@@ -71,11 +71,30 @@ class Purpose(enum.Enum):
 
 
 @dataclass(frozen=True, slots=True)
+class Correction:
+    """The weight for which some mass replaces one mean by another. `groups/late_mass.py` explains when that is late."""
+
+    weight: float = 0.0
+    late_weight: float = 0.0
+
+    def __add__(self, other: "Correction") -> "Correction":
+        """Corrections that are in time continue each other."""
+        return Correction(max(self.weight, other.weight), self.late_weight + other.late_weight)
+
+    def __mul__(self, factor: float) -> "Correction":
+        return Correction(self.weight * factor, self.late_weight * factor)
+
+    def mark_late(self) -> "Correction":
+        return Correction(0.0, self.weight + self.late_weight)
+
+
+@dataclass(frozen=True, slots=True)
 class MassShare:
     """Mass without weight. The block's scale is the weight that it is meant for."""
 
     purpose: Purpose
     block: Block
+    correction: Correction = Correction()
 
 
 @dataclass(frozen=True, slots=True)

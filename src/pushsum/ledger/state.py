@@ -96,6 +96,8 @@ class PeerState:
     checkpoint: bytes | None = None
     contacts: SavedContacts = field(default_factory=SavedContacts)
     clock: SavedClock = field(default_factory=SavedClock)
+    # Whether an update may count more than once in the peer's mass. See `groups/late_mass.py`.
+    has_late_mass: bool = False
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:

@@ -182,6 +182,7 @@ _TRANSITIONS: dict[type, Callable[[PeerState, Any], object]] = {
     records.StripeRebased: _rebase_stripe,
     records.StripePublished: share_transitions.publish_stripe,
     records.MembersCounted: _count_members,
+    records.LateMassNoted: lambda state, record: setattr(state, "has_late_mass", record.is_held),
     records.ShareCommitted: share_transitions.commit_share,
     records.PendingCommitted: share_transitions.commit_pending,
     records.ShareCredited: share_transitions.credit_share,

@@ -270,7 +270,7 @@ class PeerCore:
             group_id=audit.format_peer_id(group.group_id) if group else None,
             group_size=len(group.members) if group else 0,
             owned_stripe_count=group.owner_ids.count(state.ledger.peer_id) if group else 0,
-            is_waiting_for_weight=mixer is not None and (mixer.is_waiting_for_weight or mixer.heavy_shares.is_waiting),
+            is_waiting_for_weight=mixer is not None and mixer.is_withholding_mass,
         )
 
     def _set_time(self, now: float) -> Router:

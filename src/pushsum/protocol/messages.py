@@ -194,6 +194,24 @@ class Resignation:
 
 
 @dataclass(frozen=True, slots=True)
+class HeaviestPeer:
+    """The largest joined weight that the sender knows of, and the swarm time at which it was last in a group."""
+
+    weight: float
+    seen_at: float
+
+
+@dataclass(frozen=True, slots=True)
+class MeanSummary:
+    """The weight behind a group's mean on one stripe. `groups/late_mass.py` defines the rest."""
+
+    weight: float
+    late_weight: float
+    unspread_weight: float
+    heaviest: HeaviestPeer
+
+
+@dataclass(frozen=True, slots=True)
 class StripeStatus:
     stripe_index: int
     digest: int
@@ -215,6 +233,7 @@ class OwnerReport:
     # Lower bounds for the peers that are connected now.
     swarm_weight: float
     swarm_size: float
+    heaviest: HeaviestPeer
     swarm_time: float
 
 
@@ -229,6 +248,7 @@ class GossipOffer:
     stripe_index: int
     exchange_id: int
     group_id: int
+    summary: MeanSummary
     # Of the group's mean, seeded with `exchange_id`, and for each segment the distance that is not worth an exchange.
     sketch: Float32Array
     thresholds: Float64Array
@@ -252,7 +272,7 @@ class GossipDecline:
 class GossipMean:
     stripe_index: int
     exchange_id: int
-    weight: float
+    summary: MeanSummary
     # For each segment, the RMS distance between the two means, or 0 if it is left out.
     distances: Float64Array
     # The indexes of the segments that are in `exact_values`. The others are in `lattice_data`.

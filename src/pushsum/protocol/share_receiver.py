@@ -21,6 +21,7 @@ class Origin:
     deliverer: Contact | None
     # Whether the deliverer itself has sent it, to this incarnation.
     is_direct: bool
+    sender_incarnation: int
     is_stale: bool
 
 
@@ -69,7 +70,7 @@ class ShareReceiver:
             # The sender may not know how long it was off. Few shares are committed after their addressee has ended.
             inbox_age_s = 0.0 if inbox.ended_at is None else self._clock.local_time - inbox.ended_at
             age_s = max(inbox_age_s, self._clock.swarm_time - delivery.committed_at)
-            origin = Origin(connection.contact, is_direct, age_s > self._clock.staleness_limit_s)
+            origin = Origin(connection.contact, is_direct, channel[0], age_s > self._clock.staleness_limit_s)
             missing_stripes = self.credit_shares(origin, channel, delivery.first_number, delivery.shares)
             number = inbox.cursors.get(channel[0], 0)
             if any(isinstance(share, StagedShare) for share in delivery.shares):

@@ -276,7 +276,8 @@ class Transfers:
         self.restore_outbox(channel)
         shares = outbox.list_shares_after(number - 1)
         if connection is None or is_local:
-            self._receiver.credit_shares(Origin(None, is_direct=False, is_stale=True), channel, number, tuple(shares))
+            origin = Origin(None, is_direct=False, sender_incarnation=channel[0], is_stale=True)
+            self._receiver.credit_shares(origin, channel, number, tuple(shares))
             if self._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) >= (last := number + len(shares) - 1):
                 self._writer.write(records.SharesAcknowledged(channel, last, self._state.ledger.head.incarnation))
             self._postpone(attempts, max_rounds=1)

@@ -78,6 +78,14 @@ PARTNER_REPLACEMENT_PROBABILITY = 1 / 4
 # Mass of a stale member enters at this fraction of the group's weight a round, within the given number of rounds.
 STALE_WEIGHT_FRACTION = 1 / 8
 MAX_STALE_ROUNDS = 8
+# A publish waits while late mass could magnify an update by more than the first fraction, or while the second fraction
+# of the mean is late mass that gossip has not spread.
+MAX_LATE_FRACTION = 1 / 128
+MAX_UNSPREAD_FRACTION = 1 / 4
+# A swarm with this multiple of its heaviest peer's weight dilutes that peer's updates without an exchange with it.
+DILUTION_FACTOR = 8
+# How long a publish can wait for an absent peer. The other half of the promised 60 rounds is for convergence.
+HEAVIEST_PEER_EXPIRY_ROUNDS = 30
 
 # Precision
 

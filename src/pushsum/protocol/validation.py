@@ -10,7 +10,7 @@ from pushsum.errors import ProtocolError
 from pushsum.groups.census import GROUP_ID_BIT_COUNT
 from pushsum.groups.configuration import GroupConfiguration, Member
 from pushsum.ledger.estate import Estate, decode_estate
-from pushsum.ledger.shares import EstateShare, PublishShare, Share, WeightShare, get_weight
+from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share, WeightShare, get_weight
 from pushsum.ledger.weights import MAX_UNITS, to_float
 from pushsum.protocol import messages
 
@@ -45,6 +45,7 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             _check_stripes((status.stripe_index for status in message.stripes), stripe_count)
             _check_range("swarm_weight", message.swarm_weight, 0, _MAX_WEIGHT)
             _check_range("swarm_size", message.swarm_size, 1, 2**63)
+            _check_heaviest(message.heaviest)
             for status in message.stripes:
                 _check_time("mixed_at", status.mixed_at)
         case messages.MemberReport():
@@ -57,8 +58,9 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             _check_stripes(message.samples, stripe_count)
         case messages.GossipOffer():
             _check_range("exchange_id", message.exchange_id, 0, 2**63)
+            _check_summary(message.summary)
         case messages.GossipMean():
-            _check_range("weight", message.weight, 0, _MAX_WEIGHT)
+            _check_summary(message.summary)
         case messages.DialBackRequest():
             _check_range("port", message.port, 1, 65535)
         case messages.IntroductionRequest():
@@ -85,8 +87,22 @@ def _check_share(share: Share, stripe_count: int) -> None:
     if isinstance(share, PublishShare):
         _check_stripes([share.publish.stripe_index], stripe_count)
         _check_range("counted_weight", share.counted_weight, -_MAX_MEMBER_UNITS, _MAX_MEMBER_UNITS)
+    elif isinstance(share, MassShare):
+        for weight in (share.correction.weight, share.correction.late_weight):
+            _check_range("a correction's weight", weight, 0, _MAX_WEIGHT)
     elif isinstance(share, WeightShare):
         _check_range("the number of digests", len(share.digests), stripe_count, stripe_count)
+
+
+def _check_summary(summary: messages.MeanSummary) -> None:
+    for weight in (summary.weight, summary.late_weight, summary.unspread_weight):
+        _check_range("a mean's weight", weight, 0, _MAX_WEIGHT)
+    _check_heaviest(summary.heaviest)
+
+
+def _check_heaviest(peer: messages.HeaviestPeer) -> None:
+    _check_range("the heaviest peer's weight", peer.weight, 0, _MAX_WEIGHT)
+    _check_time("seen_at", peer.seen_at)
 
 
 def _check_configuration(configuration: GroupConfiguration, stripe_count: int) -> None:

@@ -40,6 +40,7 @@ def convert_state(old: format1.State, old_blobs: BlobLoaders) -> tuple[PeerState
         old.has_left,
         receipts=old.receipts,
         checkpoint=old.checkpoint,
+        has_late_mass=True,
     )
     _convert_holding(old, state)
     _convert_times(old, state)

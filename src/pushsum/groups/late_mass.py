@@ -1,0 +1,214 @@
+"""Accounts for mass that arrives out of order, so that an owner never publishes a mean that magnifies an update.
+
+Most mass that moves is a correction, `weight * (new - old)`. It makes a weighted average only while its receiver still
+holds `old`. If the receiver has exchanged mass with another group since, the correction is late: an update may have
+come by both paths, and count twice. Late mass is credited and gossiped like any other. Only the publish waits:
+
+- The swarm has `weight * update` of each update in all, so a mean over more weight than any peer has is always safe.
+  A lighter group waits until it has averaged with such weight, or until the heaviest peer is taken to be gone.
+- Any group waits while much of its mean is late mass that gossip has yet to spread.
+"""
+
+import math
+from dataclasses import dataclass
+
+from pushsum.groups.configuration import GroupConfiguration
+from pushsum.ledger.records import LateMassNoted
+from pushsum.ledger.shares import Contact, Correction
+from pushsum.ledger.weights import to_float
+from pushsum.protocol import tuning
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.messages import HeaviestPeer, MeanSummary
+from pushsum.protocol.writer import StateWriter
+
+
+@dataclass(slots=True)
+class _StripeAccount:
+    # The corrections in the peer's own pending mass.
+    pending: Correction
+    # The incarnations whose corrections are in time: those that last owned the stripe for this peer.
+    owner_incarnations: set[int]
+    previous_incarnations: set[int]
+    # The late weight in the sum, and how much of that is expected to exceed the other groups' part.
+    late_weight: float
+    unspread_weight: float
+    # The weight for which the sum is kept.
+    sum_weight: float
+    # When mass of the sum last crossed the group's boundary.
+    exchanged_at: float = -math.inf
+    # The weight of the corrections that have been in time since.
+    corrected_weight: float = 0.0
+
+    def record_exchange(self, time: float) -> None:
+        self.exchanged_at, self.corrected_weight = time, 0.0
+
+
+class LateMass:
+    def __init__(
+        self, writer: StateWriter, clock: Clock, configuration: GroupConfiguration, *, may_withhold: bool
+    ) -> None:
+        self._may_withhold = may_withhold
+        self._writer = writer
+        self._state = state = writer.state
+        self._clock = clock
+        self._configuration = configuration
+        self._held_weight = state.holding.weight
+        weight = abs(to_float(state.holding.weight))
+        sum_weight = abs(to_float(sum(each.weight for each in state.counted))) or weight
+        late_weight = sum_weight * state.has_late_mass
+        last_group = {each.contact.incarnation for each in state.counted}
+        self._accounts = [
+            _StripeAccount(
+                Correction(weight, weight * state.has_late_mass),
+                last_group,
+                set(),
+                late_weight,
+                late_weight,
+                sum_weight,
+            )
+            for _ in state.stripes
+        ]
+        # By incarnation, since when each member has been counted with at least its present weight.
+        self._counted_at = {state.ledger.head.incarnation: clock.now}
+        self._heaviest = HeaviestPeer(0.0, clock.swarm_time)
+        # Disk format 1 had no publishes, so its late mass is in the estimate itself.
+        self.is_estimate_unverified = state.has_late_mass
+        observations = state.ledger.observations.values() if state.has_late_mass else ()
+        offset_s = clock.swarm_time - max((each.seen_at for each in observations), default=0.0)
+        for each in observations:
+            self.observe_heaviest(HeaviestPeer(to_float(each.joined_weight), each.seen_at + offset_s))
+
+    def find_heaviest(self) -> HeaviestPeer:
+        """A peer counts for at most its group's weight, so that some group is heavy enough while it is connected."""
+        group = self._configuration
+        weight = min(group.weight, max(each.joined_weight for each in group.members))
+        self.observe_heaviest(HeaviestPeer(to_float(max(0, weight)), self._clock.swarm_time))
+        return self._heaviest
+
+    def observe_heaviest(self, peer: HeaviestPeer) -> None:
+        cutoff = self._clock.swarm_time - tuning.HEAVIEST_PEER_EXPIRY_ROUNDS * self._clock.period_s
+        self._heaviest = max(peer, self._heaviest, key=lambda each: (each.seen_at > cutoff, each.weight, each.seen_at))
+
+    def reconfigure(self, new: GroupConfiguration, moved_stripes: list[int]) -> None:
+        old, self._configuration = self._configuration, new
+        old_weights = {each.contact.incarnation: each.weight for each in old.members}
+        self._counted_at = {
+            key: self._counted_at[key] if each.weight <= old_weights.get(key, -math.inf) else self._clock.now
+            for each in new.members
+            for key in [each.contact.incarnation]
+        }
+        for index in moved_stripes:
+            self._accounts[index].record_exchange(-math.inf)
+        for index in new.stripes_by_owner.get(self._state.ledger.peer_id, ()):
+            self._accounts[index].sum_weight = abs(to_float(new.weight))
+
+    def advance(self) -> None:
+        """Weight that comes or goes leaves a correction wherever the two estimates, or a publish's weight, differ."""
+        if moved_weight := abs(to_float(self._state.holding.weight - self._held_weight)):
+            self._held_weight = self._state.holding.weight
+            for index in range(len(self._accounts)):
+                self.add_pending(index, Correction(moved_weight))
+
+    def start_round(self, *, is_current: bool) -> None:
+        self.is_estimate_unverified &= not is_current
+        for index in range(len(self._accounts)) - self._state.holding.sums.keys():
+            self.clear_sum(index)
+        if self._state.has_late_mass and not any(
+            each.late_weight + each.pending.late_weight for each in self._accounts
+        ):
+            self._writer.write(LateMassNoted(is_held=False))
+
+    def add_pending(self, index: int, correction: Correction, sender_incarnation: int | None = None) -> None:
+        account = self._accounts[index]
+        owner = self._get_owner(index).incarnation
+        senders = {None, owner, *account.owner_incarnations}
+        if owner in account.owner_incarnations:
+            senders |= account.previous_incarnations
+        account.pending += correction if sender_incarnation in senders else correction.mark_late()
+        self._save_flag(account.pending.late_weight)
+
+    def take_pending(self, index: int, fraction: float) -> Correction:
+        """Return what an upload of `fraction` of the pending mass carries."""
+        account = self._accounts[index]
+        correction, account.pending = account.pending * fraction, account.pending * (1 - fraction)
+        return correction if fraction == 1 else correction.mark_late()
+
+    def record_mix(self, index: int) -> None:
+        """Note that the stripe's estimate, or some of its pending mass, now depends on the present owner."""
+        account, owner = self._accounts[index], self._get_owner(index).incarnation
+        if account.owner_incarnations != {owner}:
+            account.previous_incarnations, account.owner_incarnations = account.owner_incarnations, {owner}
+
+    def record_install(self, index: int) -> None:
+        """A correction that is still pending no longer starts from the estimate."""
+        account = self._accounts[index]
+        self.record_mix(index)
+        is_pending = index in self._state.holding.changed_stripes
+        account.pending = account.pending.mark_late() if is_pending else Correction()
+        self._save_flag(account.pending.late_weight)
+
+    def add_to_sum(self, index: int, correction: Correction, sender_incarnation: int | None) -> None:
+        account = self._accounts[index]
+        if self._counted_at.get(sender_incarnation or 0, -math.inf) <= account.exchanged_at:
+            correction = correction.mark_late()
+        # A member that two groups have counted at once gets a correction from each.
+        room = max(0.0, to_float(self._configuration.weight) - account.corrected_weight)
+        late_weight = correction.late_weight + max(0.0, correction.weight - room)
+        account.corrected_weight += correction.weight
+        account.late_weight += late_weight
+        account.unspread_weight += late_weight
+        self._save_flag(account.late_weight)
+
+    def take_from_sum(self, index: int, weight: float = math.inf) -> Correction:
+        """Return what the sum's part for `weight` carries."""
+        account = self._accounts[index]
+        fraction = 1.0 if weight >= account.sum_weight else weight / account.sum_weight
+        correction = Correction(account.sum_weight, account.late_weight) * fraction
+        account.sum_weight -= correction.weight
+        account.late_weight -= correction.late_weight
+        account.unspread_weight *= 1 - fraction
+        account.record_exchange(self._clock.now)
+        return correction
+
+    def summarize_mean(self, index: int) -> MeanSummary:
+        account, weight = self._accounts[index], to_float(self._configuration.weight)
+        return MeanSummary(weight, account.late_weight, account.unspread_weight, self.find_heaviest())
+
+    def start_exchange(self, index: int) -> None:
+        self._accounts[index].record_exchange(self._clock.now)
+        self.record_mix(index)
+
+    def record_average(self, index: int, own: MeanSummary, partner: MeanSummary, *, was_equal: bool) -> None:
+        """Note that the two means, as they were summarized, have become equal."""
+        account, weight = self._accounts[index], own.weight + partner.weight
+        fraction, heaviest_weight = own.weight / weight, self.find_heaviest().weight
+        late_weight = fraction * (own.late_weight + partner.late_weight) * (weight < heaviest_weight)
+        # Deviations of different groups are independent, so they add in squares.
+        unspread_weight = 0.0 if was_equal else fraction * math.hypot(own.unspread_weight, partner.unspread_weight)
+        account.late_weight = max(0.0, account.late_weight - own.late_weight) + late_weight
+        account.unspread_weight = max(0.0, account.unspread_weight - own.unspread_weight) + unspread_weight
+
+    def confirm_publishable(self, index: int, swarm_weight: float, *, has_partners: bool) -> bool:
+        """Return whether the stripe's mean is safe to publish, and forget late mass that can no longer magnify."""
+        account, weight = self._accounts[index], to_float(self._configuration.weight)
+        if not has_partners:
+            account.unspread_weight = 0.0
+        heaviest_weight = self.find_heaviest().weight
+        is_spread = account.unspread_weight <= tuning.MAX_UNSPREAD_FRACTION * weight
+        # In a large swarm few exchanges reach the heaviest peer, but its updates are a small part of a spread mean.
+        is_diluted = has_partners and is_spread and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
+        if weight >= heaviest_weight or is_diluted:
+            account.late_weight = 0.0
+        return (is_spread and account.late_weight <= tuning.MAX_LATE_FRACTION * weight) or not self._may_withhold
+
+    def clear_sum(self, index: int) -> None:
+        """Note that the mean equals the published estimate."""
+        if not self.is_estimate_unverified:
+            self._accounts[index].late_weight = self._accounts[index].unspread_weight = 0.0
+
+    def _get_owner(self, index: int) -> Contact:
+        return self._configuration.by_peer_id[self._configuration.owner_ids[index]].contact
+
+    def _save_flag(self, late_weight: float) -> None:
+        if late_weight and not self._state.has_late_mass:
+            self._writer.write(LateMassNoted(is_held=True))
