@@ -326,7 +326,7 @@ class Mixer:
             self._counters["groups_joined"] += 1
         if new.can_take_updates(replace(new.by_peer_id[own_id], joined_weight=self._describe_self().joined_weight)):
             self._starved_since = None
-        elif self._starved_since is None or len(old.members) == 1:
+        elif self._starved_since is None or len(old.members) == 1 < len(new.members):
             self._starved_since = self._clock.now
         self.publisher.reconfigure(new)
         self._late_mass.reconfigure(new, moved_stripes)

@@ -30,8 +30,8 @@ _SHORTEST_MAPPING_LIFETIME_S = 30.0
 _LARGE_PEER_COUNT, _LARGE_SWARM_PROBABILITY = 38, 0.005
 # Longer than the faults last, so that weight counts as departed only if it is.
 _DEPARTURE_TIMEOUT_ROUNDS = 60
-# What a slow phone needs to send one uncompressed stripe of 5M parameters to a group of 32.
-_MAX_BROADCAST_ROUNDS = 8
+# What a slow phone needs to send one float64 stripe of 5M parameters to a group of 32.
+_MAX_BROADCAST_ROUNDS = 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -148,10 +148,8 @@ def _inject_faults(swarm: Swarm, schedule: FaultSchedule, fault_names: Collectio
 
 def _limit_model_scale(swarm: Swarm) -> None:
     """With few stripes and only slow owners, one publish could otherwise take most of the convergence limit."""
-    slowdown = min((each.config.slowdown for each in swarm.devices.values() if each.config.is_public), default=1)
-    broadcast_bytes = 4 * swarm.schema.size / swarm.config.stripe_count * max(1, len(swarm.devices) - 1)
-    max_scale, links = _MAX_BROADCAST_ROUNDS * _LINK_BYTES_PER_ROUND / slowdown / broadcast_bytes, swarm.network.links
-    swarm.network.links = replace(links, model_scale=min(links.model_scale, max_scale))
+    stripe_rounds, links = compute_broadcast_rounds(swarm) / swarm.config.stripe_count, swarm.network.links
+    swarm.network.links = replace(links, model_scale=links.model_scale * min(1, _MAX_BROADCAST_ROUNDS / stripe_rounds))
 
 
 def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:

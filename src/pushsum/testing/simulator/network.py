@@ -53,6 +53,9 @@ class Host:
     listener: Process | None = None
     upload_count: int = 0
     download_count: int = 0
+    # The time for which model data would have filled each direction of the link.
+    upload_s: float = 0.0
+    download_s: float = 0.0
     counters: Counter[str] = field(default_factory=Counter)
     address_change_count: int = 0
 
@@ -340,6 +343,9 @@ class Network:
         )
         moved_bytes = min(packet.remaining_bytes, rate * self.links.progress_interval_s)
         packet.remaining_bytes -= moved_bytes
+        for sender in socket.list_senders():
+            sender.upload_s += moved_bytes / sender.bytes_per_s
+        destination.download_s += moved_bytes / destination.bytes_per_s
         self._scheduler.call_later(moved_bytes / rate, self._transfer, socket, packet, True)
 
     def _transmit(self, socket: Socket, remote: Socket, message: Message | None, duration_s: float) -> None:

@@ -27,6 +27,9 @@ MAX_HANDOVER_ROUNDS = 6
 _FAILOVER_S = 4.0
 # The checks must pass at the end of this many consecutive rounds.
 _STABLE_ROUND_COUNT = 3
+# No protocol converges before its bytes have moved. So a round in which a link is at least half full does not count,
+# for at most the time that a public peer needs to send every other peer the uncompressed model this many times.
+_MAX_BROADCAST_COUNT = 12
 
 
 def wait_for_convergence(
@@ -35,14 +38,17 @@ def wait_for_convergence(
     """Return the rounds until the connected peers `names` converge for good, or by default the whole healed swarm."""
     oracle, round_count, passed_count, max_rounds = swarm.oracle, 0, 0, float(MAX_CONVERGENCE_ROUNDS)
     due_ids = set(oracle.list_in_flight(oracle.list_live()))
+    saturated_count = 0
     while passed_count < _STABLE_ROUND_COUNT:
         before_round()
         if names is not None and (round_count + 1) * swarm.period_s >= swarm.config.settings.departure_timeout_s:
             # The other side's weight now counts as departed, so this side's own average is its target.
             side = oracle.compute_total([swarm.devices[name].history for name in names])
             oracle.raise_marker_limits(side.mass * (UNITS_PER_WEIGHT / side.weight if side.weight > 0 else 0))
+        previous_times_s = _get_link_times_s(swarm)
         swarm.run_rounds(1)
         round_count += 1
+        saturated_count += (_get_link_times_s(swarm) - previous_times_s).max() >= swarm.period_s / 2
         devices = [swarm.devices[name] for name in names or swarm.devices]
         try:
             if names is None:
@@ -55,11 +61,23 @@ def wait_for_convergence(
             passed_count = 0
             if round_count >= MAX_CONVERGENCE_ROUNDS / 2 and _lacks_weight(devices):
                 max_rounds = MAX_CONVERGENCE_ROUNDS + swarm.config.settings.departure_timeout_s / swarm.period_s
-            if round_count >= max_rounds:
+            if round_count - min(saturated_count, _MAX_BROADCAST_COUNT * compute_broadcast_rounds(swarm)) >= max_rounds:
                 for device in devices:
                     swarm.scheduler.log_event(device.history.name, "final state", device.get_status(), device.state)
                 raise
     return round_count - _STABLE_ROUND_COUNT + 1
+
+
+def compute_broadcast_rounds(swarm: Swarm) -> float:
+    """Return the rounds that the fastest public peer needs to send the model, as float64, to each other peer."""
+    configs, links = [each.config for each in swarm.devices.values()], swarm.network.links
+    slowdown = min((each.slowdown for each in configs if each.is_public), default=1)
+    byte_count = 8 * swarm.schema.size * links.model_scale * max(1, len(configs) - 1)
+    return byte_count * slowdown / links.bytes_per_s / swarm.period_s
+
+
+def _get_link_times_s(swarm: Swarm) -> Array:
+    return np.array([(host.upload_s, host.download_s) for host in swarm.network.hosts.values()])
 
 
 def complete_handover(swarm: Swarm, name: str, *, is_permanent: bool) -> None:
