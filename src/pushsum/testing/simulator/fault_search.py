@@ -18,7 +18,12 @@ from pushsum.testing.simulator.marked_workload import MarkedWorkload
 from pushsum.testing.simulator.network import LinkModel
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
-from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
+from pushsum.testing.simulator.swarm_checks import (
+    check_audit,
+    complete_handover,
+    compute_broadcast_rounds,
+    wait_for_convergence,
+)
 
 _PROTOCOL_LOGGER = logging.getLogger("pushsum.protocol")
 _FAULT_WEIGHTS = {"update": 6, "crash": 5, "power_loss": 2, "role_failure": 3, "uninstall": 0.5, "lost_disk": 0.5}
