@@ -71,7 +71,6 @@ class LateMass:
         # By incarnation, since when each member has been counted with at least its present weight.
         self._counted_at = {state.ledger.head.incarnation: clock.now}
         self._heaviest = HeaviestPeer(0.0, clock.swarm_time)
-        # Disk format 1 had no publishes, so its late mass is in the estimate itself.
         self.is_estimate_unverified = state.has_late_mass
         observations = state.ledger.observations.values() if state.has_late_mass else ()
         offset_s = clock.swarm_time - max((each.seen_at for each in observations), default=0.0)
@@ -109,8 +108,7 @@ class LateMass:
             for index in range(len(self._accounts)):
                 self.add_pending(index, Correction(moved_weight))
 
-    def start_round(self, *, is_current: bool) -> None:
-        self.is_estimate_unverified &= not is_current
+    def start_round(self) -> None:
         for index in range(len(self._accounts)) - self._state.holding.sums.keys():
             self.clear_sum(index)
         if self._state.has_late_mass and not any(

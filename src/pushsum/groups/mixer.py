@@ -64,6 +64,8 @@ class Mixer:
         # A peer that is handing over gives up its stripes first, and its weight once its updates are published.
         self.is_leaving = self.is_releasing = False
         self._is_synced = self._is_merged = True
+        # Disk format 1 had no publishes, so its late mass is in the estimate itself.
+        self._is_estimate_unverified = state.has_late_mass
         self._stepped_at, self._step_weight = clock.now, state.joined_weight
         self.heavy_shares = HeavyShares(clock, connections, rng, settings.departure_timeout_s)
         self._stale_since: float | None = None
@@ -139,7 +141,7 @@ class Mixer:
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
             self.pace.observe_upload(duration_s)
         self.uploader.start_turn()
-        self._late_mass.start_round(is_current=self.is_current)
+        self._late_mass.start_round()
         self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
         if self.heavy_shares.is_waiting:
             self._membership.sample(tuning.SAMPLE_COUNT)
@@ -148,6 +150,8 @@ class Mixer:
 
     def advance(self) -> None:
         self._is_synced |= self.replica.is_synced
+        if self._is_estimate_unverified and self.is_current:
+            self._is_estimate_unverified = self._late_mass.is_estimate_unverified = False
         if self._is_synced and not self._is_merged and (self.uploader.has_merged or self.is_waiting_for_weight):
             self._is_merged = not any(
                 self._transfers.count_unacknowledged(each.contact) for each in self._list_owners()
@@ -312,6 +316,7 @@ class Mixer:
             is_training=self._clock.now - self._stepped_at <= self._clock.staleness_limit_s,
             step_weight=0 if self.is_leaving else self._step_weight,
             has_weight_timed_out=starved_s > self._settings.departure_timeout_s,
+            is_estimate_unverified=self._is_estimate_unverified,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:
@@ -324,9 +329,10 @@ class Mixer:
         if new.coordinator.peer_id not in old.by_peer_id:
             self._is_synced = self._is_merged = False
             self._counters["groups_joined"] += 1
+        has_lost_weight = new.weight < tuning.MIN_REMAINING_WEIGHT_FRACTION * old.weight > 0
         if new.can_take_updates(replace(new.by_peer_id[own_id], joined_weight=self._describe_self().joined_weight)):
             self._starved_since = None
-        elif self._starved_since is None or len(old.members) == 1 < len(new.members):
+        elif self._starved_since is None or len(old.members) == 1 < len(new.members) or has_lost_weight:
             self._starved_since = self._clock.now
         self.publisher.reconfigure(new)
         self._late_mass.reconfigure(new, moved_stripes)

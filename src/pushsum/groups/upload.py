@@ -220,6 +220,9 @@ class Uploader:
         purpose = Purpose.UPLOAD if not has_update else Purpose.COARSE_UPDATE if self._is_streaming else Purpose.UPDATE
         fraction = self._take_installment(uploads)
         correction = self._late_mass.take_pending(stripe.index, fraction)
+        # Only after the departure timeout does a group take an update that outweighs it.
+        if has_update and (missing_weight := state.joined_weight - self._configuration.weight) > 0:
+            correction += Correction(late_weight=to_float(missing_weight))
         if stripe.index in state.holding.pending and is_own:
             self._late_mass.add_to_sum(stripe.index, correction, owner.incarnation)
             self._writer.write(PendingSummed(stripe.index, fraction))

@@ -65,6 +65,8 @@ ROTATION_ROUNDS = 64
 DEMOTION_ROUNDS = 64
 # Weight is spread again once a member holds this multiple of its fair part.
 MAX_WEIGHT_RATIO = 1.5
+# The wait for missing weight starts again if a group is left with less than this fraction of its weight.
+MIN_REMAINING_WEIGHT_FRACTION = 0.9
 
 # The phases of a round, which starts with the publish. Uploads after the first would miss that round's gossip.
 UPLOAD_END_PHASE = 0.45

@@ -27,9 +27,29 @@ MAX_HANDOVER_ROUNDS = 6
 _FAILOVER_S = 4.0
 # The checks must pass at the end of this many consecutive rounds.
 _STABLE_ROUND_COUNT = 3
-# No protocol converges before its bytes have moved. So a round in which a link is at least half full does not count,
-# for at most the time that a public peer needs to send every other peer the uncompressed model this many times.
 _MAX_BROADCAST_COUNT = 12
+
+
+class _RoundCounter:
+    """Counts rounds toward a deadline. No protocol finishes before its bytes have moved, so a round in which a link is
+    at least half full does not count, for at most the duration of `_MAX_BROADCAST_COUNT` broadcasts."""
+
+    def __init__(self, swarm: Swarm) -> None:
+        self._swarm = swarm
+        self.count = self._saturated_count = 0
+
+    def run_round(self, until: Callable[[], object] | None = None) -> bool:
+        swarm, previous_times_s = self._swarm, self._get_link_times_s()
+        has_ended = swarm.run_rounds(1, until)
+        is_saturated = (self._get_link_times_s() - previous_times_s).max() >= swarm.period_s / 2
+        if is_saturated and self._saturated_count < _MAX_BROADCAST_COUNT * compute_broadcast_rounds(swarm):
+            self._saturated_count += 1
+        else:
+            self.count += 1
+        return has_ended
+
+    def _get_link_times_s(self) -> Array:
+        return np.array([(host.upload_s, host.download_s) for host in self._swarm.network.hosts.values()])
 
 
 def wait_for_convergence(
@@ -38,17 +58,15 @@ def wait_for_convergence(
     """Return the rounds until the connected peers `names` converge for good, or by default the whole healed swarm."""
     oracle, round_count, passed_count, max_rounds = swarm.oracle, 0, 0, float(MAX_CONVERGENCE_ROUNDS)
     due_ids = set(oracle.list_in_flight(oracle.list_live()))
-    saturated_count = 0
+    rounds = _RoundCounter(swarm)
     while passed_count < _STABLE_ROUND_COUNT:
         before_round()
         if names is not None and (round_count + 1) * swarm.period_s >= swarm.config.settings.departure_timeout_s:
             # The other side's weight now counts as departed, so this side's own average is its target.
             side = oracle.compute_total([swarm.devices[name].history for name in names])
             oracle.raise_marker_limits(side.mass * (UNITS_PER_WEIGHT / side.weight if side.weight > 0 else 0))
-        previous_times_s = _get_link_times_s(swarm)
-        swarm.run_rounds(1)
+        rounds.run_round()
         round_count += 1
-        saturated_count += (_get_link_times_s(swarm) - previous_times_s).max() >= swarm.period_s / 2
         devices = [swarm.devices[name] for name in names or swarm.devices]
         try:
             if names is None:
@@ -61,7 +79,7 @@ def wait_for_convergence(
             passed_count = 0
             if round_count >= MAX_CONVERGENCE_ROUNDS / 2 and _lacks_weight(devices):
                 max_rounds = MAX_CONVERGENCE_ROUNDS + swarm.config.settings.departure_timeout_s / swarm.period_s
-            if round_count - min(saturated_count, _MAX_BROADCAST_COUNT * compute_broadcast_rounds(swarm)) >= max_rounds:
+            if rounds.count >= max_rounds:
                 for device in devices:
                     swarm.scheduler.log_event(device.history.name, "final state", device.get_status(), device.state)
                 raise
@@ -76,19 +94,16 @@ def compute_broadcast_rounds(swarm: Swarm) -> float:
     return byte_count * slowdown / links.bytes_per_s / swarm.period_s
 
 
-def _get_link_times_s(swarm: Swarm) -> Array:
-    return np.array([(host.upload_s, host.download_s) for host in swarm.network.hosts.values()])
-
-
 def complete_handover(swarm: Swarm, name: str, *, is_permanent: bool) -> None:
     """Suspend or leave, which must finish in a few of the slowest peer's rounds. A staying peer must be reachable."""
     device = swarm.devices[name]
     node, slowdown = device.node, max(each.config.slowdown for each in swarm.devices.values())
     round_count = MAX_HANDOVER_ROUNDS * slowdown + _FAILOVER_S // swarm.period_s
     device.hand_over((round_count + 1) * swarm.period_s, is_permanent=is_permanent)
-    if node is not None and not swarm.run_rounds(round_count, lambda: not node.is_running):
+    rounds = _RoundCounter(swarm)
+    while node is not None and node.is_running and not rounds.run_round(lambda: not node.is_running):
         details = f"{name} is {node.core.phase} after {round_count:g} rounds: {node.core.describe_handover_blocker()}"
-        raise PromiseViolationError("handover progress", details)
+        require(rounds.count < round_count, "handover progress", details)
 
 
 def check_audit(swarm: Swarm) -> AuditReport:
