@@ -1,5 +1,4 @@
 import contextlib
-import dataclasses
 import ssl
 import time
 import tomllib
@@ -11,10 +10,10 @@ import tomli_w
 from cryptography import x509
 
 from pushsum.errors import CredentialsError, InvalidInputError
+from pushsum.fleet.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, parse_document
 from pushsum.identity import authority as authority_module
 from pushsum.identity.authority import create_swarm, enroll_device, open_authority
 from pushsum.identity.credentials import get_remote_identity, load_credentials, read_credentials
-from pushsum.identity.revocations import MAX_REVOCATION_LIST_SIZE_BYTES, parse_revocation_list
 from pushsum.settings import SwarmSettings
 from tests.fuzzing import fuzz_parser
 
@@ -107,7 +106,8 @@ def test_concurrent_revocations_are_all_kept(swarm):
     with ThreadPoolExecutor(4) as executor:
         serial_numbers = set(executor.map(enroll_and_revoke, range(12)))
     data = (swarm.directory / "revocations.crl").read_bytes()
-    assert dataclasses.astuple(parse_revocation_list(data))[:2] == (12, serial_numbers)
+    document = parse_document(DocumentKind.REVOCATION_LIST, data)
+    assert (document.number, document.serial_numbers) == (12, serial_numbers)
     assert {entry.serial_number for entry in x509.load_der_x509_crl(data)} == serial_numbers
 
 
@@ -153,19 +153,19 @@ def test_renewal_carries_edited_settings_and_revocation_covers_old_certificates(
     assert load_credentials(swarm.enroll_device()).revocation_list == revocation_list
 
 
-def test_only_the_authority_can_sign_a_revocation_list(swarm, swarm_factory):
+@pytest.mark.parametrize("kind", [DocumentKind.REVOCATION_LIST, DocumentKind.SETTINGS])
+def test_only_the_authority_can_sign_a_document(swarm, swarm_factory, kind):
     credentials = load_credentials(swarm.enroll_device("phone"))
     with open_authority(swarm.directory) as authority:
-        data = authority.revoke_devices(["phone"]).data
-    assert credentials.verify_revocation_list(data).number == 1
+        authority.revoke_devices(["phone"])
+    data = (swarm.directory / kind.file_name).read_bytes()
+    credentials.verify_document(parse_document(kind, data))
     # Every byte, because a list that revokes the verifier itself takes another path through OpenSSL.
-    for index in range(len(data)):
+    flipped = [data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :] for index in range(len(data))]
+    foreign_data = (swarm_factory().directory / kind.file_name).read_bytes()
+    for invalid_data in (*flipped, foreign_data, b"", data[:-1], data + data, bytes(MAX_DOCUMENT_SIZE_BYTES + 1)):
         with pytest.raises(CredentialsError):
-            credentials.verify_revocation_list(data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :])
-    foreign_data = (swarm_factory().directory / "revocations.crl").read_bytes()
-    for invalid_data in (foreign_data, b"", data[:-1], data + data, bytes(MAX_REVOCATION_LIST_SIZE_BYTES + 1)):
-        with pytest.raises(CredentialsError):
-            credentials.verify_revocation_list(invalid_data)
+            credentials.verify_document(parse_document(kind, invalid_data))
 
 
 @pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"])

@@ -1,1 +1,1 @@
-"""The certificate authority, device credentials and revocation."""
+"""The certificate authority, device credentials, and the signing and verification of documents."""

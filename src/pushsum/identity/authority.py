@@ -1,16 +1,16 @@
 """The swarm's offline certificate authority. No peer needs this module or the swarm directory.
 
 A swarm directory holds `swarm.toml` (editable settings), `authority.pem` (the key and certificate),
-`revocations.crl`, and `devices/NAME` with the serial number of every certificate issued to that name. A serial
-number is saved before its certificate, so every certificate that exists can be revoked. `keys/HASH` names the device
-of each requested public key, so that a revoked key cannot return under another name.
+the last signed document of each kind, and `devices/NAME` with the serial number of every certificate issued to that
+name. A serial number is saved before its certificate, so every certificate that exists can be revoked. `keys/HASH`
+names the device of each requested public key, so that a revoked key cannot return under another name.
 """
 
 import contextlib
 import fcntl
 import hashlib
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -20,7 +20,19 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
+from pushsum.arrays import Tensors
 from pushsum.errors import CredentialsError, InvalidInputError
+from pushsum.fleet.documents import (
+    CONTENT_OID,
+    DOCUMENT_ID,
+    MAX_DOCUMENT_NUMBER,
+    MAX_DOCUMENT_SIZE_BYTES,
+    DocumentKind,
+    SignedDocument,
+    parse_document,
+)
+from pushsum.fleet.generations import encode_generation_file, encode_model
+from pushsum.fleet.signed_settings import SignedSettings, decode_settings, encode_settings, parse_settings_file
 from pushsum.identity.certificate_requests import (
     build_name,
     check_device_name,
@@ -35,15 +47,9 @@ from pushsum.identity.credentials import (
     format_credentials,
     read_credentials,
 )
-from pushsum.identity.revocations import (
-    MAX_REVOCATION_LIST_SIZE_BYTES,
-    REVOCATION_FILE_NAME,
-    RevocationList,
-    parse_revocation_list,
-)
 from pushsum.private_files import create_private_directory, read_small_file, write_private_file
 from pushsum.settings import SwarmSettings
-from pushsum.toml_files import MAX_FILE_SIZE_BYTES, format_settings, parse_settings, read_toml
+from pushsum.toml_files import MAX_FILE_SIZE_BYTES, format_settings, read_toml
 
 SETTINGS_FILE_NAME = "swarm.toml"
 DEFAULT_VALIDITY_DAYS = 365
@@ -65,6 +71,14 @@ _AUTHORITY_KEY_USAGE = x509.KeyUsage(
     encipher_only=False,
     decipher_only=False,
 )
+_SETTINGS_TEMPLATE = """\
+# `pushsum configure`, `pushsum enroll` and `pushsum renew` sign this file. Peers pass the newest version to each other.
+
+{}
+# The application's own values go last, in this table.
+# [app]
+# learning_rate = 0.01
+"""
 _DER, _PEM = serialization.Encoding.DER, serialization.Encoding.PEM
 
 StrPath = str | os.PathLike[str]
@@ -82,7 +96,7 @@ class Enrollment:
 def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
     """Create an authority and `swarm.toml` in `swarm_directory`, and return the swarm id."""
     directory = Path(swarm_directory)
-    for name in (AUTHORITY_FILE_NAME, SETTINGS_FILE_NAME, REVOCATION_FILE_NAME):
+    for name in (AUTHORITY_FILE_NAME, SETTINGS_FILE_NAME, *(kind.file_name for kind in DocumentKind)):
         if os.path.lexists(directory / name):
             raise InvalidInputError(f"{directory / name} already exists; a swarm is never overwritten")
     create_directory(directory)
@@ -96,10 +110,13 @@ def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
         .sign(key, hashes.SHA256())
     )
-    header = "# `pushsum enroll` and `pushsum renew` copy these settings into each device's credentials.\n\n"
     write_private_file(directory / AUTHORITY_FILE_NAME, [certificate.public_bytes(_PEM), encode_private_key(key)])
-    write_private_file(directory / REVOCATION_FILE_NAME, [_sign_revocation_list(key, certificate, 0, [])])
-    write_private_file(directory / SETTINGS_FILE_NAME, [(header + format_settings(settings)).encode()])
+    for document in (
+        _sign_document(key, certificate, DocumentKind.REVOCATION_LIST, 0),
+        _sign_document(key, certificate, DocumentKind.SETTINGS, 1, encode_settings(SignedSettings(1, settings))),
+    ):
+        write_private_file(directory / document.kind.file_name, [document.data])
+    write_private_file(directory / SETTINGS_FILE_NAME, [_SETTINGS_TEMPLATE.format(format_settings(settings)).encode()])
     return compute_swarm_id(certificate.public_bytes(_DER))
 
 
@@ -125,6 +142,22 @@ def sign_certificate_request(
         return authority.sign_request(name, request, validity_days, is_renewal=is_renewal)[0]
 
 
+def sign_settings(swarm_directory: StrPath, *, number: int | None = None) -> bytes:
+    """Sign the directory's `swarm.toml`, and return the input of `install_settings`.
+
+    `number` replaces the next version number, for a swarm directory that was restored from a backup.
+    """
+    with open_authority(swarm_directory) as authority:
+        return authority.sign_settings(number).data
+
+
+def sign_generation(swarm_directory: StrPath, model: Tensors, *, number: int | None = None) -> bytes:
+    """Sign `model` as the next generation, or as generation `number`, and return the input of `install_generation`."""
+    content, pieces = encode_model(model)
+    with open_authority(swarm_directory) as authority:
+        return encode_generation_file(authority.sign_generation(content, number), pieces)
+
+
 @contextlib.contextmanager
 def open_authority(swarm_directory: StrPath) -> Iterator["Authority"]:
     """Load the authority, holding a lock that serializes changes across threads and processes."""
@@ -140,7 +173,7 @@ def open_authority(swarm_directory: StrPath) -> Iterator["Authority"]:
 
 
 class Authority:
-    """Issues and revokes certificates. Each method validates all its arguments before it writes anything."""
+    """Issues certificates and documents. Each method validates all its arguments before it writes anything."""
 
     def __init__(self, directory: Path, pem_data: bytes) -> None:
         self._directory = directory
@@ -152,9 +185,7 @@ class Authority:
         except (TypeError, ValueError) as error:
             raise CredentialsError(f"{directory / AUTHORITY_FILE_NAME} is damaged: {error}") from error
         self._key = key
-        self.revocation_list = parse_revocation_list(
-            read_small_file(directory / REVOCATION_FILE_NAME, MAX_REVOCATION_LIST_SIZE_BYTES)
-        )
+        self.revocation_list = self._read_document(DocumentKind.REVOCATION_LIST)
 
     def enroll_devices(self, paths: dict[str, Path], validity_days: int = DEFAULT_VALIDITY_DAYS) -> list[Enrollment]:
         """Write credentials for each new name in `paths`."""
@@ -195,31 +226,57 @@ class Authority:
             )
         if is_enrolled or is_renewal:
             self._check_renewable(name)
-        expires_at, settings = _compute_expiry(validity_days), self._read_settings()
+        expires_at, settings = _compute_expiry(validity_days), self.sign_settings()
         create_directory(key_record_path.parent)
         write_private_file(key_record_path, [name.encode()], overwrite=True)
         content = self._issue_certificate(name, public_key, expires_at, settings, is_renewal=is_enrolled)
         comment = f"Public pushsum certificate of device {name}, valid until {expires_at}."
         return format_credentials(content, comment).encode(), expires_at
 
-    def revoke_devices(self, names: Sequence[str]) -> RevocationList:
+    def revoke_devices(self, names: Sequence[str]) -> SignedDocument:
         """Add every certificate ever issued to `names` to `revocations.crl`, and return the list."""
         serial_numbers = self.revocation_list.serial_numbers.union(*map(self._read_serial_numbers, names))
         if serial_numbers != self.revocation_list.serial_numbers:
-            number = self.revocation_list.number + 1
-            data = _sign_revocation_list(self._key, self._certificate, number, sorted(serial_numbers))
-            revocation_list = parse_revocation_list(data)
-            write_private_file(self._directory / REVOCATION_FILE_NAME, [data], overwrite=True)
-            self.revocation_list = revocation_list
+            self.revocation_list = self._issue_document(DocumentKind.REVOCATION_LIST, None, b"", serial_numbers)
         return self.revocation_list
+
+    def sign_settings(self, number: int | None = None) -> SignedDocument:
+        """Return the signed `swarm.toml`. Without `number`, it is a new version only if its values have changed."""
+        path = self._directory / SETTINGS_FILE_NAME
+        content = encode_settings(parse_settings_file(read_toml(path), path))
+        previous = self._find_document(DocumentKind.SETTINGS)
+        if number is None and previous is not None and previous.content == content:
+            return previous
+        return self._issue_document(DocumentKind.SETTINGS, number, content)
+
+    def sign_generation(self, content: bytes, number: int | None = None) -> SignedDocument:
+        """Return a new generation, also for the model of the previous one, which rolls back to it again."""
+        return self._issue_document(DocumentKind.GENERATION, number, content)
+
+    def _read_document(self, kind: DocumentKind) -> SignedDocument:
+        return parse_document(kind, read_small_file(self._directory / kind.file_name, MAX_DOCUMENT_SIZE_BYTES))
+
+    def _find_document(self, kind: DocumentKind) -> SignedDocument | None:
+        return self._read_document(kind) if os.path.lexists(self._directory / kind.file_name) else None
+
+    def _issue_document(
+        self, kind: DocumentKind, number: int | None, content: bytes, serial_numbers: Collection[int] = ()
+    ) -> SignedDocument:
+        """Sign and save the next document, or document `number`. The last one may be repeated with equal content."""
+        previous = self._find_document(kind)
+        next_number = previous.number + 1 if previous else 1
+        number = next_number if number is None else number
+        if previous is not None and (previous.number, previous.content) == (number, content):
+            return previous
+        if type(number) is not int or not next_number <= number <= MAX_DOCUMENT_NUMBER:
+            raise InvalidInputError(f"number must be from {next_number} to {MAX_DOCUMENT_NUMBER}, got {number!r:.100}")
+        document = _sign_document(self._key, self._certificate, kind, number, content, serial_numbers)
+        write_private_file(self._directory / kind.file_name, [document.data], overwrite=True)
+        return document
 
     def _check_renewable(self, name: str) -> None:
         if self._read_serial_numbers(name) & self.revocation_list.serial_numbers:
             raise CredentialsError(f"device {name!r} is revoked; enroll it under a new name")
-
-    def _read_settings(self) -> SwarmSettings:
-        path = self._directory / SETTINGS_FILE_NAME
-        return parse_settings(read_toml(path), path)
 
     def _get_record_path(self, name: str) -> Path:
         check_device_name(name)
@@ -235,7 +292,7 @@ class Authority:
             raise CredentialsError(f"{path} is damaged: {error}") from error
 
     def _issue_credentials(self, paths: dict[str, Path], validity_days: int, *, is_renewal: bool) -> list[Enrollment]:
-        expires_at, settings = _compute_expiry(validity_days), self._read_settings()
+        expires_at, settings = _compute_expiry(validity_days), self.sign_settings()
         for directory in {path.parent for path in paths.values()}:
             create_directory(directory)
         for name, path in paths.items():
@@ -256,7 +313,7 @@ class Authority:
         name: str,
         public_key: ec.EllipticCurvePublicKey,
         expires_at: datetime,
-        settings: SwarmSettings,
+        settings: SignedDocument,
         *,
         is_renewal: bool,
     ) -> CredentialsContent:
@@ -272,9 +329,8 @@ class Authority:
         lines = [b"%x\n" % number for number in serial_numbers]
         write_private_file(self._get_record_path(name), lines, overwrite=is_renewal)
         certificate_pem = certificate.public_bytes(_PEM).decode()
-        return CredentialsContent(
-            self._certificate.public_bytes(_DER), self.revocation_list, settings, certificate_pem, None
-        )
+        authority, swarm_settings = self._certificate.public_bytes(_DER), decode_settings(settings).swarm
+        return CredentialsContent(authority, self.revocation_list, swarm_settings, settings, certificate_pem, None)
 
 
 def _compute_expiry(validity_days: int) -> datetime:
@@ -304,15 +360,24 @@ def _start_certificate(
     )
 
 
-def _sign_revocation_list(
-    key: ec.EllipticCurvePrivateKey, certificate: x509.Certificate, number: int, serial_numbers: Sequence[int]
-) -> bytes:
+def _sign_document(
+    key: ec.EllipticCurvePrivateKey,
+    certificate: x509.Certificate,
+    kind: DocumentKind,
+    number: int,
+    content: bytes = b"",
+    serial_numbers: Collection[int] = (),
+) -> SignedDocument:
     now = datetime.now(UTC)
-    entries = [x509.RevokedCertificateBuilder(serial_number, now).build() for serial_number in serial_numbers]
-    builder = x509.CertificateRevocationListBuilder(certificate.subject, now, _NO_EXPIRY, revoked_certificates=entries)
-    return (
-        builder.add_extension(x509.CRLNumber(number), critical=False)
+    entries = [x509.RevokedCertificateBuilder(serial_number, now).build() for serial_number in sorted(serial_numbers)]
+    extension: x509.ExtensionType = x509.CRLNumber(number)
+    if kind is not DocumentKind.REVOCATION_LIST:
+        value = DOCUMENT_ID.pack(kind, number) + content
+        extension = x509.UnrecognizedExtension(x509.ObjectIdentifier(CONTENT_OID), value)
+    signed_list = (
+        x509.CertificateRevocationListBuilder(certificate.subject, now, _NO_EXPIRY, revoked_certificates=entries)
+        .add_extension(extension, critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key()), critical=False)
         .sign(key, hashes.SHA256())
-        .public_bytes(_DER)
     )
+    return parse_document(kind, signed_list.public_bytes(_DER))

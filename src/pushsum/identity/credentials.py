@@ -1,7 +1,7 @@
 """One device's credentials: its key and certificate, the swarm's authority, revocation list and settings.
 
 The file is TOML whose key and certificate are multi-line PEM strings, so OpenSSL reads those directly from it. The
-authority and the revocation list are plain base64, or OpenSSL would take them for part of the certificate chain. This
+authority and the signed documents are plain base64, or OpenSSL would take them for part of the certificate chain. This
 module uses only the standard library: OpenSSL checks every signature, in a TLS handshake of the device with itself.
 """
 
@@ -13,13 +13,14 @@ import os
 import re
 import ssl
 import time
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.identity.revocations import RevocationList, parse_revocation_list
+from pushsum.fleet.documents import DocumentKind, SignedDocument, parse_document
+from pushsum.fleet.signed_settings import decode_settings
 from pushsum.private_files import create_temporary_copy, read_small_file
 from pushsum.settings import SwarmSettings
 from pushsum.toml_files import MAX_FILE_SIZE_BYTES, check_keys, format_settings, parse_settings, parse_toml
@@ -27,7 +28,7 @@ from pushsum.toml_files import MAX_FILE_SIZE_BYTES, check_keys, format_settings,
 FORMAT_VERSION = 1
 AUTHORITY_FILE_NAME = "authority.pem"
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
-_KEYS = ("format_version", "authority", "revocation_list", "certificate", "private_key", "settings")
+_KEYS = ("format_version", "authority", "revocation_list", "signed_settings", "certificate", "private_key", "settings")
 _PEM_PATTERN = re.compile(r"-----BEGIN [A-Z ]+-----[\w+/=\s]+-----END [A-Z ]+-----", re.ASCII)
 _INVALID_PREFIX = "invalid credentials (`pushsum enroll` writes them)"
 # OpenSSL constants that the ssl module does not name.
@@ -53,8 +54,10 @@ class CredentialsContent:
 
     # DER encoding.
     authority_certificate: bytes
-    revocation_list: RevocationList
+    revocation_list: SignedDocument
     settings: SwarmSettings
+    # None in a file from version 0.1. Otherwise `settings` is a readable copy of its swarm settings.
+    signed_settings: SignedDocument | None
     certificate_pem: str
     # None in a certificate file, which the authority writes for a device that holds its own key.
     private_key_pem: str | None = field(repr=False)
@@ -69,8 +72,9 @@ class Credentials:
     settings: SwarmSettings
     # DER encoding.
     authority_certificate: bytes
-    # The list at the time of issue. A running peer may have learned a newer one.
-    revocation_list: RevocationList
+    # The documents at the time of issue. A running peer may have learned newer ones.
+    revocation_list: SignedDocument
+    signed_settings: SignedDocument | None
     # Mutual TLS 1.3 contexts for dialing and for accepting. Any enrolled device may answer at any address.
     client_context: ssl.SSLContext = field(compare=False)
     server_context: ssl.SSLContext = field(compare=False)
@@ -83,15 +87,14 @@ class Credentials:
     def swarm_id(self) -> str:
         return compute_swarm_id(self.authority_certificate)
 
-    def verify_revocation_list(self, data: bytes, scratch_directory: Path | None = None) -> RevocationList:
-        """Return the DER list in `data`, or raise `CredentialsError` unless this swarm's authority signed it.
+    def verify_document(self, document: SignedDocument, scratch_directory: Path | None = None) -> None:
+        """Raise `CredentialsError` unless this swarm's authority signed `document`.
 
-        OpenSSL accepts a list only as a PEM file. `OSError` means that none could be written in `scratch_directory`.
+        OpenSSL accepts a CRL only as a PEM file. `OSError` means that none could be written in `scratch_directory`.
         """
-        revocation_list = parse_revocation_list(data)
         verifier = _create_context(ssl.PROTOCOL_TLS_CLIENT, self.authority_certificate)
         verifier.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
-        pem_data = format_pem("X509 CRL", data).encode()
+        pem_data = format_pem("X509 CRL", document.data).encode()
         try:
             with create_temporary_copy(pem_data, scratch_directory or _find_scratch_directory(self.path)) as pem_path:
                 verifier.load_verify_locations(pem_path)
@@ -100,9 +103,9 @@ class Credentials:
             # OpenSSL looks the certificate up only after it has accepted the list's signature.
             if getattr(error, "verify_code", None) != _X509_V_ERR_CERT_REVOKED:
                 raise CredentialsError(
-                    f"the revocation list is not signed by the authority of swarm {self.swarm_id}: {error}"
+                    f"{document.kind.label} {document.number} is not signed by the authority of swarm {self.swarm_id}: "
+                    f"{error}"
                 ) from error
-        return revocation_list
 
 
 def load_credentials(path: str | os.PathLike[str]) -> Credentials:
@@ -157,10 +160,15 @@ def parse_credentials(data: bytes, source: object) -> CredentialsContent:
         if (version := content.get("format_version")) != FORMAT_VERSION:
             raise InvalidInputError(f"{source} has format_version {version!r:.100}, expected {FORMAT_VERSION}")
         check_keys(content, _KEYS)
+        settings, signed_settings = parse_settings(content["settings"], source), None
+        if "signed_settings" in content:
+            signed_settings = _parse_document(DocumentKind.SETTINGS, content["signed_settings"])
+            _check_unedited(settings, decode_settings(signed_settings).swarm, source)
         return CredentialsContent(
             base64.b64decode(content["authority"], validate=True),
-            parse_revocation_list(base64.b64decode(content["revocation_list"], validate=True)),
-            parse_settings(content["settings"], source),
+            _parse_document(DocumentKind.REVOCATION_LIST, content["revocation_list"]),
+            settings,
+            signed_settings,
             _get_pem_block(content, "certificate"),
             _get_pem_block(content, "private_key") if "private_key" in content else None,
         )
@@ -179,18 +187,23 @@ def verify_credentials(content: CredentialsContent, pem_path: Path, path: Path) 
         # The empty password keeps OpenSSL from prompting on the terminal for an encrypted key.
         context.load_cert_chain(pem_path, password="")
     identity = _run_handshake(_create_context(ssl.PROTOCOL_TLS_CLIENT, authority), server_context)
+    documents = content.revocation_list, content.signed_settings
     return Credentials(
-        path.absolute(), identity, content.settings, authority, content.revocation_list, client_context, server_context
+        path.absolute(), identity, content.settings, authority, *documents, client_context, server_context
     )
 
 
 def format_credentials(content: CredentialsContent, comment: str) -> str:
     private_key = f'private_key = """\n{content.private_key_pem}"""\n' if content.private_key_pem else ""
+    documents = {"revocation_list": content.revocation_list, "signed_settings": content.signed_settings}
+    document_lines = "".join(
+        f'{key} = "{base64.b64encode(document.data).decode()}"\n' for key, document in documents.items() if document
+    )
     return (
         f"# {comment}\n"
         f"format_version = {FORMAT_VERSION}\n"
         f'authority = "{base64.b64encode(content.authority_certificate).decode()}"\n'
-        f'revocation_list = "{base64.b64encode(content.revocation_list.data).decode()}"\n'
+        f"{document_lines}"
         f'certificate = """\n{content.certificate_pem}"""\n'
         f"{private_key}"
         f"\n[settings]\n{format_settings(content.settings)}"
@@ -212,6 +225,19 @@ def get_remote_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> Identity:
         datetime.fromtimestamp(ssl.cert_time_to_seconds(certificate[key]), UTC) for key in ("notBefore", "notAfter")
     )
     return Identity(certificate["subject"][0][0][1], int(certificate["serialNumber"], 16), valid_from, expires_at)
+
+
+def _parse_document(kind: DocumentKind, base64_text: str) -> SignedDocument:
+    return parse_document(kind, base64.b64decode(base64_text, validate=True))
+
+
+def _check_unedited(settings: SwarmSettings, signed: SwarmSettings, source: object) -> None:
+    for name, signed_value in asdict(signed).items():
+        if (value := getattr(settings, name)) != signed_value:
+            raise InvalidInputError(
+                f"{source} was edited: {name} is {value!r}, but the authority signed {signed_value!r}; "
+                "change settings with `pushsum configure`"
+            )
 
 
 def _get_pem_block(content: dict[str, Any], key: str) -> str:

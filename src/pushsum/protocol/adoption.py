@@ -52,10 +52,15 @@ class Adoption:
     def start_round(self) -> None:
         self._copy_count = 0
 
-    def advance(self) -> None:
+    def discard_values(self) -> None:
+        """Fetch again an estimate that has not been taken, after a switch of generation."""
+        if self._values is not None:
+            self.request()
+
+    def advance(self, *, is_outdated: bool) -> None:
         if not self._is_requested:
             return
-        clock, connections = self._clock, list(self._connections)
+        clock, connections = self._clock, [each for each in self._connections if each.can_mix and not is_outdated]
         if self._membership.is_alone:
             self._is_requested = False
             if self._state.is_joining:

@@ -4,6 +4,7 @@ import json
 import logging
 from collections import Counter, deque
 from collections.abc import Mapping
+from dataclasses import replace
 
 import xxhash
 
@@ -11,6 +12,7 @@ from pushsum.errors import ProtocolError
 from pushsum.ledger.ledger import build_lineage
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import PeerState
+from pushsum.protocol import messages
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection
 from pushsum.protocol.hosts import is_wildcard, join_address, split_address
@@ -19,6 +21,26 @@ from pushsum.tensors.schema import format_names
 
 # A refusal that is among this many recent ones is not logged again.
 _LOGGED_REFUSAL_COUNT = 64
+# These depend on neither the model nor the swarm time.
+_UNRESTRICTED_MESSAGES = (
+    messages.Ping
+    | messages.Progress
+    | messages.ForkCheckReply
+    | messages.Activation
+    | messages.Goodbye
+    | messages.JoinRecord
+    | messages.LocateRequest
+    | messages.LocateReply
+    | messages.Addresses
+    | messages.DialBackRequest
+    | messages.RouteRequest
+    | messages.RouteReply
+    | messages.IntroductionRequest
+    | messages.Introduction
+    | messages.PieceInventory
+    | messages.PieceRequest
+    | messages.PieceReply
+)
 _logger = logging.getLogger(__name__)
 
 
@@ -42,7 +64,7 @@ class Handshake:
         # How the model of the last peer that this one dialed and refused differs.
         self.model_mismatch: str | None = None
 
-    def build_hello(self, connection: Connection, addresses: Addresses, load: int) -> Hello:
+    def build_hello(self, connection: Connection, addresses: Addresses, load: int, settings_version: int) -> Hello:
         state = self._state
         return Hello(
             state.swarm_id,
@@ -56,12 +78,24 @@ class Handshake:
             load,
             len(state.ledger.chain) > 1 and not state.ledger.head.is_confirmed,
             self._clock.swarm_time,
+            state.generation_number,
+            self._clock.period_s,
+            settings_version,
         )
 
-    def has_same_model(self, hello: Hello) -> bool:
-        """Raise ProtocolError if the sender belongs to another swarm."""
+    def can_mix(self, hello: Hello, settings_version: int) -> bool:
+        """Swarm times in different round periods are not comparable, but nothing would reconcile unsigned settings."""
+        has_same_period = (
+            hello.round_period_s == self._clock.period_s or hello.settings_version == settings_version == 0
+        )
+        return has_same_period and hello.generation_number == self._state.generation_number
+
+    def has_compatible_model(self, hello: Hello) -> bool:
+        """Raise ProtocolError if the sender belongs to another swarm. Another generation may have any model."""
         if hello.swarm_id != self._state.swarm_id:
             raise ProtocolError(f"the peer belongs to swarm {hello.swarm_id!r:.80}, not {self._state.swarm_id!r}")
+        if hello.generation_number != self._state.generation_number:
+            return True
         fingerprints = {hello.constants_fingerprint, self._constants_fingerprint} - {None}
         return hello.schema_fingerprint == self._state.schema.fingerprint and len(fingerprints) < 2
 
@@ -87,6 +121,16 @@ class Handshake:
             self._logged_refusals.append(refusal)
             _logger.warning("Refused the connection with %s", refusal)
         self.last_refusal = refusal
+
+
+def restrict_message(message: messages.Message) -> messages.Message | None:
+    """Return the part of `message`, if any, that is valid between peers that cannot mix.
+
+    They still find, introduce and check each other, so that the one that is behind can catch up.
+    """
+    if isinstance(message, messages.Shuffle):
+        return replace(message, group=None, other_group=None, owned_stripes=(), owners=())
+    return message if isinstance(message, _UNRESTRICTED_MESSAGES) else None
 
 
 def identify_sender(connection: Connection, peer_id: int, incarnation: int) -> Contact:

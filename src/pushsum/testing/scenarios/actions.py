@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -10,6 +11,7 @@ from typing import Any, Literal, TypeVar
 
 from pushsum.arrays import Float64Array
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError, PushsumError
+from pushsum.identity.authority import sign_generation
 from pushsum.testing.oracle import history
 from pushsum.testing.oracle.disks import read_disk
 from pushsum.testing.scenarios.context import RunContext
@@ -24,6 +26,7 @@ _HANDOVER_TIMEOUT_ROUNDS = 40
 # Each thread may hold a few copies of the model.
 THREAD_COUNT = max(4, count_usable_cores())
 _TRANSFER_TIMEOUT_ROUNDS = 2
+_PUBLISH_TIMEOUT_ROUNDS = 40
 # Half of a phone link's round trip, so a poll sees every byte that the other end acknowledges.
 _POLL_PERIOD_ROUNDS = 1 / 400
 _MIN_POLL_PERIOD_S = 0.002
@@ -37,6 +40,7 @@ class ActionPerformer:
         self._connectivity = context.connectivity
         self._context = context
         self._sessions = sessions
+        self._publish_lock = threading.Lock()
         self._round_period_s = context.scenario.settings.round_period_s
         self._poll_period_s = max(_MIN_POLL_PERIOD_S, _POLL_PERIOD_ROUNDS * self._round_period_s)
 
@@ -76,9 +80,11 @@ class ActionPerformer:
     def join_peer(self, session: PeerSession) -> None:
         context, index = self._context, session.index
         self._start_peer(index, adopt=context.scenario.adopt and context.get_time_s() > 0)
-        model = self._cluster.get_client(index).get_join_receipt().adopted_tensors or context.workload.get_model(index)
+        receipt = self._cluster.get_client(index).get_join_receipt()
+        model = receipt.adopted_tensors or context.workload.get_model(index)
+        generation = receipt.generation if receipt.adopted_tensors else 0
         weight, projected = context.workload.get_weight(index), context.projection.project_tensors(model)
-        context.append_records(history.Joined(peer=index, weight=weight, model=projected))
+        context.append_records(history.Joined(peer=index, weight=weight, model=projected, generation=generation))
         session.mark_started()
 
     def check_process(self, session: PeerSession) -> None:
@@ -121,6 +127,8 @@ class ActionPerformer:
                 self._context.nat_lab.expire_mappings(index)
             case "change_address" if self._context.nat_lab:
                 self._context.nat_lab.change_address(index)
+            case "publish":
+                self._publish_generation(session, event.generation)
             case "kill":
                 self._kill_peer(session)
             case "restart" if session.state == "stopped":
@@ -151,6 +159,24 @@ class ActionPerformer:
                 self._copy_disk(session, self._cluster.get_data_directory(event.peers[1]))
                 self._start_copy(index, self._sessions[event.peers[1]])
         return 0
+
+    def _publish_generation(self, session: PeerSession, number: int) -> None:
+        """Roll back to the model of peer 0. Later actions on the peer wait until another one has that model."""
+        context = self._context
+        with self._publish_lock:
+            # A publish that has waited for its peer may have been overtaken by the next one.
+            if session.state != "running" or number < context.book.contributed.generation:
+                return
+            data = sign_generation(self._cluster.swarm_directory, context.workload.get_model(0), number=number)
+            context.append_records(history.Published(time_s=context.get_time_s(), generation=number))
+        session.client.install_generation(data)
+        deadline = time.monotonic() + _PUBLISH_TIMEOUT_ROUNDS * self._round_period_s
+        while time.monotonic() < deadline and self._connectivity.has_partner(session.index):
+            for other in self._list_sessions("running"):
+                with contextlib.suppress(PeerUnavailableError):
+                    if other is not session and other.client.get_status().generation >= number:
+                        return
+            time.sleep(self._round_period_s / 4)
 
     def _start_peer(self, index: int, *, adopt: bool = False) -> None:
         workload = self._context.workload
@@ -255,7 +281,12 @@ class ActionPerformer:
 
     def _read_disk(self, index: int) -> history.Disk:
         with self._context.disk_lock:
-            return read_disk(index, self._cluster.get_data_directory(index), self._context.projection)
+            return read_disk(
+                index,
+                self._cluster.get_data_directory(index),
+                self._context.projection,
+                self._context.book.published_model,
+            )
 
     def _get_backup_directory(self, index: int) -> Path:
         return self._cluster.directory / "backups" / str(index)

@@ -34,6 +34,7 @@ _TRANSITIONS: dict[Action, tuple[tuple[PeerState, ...], PeerState | None]] = {
     "expire_mappings": (STATES_WITH_DISK, None),
     "change_address": (STATES_WITH_DISK, None),
     "partition": (STATES_WITH_DISK, None),
+    "publish": (("running",), None),
 }
 _ONE_MACHINE_ACTIONS = frozenset({"partition", "heal", "inspect", "expect_convergence", "clone", "backup", "restore"})
 _PAUSING_ACTIONS = frozenset({"pause", "backup", "restore", "clone", "inspect", "expect_convergence"})
@@ -49,6 +50,8 @@ class Event:
     action: Action
     peers: tuple[int, ...]
     during_transfer: bool = False
+    # The number of publishes up to this event, which is the generation that a publish signs.
+    generation: int = 0
 
 
 def build_schedule(scenario: Scenario, machine_count: int = 1) -> list[Event]:
@@ -100,6 +103,7 @@ class _Planner:
         # Peers that await an undo. Random faults avoid them.
         self._reserved: set[int] = set()
         self._is_partitioned = False
+        self._generation = 0
         self._events: list[Event] = []
         self._sequence = itertools.count()
         # (time, tie breaker, name for error messages, fault)
@@ -178,7 +182,8 @@ class _Planner:
         elif action in ("restore", "empty_disk"):
             self._backed_up.discard(index)
         peers = (index, self._add_peer(name)) if action == "clone" else (index,)
-        self._events.append(Event(time_s, action, peers, fault.during_transfer))
+        self._generation += action == "publish"
+        self._events.append(Event(time_s, action, peers, fault.during_transfer, self._generation))
 
     def _add_peer(self, name: str) -> int:
         if len(self._states) >= self._scenario.peer_count + MAX_EVENT_COUNT:

@@ -1,0 +1,76 @@
+"""A peer's signed documents: those in its credentials, and newer ones, each in a file of its data directory."""
+
+import os
+from pathlib import Path
+
+from pushsum.errors import CredentialsError, InvalidInputError, StorageError
+from pushsum.fleet.document_gossip import DocumentGossip
+from pushsum.fleet.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument, parse_document
+from pushsum.fleet.generations import decode_generation
+from pushsum.fleet.signed_settings import SignedSettings, decode_settings
+from pushsum.identity.credentials import Credentials, Identity
+from pushsum.private_files import read_small_file, write_private_file
+
+
+class DocumentStore(DocumentGossip):
+    """Without a `directory`, as in a client that does not join, nothing is saved.
+
+    A saved document that cannot be verified is an error, since ignoring it could admit revoked devices.
+    """
+
+    def __init__(self, credentials: Credentials, directory: Path | None = None) -> None:
+        self._credentials = credentials
+        self._directory = directory and directory.absolute()
+        documents = [each for each in (credentials.revocation_list, credentials.signed_settings) if each]
+        if directory is not None:
+            for document in documents:
+                if document.number:
+                    self.verify_document(document)
+            paths = {kind: directory / kind.file_name for kind in DocumentKind}
+            documents += [self._load_document(kind, path) for kind, path in paths.items() if os.path.lexists(path)]
+        super().__init__(documents)
+        if reason := self.describe_revocation(credentials.identity):
+            raise CredentialsError(reason)
+
+    def get_settings(self) -> SignedSettings:
+        document = self.newest.get(DocumentKind.SETTINGS)
+        return decode_settings(document) if document else SignedSettings(0, self._credentials.settings)
+
+    def describe_revocation(self, remote_identity: Identity) -> str | None:
+        """Return why a connection with `remote_identity` is forbidden, or None if it is allowed."""
+        serial_numbers = self.newest[DocumentKind.REVOCATION_LIST].serial_numbers
+        if self._credentials.identity.serial_number in serial_numbers:
+            return f"this peer's certificate ({self._credentials.name}) is revoked"
+        if remote_identity.serial_number in serial_numbers:
+            return f"the remote peer's certificate ({remote_identity.name}) is revoked"
+        return None
+
+    def verify_document(self, document: SignedDocument) -> None:
+        try:
+            self._credentials.verify_document(document, self._directory)
+        except OSError as error:
+            raise StorageError(f"cannot verify {document.kind.label} {document.number}: {error}") from error
+        if document.kind is DocumentKind.SETTINGS:
+            decode_settings(document)
+        elif document.kind is DocumentKind.GENERATION:
+            decode_generation(document.number, document.content)
+
+    def save_document(self, document: SignedDocument) -> None:
+        try:
+            if self._directory is not None:
+                write_private_file(self._directory / document.kind.file_name, [document.data], overwrite=True)
+        except InvalidInputError as error:
+            raise StorageError(
+                f"{document.kind.label} {document.number} is in use but not yet saved: {error}"
+            ) from error
+
+    def _load_document(self, kind: DocumentKind, path: Path) -> SignedDocument:
+        try:
+            document = parse_document(kind, read_small_file(path, MAX_DOCUMENT_SIZE_BYTES))
+            self.verify_document(document)
+        except InvalidInputError as error:
+            raise CredentialsError(
+                f"{path} is damaged, or its directory belongs to another swarm; "
+                f"replace a damaged file with the authority's {kind.file_name}: {error}"
+            ) from error
+        return document

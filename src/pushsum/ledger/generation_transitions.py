@@ -1,0 +1,72 @@
+"""The switch to a new generation: every amount on the disk keeps its weight, and its mass becomes `weight * model`.
+
+That covers the holding, the shares in outboxes, the estates among them, staged shares and what a rollback would owe.
+Shares move only between peers of one generation, so no old mass reaches a peer that has switched. Channels, accounts
+and lineages do not change, so neither does the audit.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from pushsum.arrays import Buffer
+from pushsum.codec.vectors import decode_vector
+from pushsum.errors import CorruptDataError
+from pushsum.ledger import records
+from pushsum.ledger.estate import Estate, decode_estate, encode_estate
+from pushsum.ledger.holding import Holding
+from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation
+from pushsum.ledger.shares import EMPTY_SHARE, EstateShare, Share, StagedShare, WeightShare
+from pushsum.ledger.state import Download, PeerState
+
+
+def announce_generation(state: PeerState, record: records.GenerationAnnounced) -> None:
+    state.download = Download(record.generation)
+
+
+def add_piece(state: PeerState, record: records.PieceSaved) -> None:
+    _get_download(state).piece_mask |= 1 << record.piece_index
+
+
+def switch_generation(state: PeerState, record: records.GenerationSwitched) -> None:
+    state.set_generation(_get_download(state).generation)
+    state.download, state.counted, state.has_adopted = None, (), False
+    state.holding = Holding(np.empty(state.schema.size, state.schema.estimate_dtype), state.holding.weight)
+    for stripe, data in zip(state.stripes, record.pieces, strict=True):
+        stripe.select(state.holding.estimate)[:] = state.holding.cast_values(decode_vector(data, stripe.bounds))
+    _convert_chain(state.ledger.chain)
+    own = Estate(outboxes=state.outboxes, staged=state.staged, liabilities=state.ledger.liabilities)
+    _convert_estate(state, own, record.pieces)
+
+
+def convert_share(state: PeerState, share: Share, pieces: tuple[Buffer, ...]) -> Share:
+    """Return `share` in the generation that `state` has just switched to, whose model is `pieces`."""
+    if isinstance(share, WeightShare):
+        return WeightShare(share.weight, tuple(map(state.holding.get_digest, state.stripes)), dict(enumerate(pieces)))
+    if isinstance(share, EstateShare) and share.data:
+        estate = replace(decode_estate(share), blobs={})
+        _convert_estate(state, estate, pieces)
+        return encode_estate(estate)
+    # A share with no weight still takes its number on the channel.
+    return share if isinstance(share, StagedShare) else EMPTY_SHARE
+
+
+def _convert_estate(state: PeerState, estate: Estate, pieces: tuple[Buffer, ...]) -> None:
+    """Convert the entries of `estate` in place."""
+    for outbox in estate.outboxes.values():
+        outbox.shares = [convert_share(state, share, pieces) for share in outbox.shares]
+    for key, staged in estate.staged.items():
+        estate.staged[key] = replace(staged, blob_name=MODEL_MASS_NAME)
+    for liability in estate.liabilities.values():
+        _convert_chain(liability.chain)
+
+
+def _convert_chain(chain: list[Incarnation]) -> None:
+    for entry in chain:
+        entry.resumed = [replace(mass, blob_name=MODEL_MASS_NAME if mass.weight else None) for mass in entry.resumed]
+
+
+def _get_download(state: PeerState) -> Download:
+    if state.download is None:
+        raise CorruptDataError("the log has a record of a generation that was never announced")
+    return state.download

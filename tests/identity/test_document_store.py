@@ -1,0 +1,122 @@
+"""The gossip of signed documents, between two stores and for every kind."""
+
+import errno
+import os
+
+import numpy as np
+import pytest
+
+from pushsum import sign_generation, sign_settings
+from pushsum.errors import CredentialsError, ProtocolError, StorageError
+from pushsum.fleet.documents import DocumentKind, parse_document
+from pushsum.identity.authority import open_authority
+from pushsum.identity.credentials import load_credentials
+from pushsum.identity.document_store import DocumentStore
+from tests.fuzzing import fuzz_parser
+
+
+@pytest.fixture(params=DocumentKind, ids=lambda kind: kind.name)
+def kind(request):
+    return request.param
+
+
+@pytest.fixture
+def credentials(credentials_path):
+    return load_credentials(credentials_path)
+
+
+@pytest.fixture
+def sender(swarm, credentials, kind):
+    return create_sender(swarm, credentials, kind)
+
+
+def create_sender(swarm, credentials, kind):
+    """Return a store that has a new document of `kind`."""
+    store = DocumentStore(credentials)
+    if kind is DocumentKind.SETTINGS:
+        sign_settings(swarm.directory, number=read_document(swarm, kind).number + 1)
+    elif kind is DocumentKind.GENERATION:
+        sign_generation(swarm.directory, {"w": np.ones(3)})
+    else:
+        name = swarm.enroll_device().stem
+        with open_authority(swarm.directory) as authority:
+            authority.revoke_devices([name])
+    store.install_document(read_document(swarm, kind))
+    return store
+
+
+def read_document(swarm, kind):
+    return parse_document(kind, (swarm.directory / kind.file_name).read_bytes())
+
+
+def deliver_frames(store, *frames):
+    return [reply for parts in frames for reply in store.handle_frame(memoryview(b"".join(parts)))]
+
+
+def raise_disk_full(*_):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
+def test_only_the_newer_document_is_requested_and_it_survives_a_restart(credentials, sender, tmp_path):
+    receiver = DocumentStore(credentials, tmp_path)
+    assert deliver_frames(sender, *receiver.create_announcement()) == []
+    (request,) = deliver_frames(receiver, *sender.create_announcement())
+    deliver_frames(receiver, *deliver_frames(sender, request))
+    assert receiver.newest == DocumentStore(credentials, tmp_path).newest == sender.newest
+
+
+def test_replayed_document_has_no_effect(swarm, credentials, sender, kind):
+    receiver = create_sender(swarm, credentials, kind)
+    expected = dict(receiver.newest)
+    deliver_frames(receiver, sender.create_document_frame(kind))
+    receiver.install_document(sender.newest[kind])
+    assert receiver.newest == expected
+
+
+def test_document_of_another_authority_closes_the_connection(swarm_factory, credentials, kind, tmp_path):
+    other_swarm = swarm_factory()
+    forger = create_sender(other_swarm, load_credentials(other_swarm.enroll_device()), kind)
+    with pytest.raises(ProtocolError, match="not signed by the authority"):
+        deliver_frames(DocumentStore(credentials, tmp_path), forger.create_document_frame(kind))
+    assert not list(tmp_path.iterdir())
+
+
+def test_document_is_not_valid_as_another_kind(sender, kind):
+    for other_kind in set(DocumentKind) - {kind}:
+        with pytest.raises(CredentialsError, match=f"not a {other_kind.label}"):
+            parse_document(other_kind, sender.newest[kind].data)
+
+
+def test_saved_document_that_cannot_be_verified_is_not_ignored(credentials, sender, kind, tmp_path, monkeypatch):
+    deliver_frames(DocumentStore(credentials, tmp_path), sender.create_document_frame(kind))
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match="No space left"):
+        patch.setattr(os, "open", raise_disk_full)
+        DocumentStore(credentials, tmp_path)
+
+
+def test_document_applies_after_a_failed_save_and_is_saved_later(credentials, sender, kind, tmp_path, monkeypatch):
+    store = DocumentStore(credentials, tmp_path)
+    with monkeypatch.context() as patch, pytest.raises(ProtocolError, match="not yet saved"):
+        patch.setattr(os, "replace", raise_disk_full)
+        deliver_frames(store, sender.create_document_frame(kind))
+    assert store.newest == sender.newest
+    deliver_frames(store, *sender.create_announcement())
+    assert DocumentStore(credentials, tmp_path).newest == sender.newest
+
+
+def test_document_is_installed_after_the_credentials_file_is_gone(credentials, sender, kind, tmp_path):
+    credentials.path.unlink()
+    deliver_frames(DocumentStore(credentials, tmp_path), sender.create_document_frame(kind))
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {kind.file_name: sender.newest[kind].data}
+
+
+def test_fuzzed_frames_never_install_another_document(credentials, sender, kind, tmp_path):
+    store = DocumentStore(credentials, tmp_path)
+
+    def parse(data):
+        deliver_frames(store, [data])
+        assert store.newest == sender.newest
+
+    requests = deliver_frames(store, *sender.create_announcement())
+    frames = sender.create_document_frame(kind), *sender.create_announcement(), *requests
+    fuzz_parser(parse, [b"".join(parts) for parts in frames], ProtocolError)

@@ -1,0 +1,173 @@
+"""Model generations among running peers. tests/protocol/test_generations.py has the faults that need exact timing."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from pushsum import (
+    CredentialsError,
+    GenerationMismatchError,
+    InvalidInputError,
+    StaleUpdateError,
+    read_holdings,
+    sign_generation,
+)
+from pushsum.cluster import Cluster
+from pushsum.ledger.audit import compute_audit
+from pushsum.peer.holdings import read_ledger_report
+from tests.peer.support import TIMEOUT_S, create_model, is_near, wait_for_average, wait_until
+
+POISON = 1e6
+LARGER_SIZE = 200_000
+
+
+@pytest.fixture(autouse=True)
+def extend_first_contact_timeout(monkeypatch):
+    monkeypatch.setattr("pushsum.peer.driver._FIRST_CONTACT_TIMEOUT_S", TIMEOUT_S)
+
+
+def open_poisoned_swarm(open_peer, names):
+    first = open_peer(names[0], value=POISON)
+    peers = [first, *(open_peer(name, value=POISON, seeds=[first.address]) for name in names[1:])]
+    wait_until(lambda: all(peer.get_status().group_size == len(peers) for peer in peers))
+    return peers
+
+
+def wait_for_generation(peers, number=1):
+    wait_until(lambda: all(peer.get_status().generation == number for peer in peers))
+
+
+def test_stopped_suspended_and_restored_peers_keep_their_weight_and_drop_their_mass(swarm, open_peer, tmp_path):
+    names = ["first", "second", "stopped", "suspended", "restored"]
+    first, second, stopped, suspended, restored = open_poisoned_swarm(open_peer, names)
+    restored.close()
+    shutil.copytree(tmp_path / "restored", tmp_path / "backup")
+    open_peer("restored").suspend(TIMEOUT_S)
+    shutil.rmtree(tmp_path / "restored")
+    (tmp_path / "backup").rename(tmp_path / "restored")
+    suspended.suspend(TIMEOUT_S)
+    stopped.submit_update(create_model(POISON), update_id="poison")
+    stopped.close()
+
+    assert first.install_generation(sign_generation(swarm.directory, create_model(2))) == 1
+    assert is_near(first.get_estimate().tensors, 2)
+    wait_for_generation([second])
+    assert second.submit_update(create_model(5), update_id="new").generation == 1
+    peers = [first, second, *(open_peer(name, seeds=[first.address]) for name in names[2:])]
+    wait_for_average(peers, 3)
+    assert peers[2].get_receipt("poison").generation == 0
+    assert peers[4].get_status().rollback_count == 1
+
+    for peer in peers:
+        peer.close()
+    audit = compute_audit([read_ledger_report(tmp_path / name) for name in names])
+    assert (audit.is_balanced, audit.live_weight, audit.departed_weight) == (True, 5, 0)
+    assert read_holdings(*(tmp_path / name for name in names)).mass["bias"] == pytest.approx(15, rel=1e-12)
+
+
+def test_processes_are_killed_during_the_download_and_at_the_switch(tmp_path):
+    model = {"w": np.random.default_rng(0).standard_normal(300_000, np.float32)}
+    with Cluster(tmp_path, round_period_s=0.2) as cluster:
+        for index in range(4):
+            cluster.start_peer(index, model={"w": np.full(300_000, POISON, np.float32)}, bandwidth_bits_per_s=8e6)
+        clients = [cluster.get_client(index) for index in range(4)]
+        assert clients[0].install_generation(sign_generation(cluster.swarm_directory, model)) == 1
+        wait_until(lambda: list(cluster.get_data_directory(1).glob("peer.blob.generation-1-*")))
+        cluster.kill_peer(1)
+        cluster.kill_peer(0)
+        cluster.restart_peer(0)
+        wait_until(
+            lambda: (
+                "switched to generation 1" in cluster.get_log_path(2).read_text() or clients[2].get_status().generation
+            )
+        )
+        cluster.kill_peer(2)
+        for index in (1, 2):
+            cluster.restart_peer(index)
+        wait_for_generation(clients)
+        for client in clients:
+            assert np.array_equal(client.wait_for_estimate().tensors["w"], model["w"])
+        audit = cluster.audit()
+        assert (audit.is_balanced, audit.live_weight) == (True, 4)
+
+
+def test_update_for_an_old_generation_is_refused_but_a_retry_gets_its_receipt(swarm, open_peer):
+    peer = open_peer()
+    base = peer.get_estimate()
+    receipt = peer.submit_update(create_model(1), update_id="saved", generation=0)
+    peer.install_generation(sign_generation(swarm.directory, create_model(2)))
+    assert peer.submit_update(create_model(1), update_id="saved", generation=0) == receipt
+    for options in ({"base": base}, {"generation": 0}):
+        with pytest.raises(StaleUpdateError, match="for generation 0, but the peer is in generation 1"):
+            peer.submit_update(create_model(1), update_id="late", **options)
+    assert is_near(peer.wait_for_estimate().tensors, 2)
+
+
+@pytest.mark.parametrize(("adopt", "expected_average"), [(False, 3), (True, 4)])
+def test_new_peer_opens_in_the_swarms_generation(swarm, open_peer, adopt, expected_average):
+    first = open_peer()
+    first.install_generation(sign_generation(swarm.directory, create_model(2)))
+    first.submit_update(create_model(2), update_id="new")
+    second = open_peer(value=POISON, seeds=[first.address], adopt=adopt)
+    receipt = second.get_join_receipt()
+    assert (receipt.generation, receipt.adopted_tensors is not None) == (1, adopt)
+    wait_for_average([first, second], expected_average)
+
+
+def test_app_with_the_old_schema_gets_an_error_while_its_peer_keeps_mixing(swarm, open_peer):
+    first, old_app, updated_app = open_poisoned_swarm(open_peer, ["first", "old", "updated"])
+    updated_app.suspend(TIMEOUT_S)
+    data = sign_generation(swarm.directory, create_model(2, LARGER_SIZE))
+    with pytest.raises(InvalidInputError, match=r"'kernel' has shape.*allow_schema_change"):
+        first.install_generation(data)
+    assert first.get_status().pending_generation is None
+    first.install_generation(data, allow_schema_change=True)
+    wait_for_generation([old_app])
+    for call in (
+        old_app.get_estimate,
+        old_app.wait_for_estimate,
+        lambda: old_app.submit_update(create_model(1), update_id="old"),
+        lambda: open_peer("old-installation", seeds=[first.address], adopt=True),
+    ):
+        with pytest.raises(GenerationMismatchError, match=r"generation 1 .*'kernel' has shape \(2, 3\)"):
+            call()
+
+    updated_app = open_peer("updated", model=create_model(0, LARGER_SIZE))
+    updated_app.submit_update(create_model(3, LARGER_SIZE), update_id="new")
+    wait_for_average([updated_app], 3)
+    old_app.suspend(TIMEOUT_S)
+    new_app = open_peer("new", model=create_model(0, LARGER_SIZE), seeds=[first.address], adopt=True)
+    wait_for_average([updated_app, new_app], 3)
+
+    first.install_generation(sign_generation(swarm.directory, create_model(4)), allow_schema_change=True)
+    wait_for_generation([updated_app, new_app], 2)
+    assert is_near(open_peer("old").get_estimate().tensors, 4)
+
+
+def test_model_that_matches_no_generation_is_refused_on_resume(open_peer):
+    _, second = open_poisoned_swarm(open_peer, ["first", "second"])
+    second.close()
+    with pytest.raises(InvalidInputError, match=r"another schema.*no reachable peer has a generation"):
+        open_peer("second", model=create_model(0, 8))
+
+
+def test_forged_damaged_and_replayed_files_change_nothing(swarm, swarm_factory, open_peer, tmp_path):
+    peer, backup_directory = open_peer(), shutil.copytree(swarm.directory, tmp_path / "swarm-backup")
+    old_data, data, next_data = (sign_generation(swarm.directory, create_model(value)) for value in (1, 2, 3))
+    peer.install_generation(data)
+    peer.submit_update(create_model(5), update_id="new")
+    assert peer.install_generation(old_data) == peer.install_generation(data) == 2
+    for error_type, message, invalid_data in (
+        (CredentialsError, "not signed", sign_generation(swarm_factory().directory, create_model(9), number=9)),
+        (InvalidInputError, "old copy", sign_generation(backup_directory, create_model(9), number=2)),
+        (InvalidInputError, "fails its hashes", next_data[:-1] + bytes([next_data[-1] ^ 1])),
+        (InvalidInputError, "truncated", next_data[:-1]),
+        (InvalidInputError, "not a generation file", (swarm.directory / "settings.signed").read_bytes()),
+        (InvalidInputError, "not a generation file", b""),
+    ):
+        with pytest.raises(error_type, match=message):
+            peer.install_generation(invalid_data)
+    status = peer.get_status()
+    assert (status.generation, status.pending_generation) == (2, None)
+    assert is_near(peer.wait_for_estimate().tensors, 7)

@@ -1,0 +1,81 @@
+"""The trainer follows a new generation and signed settings."""
+
+import numpy as np
+import pytest
+
+from pushsum import GenerationMismatchError, Trainer, read_holdings, sign_generation, sign_settings
+from tests.peer.support import wait_until
+from tests.protocol.support import assert_converges_to, create_swarm
+from tests.protocol.test_generations import MODEL_VALUE, POISON, publish_model, wait_for_generation
+from tests.training.simulated_peer import Phone
+
+
+@pytest.mark.parametrize("steps_per_update", [1, 3])
+def test_step_that_was_trained_on_the_old_generation_is_not_saved(monkeypatch, steps_per_update):
+    swarm = create_swarm("abc")
+    phone = Phone(monkeypatch, swarm, "c", steps_per_update=steps_per_update)
+    phone.take_steps(3, POISON)
+    publish_model(swarm, "a")
+    phone.take_steps(1, POISON, duration_rounds=3)
+    assert phone.trainer.generation == 1
+    assert (phone.model["w"] == MODEL_VALUE).all()
+    assert phone.trainer.synchronize()
+    assert_converges_to(swarm, MODEL_VALUE)
+
+
+def test_deferred_progress_of_the_old_generation_is_not_resumed(monkeypatch):
+    swarm = create_swarm("abc")
+    phone = Phone(monkeypatch, swarm, "c")
+    swarm.network.set_offline("c", True)
+    swarm.run_rounds(3)
+    phone.take_steps(2, POISON, duration_rounds=1)
+    assert phone.trainer.counters["deferred_updates"]
+    publish_model(swarm, "a")
+    swarm.network.heal()
+    wait_for_generation(swarm, "abc")
+    assert (Phone(monkeypatch, swarm, "c").model["w"] == MODEL_VALUE).all()
+    assert_converges_to(swarm, MODEL_VALUE)
+
+
+def test_switch_between_the_last_status_and_the_submit_discards_the_step(swarm, join_trainer, monkeypatch):
+    trainer = join_trainer(model := {"w": np.zeros(4)}, trainer_class=Trainer)
+    submit_update = trainer.peer.submit_update
+
+    def switch_and_submit(*arguments, **options):
+        trainer.peer.install_generation(sign_generation(swarm.directory, {"w": np.full(4, MODEL_VALUE)}))
+        return submit_update(*arguments, **options)
+
+    monkeypatch.setattr(trainer.peer, "submit_update", switch_and_submit)
+    model["w"] += POISON
+    assert not trainer.synchronize()
+    assert model["w"].tolist() == trainer.peer.wait_for_estimate().tensors["w"].tolist() == [MODEL_VALUE] * 4
+
+
+@pytest.mark.parametrize("uses_context_manager", [False, True])
+def test_trainer_with_the_old_schema_raises_and_hands_its_weight_over(
+    swarm, join_trainer, tmp_path, uses_context_manager
+):
+    first = join_trainer({"w": np.ones(4)}, trainer_class=Trainer)
+    trainer = join_trainer({"w": np.zeros(4)}, trainer_class=Trainer, seed=first, data_directory=tmp_path / "old")
+    first.peer.install_generation(sign_generation(swarm.directory, {"w": np.ones(5)}), allow_schema_change=True)
+    wait_until(lambda: (status := trainer.peer.get_status()).generation and status.is_current)
+    with pytest.raises(
+        GenerationMismatchError, match=r"generation 1 .*'w' has shape \(4,\), expected \(5,\)"
+    ) as raised:
+        trainer.step()
+    assert trainer.mixed_estimate.tensors["w"].shape == (4,)
+    if uses_context_manager:
+        trainer.__exit__(raised.type)
+    else:
+        assert trainer.suspend()
+    assert read_holdings(tmp_path / "old").weight == 0
+
+
+def test_app_settings_follow_the_signed_table(swarm, join_trainer):
+    trainer = join_trainer({"w": np.zeros(4)}, trainer_class=Trainer)
+    assert trainer.app_settings == {}
+    path = swarm.directory / "swarm.toml"
+    path.write_text(path.read_text().replace("# [app]\n# ", "[app]\n"))
+    trainer.peer.install_settings(sign_settings(swarm.directory))
+    trainer.step()
+    assert trainer.app_settings == {"learning_rate": 0.01}
