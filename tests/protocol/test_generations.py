@@ -146,7 +146,7 @@ def test_download_resumes_after_a_restart_and_refuses_a_wrong_piece():
             indexes.append(message.piece_index)
         return message
 
-    swarm.network.intercept = lambda _, __, each: replace(each, data=b"\0") if isinstance(each, PieceReply) else each
+    swarm.network.intercept = lambda _, __, each: replace(each, data=b"wrong") if isinstance(each, PieceReply) else each
     publish_model(swarm, "a")
     swarm.run_rounds(2)
     device = swarm.devices["b"]
