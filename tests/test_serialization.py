@@ -26,12 +26,13 @@ MEMBER_NAMES = {
         Acknowledgment LocateRequest LocateReply MemberReport CoordinatorReport Redirect OwnerReport SyncRequest
         GossipOffer GossipDecline GossipMean GossipRefinement EstimateRequest EstimateReply AuditRequest AuditReply
         Addresses DialBackRequest RouteRequest RouteReply IntroductionRequest Introduction Resignation
-        ForwardedDelivery""",
+        ForwardedDelivery PieceInventory PieceRequest PieceReply""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged
         OutboxRedirected OutboxArchived OutboxRestored OutboxExpired RecordsExpired RolledBack PeerObserved
-        SequenceObserved JoinsReplicated JoinCopied SavedContacts SavedClock Left""",
+        SequenceObserved JoinsReplicated JoinCopied SavedContacts SavedClock Left LateMassNoted
+        GenerationAnnounced PieceSaved GenerationSwitched""",
     Share: "MassShare PublishShare WeightShare EstateShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",

@@ -7,6 +7,7 @@ from pushsum.errors import (
     CorruptDataError,
     CredentialsError,
     DirectoryInUseError,
+    GenerationMismatchError,
     InvalidInputError,
     PeerStateError,
     PeerTimeoutError,
@@ -18,7 +19,10 @@ from pushsum.errors import (
 )
 
 if TYPE_CHECKING:
+    from pushsum.fleet.signed_settings import SignedSettings as SignedSettings
     from pushsum.identity.authority import sign_certificate_request as sign_certificate_request
+    from pushsum.identity.authority import sign_generation as sign_generation
+    from pushsum.identity.authority import sign_settings as sign_settings
     from pushsum.identity.certificate_requests import create_certificate_request as create_certificate_request
     from pushsum.identity.installation import install_certificate as install_certificate
     from pushsum.network.shaping import Shaping as Shaping
@@ -53,12 +57,13 @@ _LAZY_MODULES = {
     "Peer": "pushsum.peer.peer",
     "PeerInterface": "pushsum.peer.interface",
     "Shaping": "pushsum.network.shaping",
+    "SignedSettings": "pushsum.fleet.signed_settings",
     "Trainer": "pushsum.training.trainer",
     "TrainerSettings": "pushsum.training.settings",
     "create_certificate_request": "pushsum.identity.certificate_requests",
     "install_certificate": "pushsum.identity.installation",
     "read_holdings": "pushsum.peer.holdings",
-    "sign_certificate_request": "pushsum.identity.authority",
+    **dict.fromkeys(("sign_certificate_request", "sign_generation", "sign_settings"), "pushsum.identity.authority"),
     **dict.fromkeys(("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Receipt", "Status"), "pushsum.results"),
     **_OPTIONAL_MODULES,
 }
@@ -67,6 +72,7 @@ __all__ = [
     "CorruptDataError",
     "CredentialsError",
     "DirectoryInUseError",
+    "GenerationMismatchError",
     "InvalidInputError",
     "PeerStateError",
     "PeerTimeoutError",

@@ -20,11 +20,15 @@ class UpdateConflictError(InvalidInputError):
 
 
 class StaleUpdateError(PushsumError):
-    """The update's `base` is older than the staleness limit. Nothing was saved."""
+    """The update's `base` is older than the staleness limit, or its generation has been replaced. Nothing was saved."""
+
+
+class GenerationMismatchError(InvalidInputError):
+    """The swarm's generation has another schema than the application's model. The peer itself keeps mixing."""
 
 
 class CredentialsError(InvalidInputError):
-    """Credentials are missing, malformed, expired, revoked or issued by another swarm."""
+    """Credentials or a signed document are missing, malformed, expired, revoked or issued by another swarm."""
 
 
 class PeerUnavailableError(PushsumError, ConnectionError):

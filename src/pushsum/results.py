@@ -14,6 +14,7 @@ class Estimate:
     round_index: int
     # True if it has mixed since the peer's start and within K rounds, and the peer reaches another or is alone.
     is_current: bool
+    generation: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,6 +28,8 @@ class Receipt:
     # 1.0 unless the update was submitted with `as_step=True`.
     scale: float
     digest: str
+    # The update counts only until the swarm leaves this generation.
+    generation: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,6 +38,8 @@ class JoinReceipt:
 
     weight: float
     adopted_tensors: Tensors | None
+    # The peer's generation. Above 0, a peer that has not adopted in it contributes that generation's model.
+    generation: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -96,6 +101,11 @@ class Status:
     owned_stripe_count: int = 0
     # Its group has too little weight to take its updates, which stay pending.
     is_waiting_for_weight: bool = False
+    generation: int = 0
+    # A later generation whose model the peer is downloading.
+    pending_generation: int | None = None
+    # 0 stands for the unsigned settings in credentials from version 0.1.
+    settings_version: int = 0
 
 
 @dataclass(frozen=True, slots=True)

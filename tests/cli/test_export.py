@@ -33,7 +33,11 @@ def test_an_export_has_a_format_and_can_keep_the_checkpoints_metadata(serve_chec
     run_command("export", socket_path, tmp_path / "default")
     assert read_metadata(tmp_path / "default")["format"] == "pt"
     result = run_command("export", socket_path, path, "--wait", "--overwrite", "--metadata-from", path)
-    assert read_metadata(path) == metadata | {"round_index": str(result["round_index"]), "is_current": "true"}
+    assert read_metadata(path) == metadata | {
+        "round_index": str(result["round_index"]),
+        "is_current": "true",
+        "generation": "0",
+    }
 
 
 @pytest.mark.parametrize("content", [None, b"", b"not a safetensors file"])

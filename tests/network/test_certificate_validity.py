@@ -6,7 +6,7 @@ import pytest
 
 from pushsum.identity.authority import open_authority
 from pushsum.identity.credentials import load_credentials
-from pushsum.identity.revocation_gossip import RevocationGossip
+from pushsum.identity.document_store import DocumentStore
 from pushsum.network.events import Connected, Disconnected, FrameReceived
 from tests.network.support import run_async
 
@@ -19,9 +19,9 @@ async def open_endpoints(open_endpoint, swarm, directory):
     with open_authority(swarm.directory) as authority:
         (enrollment,) = authority.enroll_devices({"remote": directory / "remote.credentials"}, validity_days=1)
     credentials_path = swarm.enroll_device()
-    revocations = RevocationGossip(load_credentials(credentials_path))
-    local, remote = await open_endpoint(credentials_path, revocations=revocations), await open_endpoint(enrollment.path)
-    local.revocations, remote.expiry_time = revocations, enrollment.expires_at.timestamp()
+    documents = DocumentStore(load_credentials(credentials_path))
+    local, remote = await open_endpoint(credentials_path, documents=documents), await open_endpoint(enrollment.path)
+    local.documents, remote.expiry_time = documents, enrollment.expires_at.timestamp()
     neighbor = await open_endpoint()
     for endpoint in (local, remote):
         endpoint.transport.dial(CARRIER_ID, neighbor.address, from_punch_port=True)
@@ -70,5 +70,5 @@ async def test_revocation_cuts_an_open_connection(open_endpoint, swarm, tmp_path
     await connect_endpoints(local, remote, neighbor, kind, is_client)
     remote.transport.send_frames([(CONNECTION_ID, [b"late"])])
     with open_authority(swarm.directory) as authority:
-        local.revocations.install_list(authority.revoke_devices(["remote"]).data)
+        local.documents.install_document(authority.revoke_devices(["remote"]))
     await assert_refused(local, "is revoked")

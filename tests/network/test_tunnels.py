@@ -7,7 +7,7 @@ import pytest
 from pushsum.errors import ProtocolError
 from pushsum.identity.authority import open_authority
 from pushsum.identity.credentials import load_credentials
-from pushsum.identity.revocation_gossip import RevocationGossip
+from pushsum.identity.document_store import DocumentStore
 from pushsum.network import multiplexer
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
 from pushsum.network.multiplexer import CLOSE, CREDIT, DATA, TUNNEL_HEADER, WINDOW_BYTES, Multiplexer
@@ -139,14 +139,14 @@ async def test_fuzzed_tunnel_frames_are_handled_or_refused(open_endpoint):
 async def test_revocation_cuts_an_open_tunnel(open_endpoint, swarm):
     first, relay, _ = await open_relayed_pair(open_endpoint)
     credentials_path = swarm.enroll_device()
-    revocations = RevocationGossip(load_credentials(credentials_path))
-    second = await open_endpoint(credentials_path, revocations=revocations)
+    documents = DocumentStore(load_credentials(credentials_path))
+    second = await open_endpoint(credentials_path, documents=documents)
     second.send_to(relay.address)
     relay.transport.relay(11, 11, -1, (await relay.take_event(Connected)).connection_id)
     for endpoint in (first, second):
         endpoint.transport.open_tunnel(11, 11, 1, endpoint is second)
     await first.take_event(Connected)
     with open_authority(swarm.directory) as authority:
-        revocations.install_list(authority.revoke_devices([first.credentials.name]).data)
+        documents.install_document(authority.revoke_devices([first.credentials.name]))
     event = await second.take_event(Disconnected)
     assert event.connection_id == 11 and "is revoked" in event.refusal

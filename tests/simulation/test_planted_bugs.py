@@ -10,7 +10,7 @@ from pushsum.groups.gossip import Gossip
 from pushsum.groups.mixer import Mixer
 from pushsum.groups.publish import Publisher
 from pushsum.groups.upload import Uploader
-from pushsum.ledger import records
+from pushsum.ledger import generation_transitions, records
 from pushsum.ledger.holding import Holding
 from pushsum.ledger.shares import get_weight
 from pushsum.protocol import handshake, updates
@@ -84,8 +84,8 @@ def omit_joins(original, reports):
     return original([dataclasses.replace(report, joins={}) for report in reports])
 
 
-def ignore_base(original, router, settings, delta, update_id, base_round_index, *arguments):
-    return original(router, settings, delta, update_id, None, *arguments)
+def ignore_base(original, router, delta, update_id, base_round_index, *arguments):
+    return original(router, delta, update_id, None, *arguments)
 
 
 # Name -> (the attribute to replace and its new value, the faults to inject, the check that must fail)
@@ -133,6 +133,11 @@ BUGS = {
     ),
     "stale base accepted": (wrap_function(updates, "save_update", ignore_base), ("sleep",), "stale update"),
     "stale mass not limited": (skip_function(Uploader, "record_rebase"), ("offline_training", "update"), "stale peer"),
+    "old mass kept in outboxes": (
+        skip_function(generation_transitions, "_convert_estate"),
+        ("generation", "training", "power_loss"),
+        "mass",
+    ),
     "no gossip between groups": (skip_function(Gossip, "advance"), ("update",), "convergence"),
 }
 

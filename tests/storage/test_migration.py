@@ -35,6 +35,13 @@ from tests.storage.support import (
 )
 
 
+def describe_receipt(receipt):
+    """Return the fields that a receipt had in format 1, which knew only generation 0."""
+    fields = dataclasses.asdict(receipt)
+    assert fields.pop("generation") == 0
+    return fields
+
+
 def read_directory(disk):
     state = read_state(disk)
     names = state.list_blob_names() - (set() if state.has_adopted else {ADOPTED_BLOB_NAME})
@@ -53,7 +60,7 @@ def check_disk(disk, expected):
         "is_joining": state.is_joining,
         "has_left": state.has_left,
         "adopted": np.frombuffer(read_blob(disk, ADOPTED_BLOB_NAME), dtype).tolist() if state.has_adopted else None,
-        "receipts": [dataclasses.asdict(receipt) for receipt in state.receipts.recent.values()],
+        "receipts": [describe_receipt(receipt) for receipt in state.receipts.recent.values()],
         "checkpoint": state.checkpoint and state.checkpoint.decode(),
         "local_time": state.clock.local_time,
         "chain": [(entry.incarnation, entry.sequence, entry.started_at) for entry in ledger.chain],
@@ -174,7 +181,7 @@ def test_directory_with_an_unchecked_adopt_value_keeps_its_update():
     for name, disk in disks.items():
         for state in (read_state(disk), recover_state(disk), read_state(disk)):
             assert state.is_joining is False
-            assert dataclasses.asdict(state.receipts.recent["update"]) == receipts[name]
+            assert describe_receipt(state.receipts.recent["update"]) == receipts[name]
             assert (state.holding.weight, state.compute_mass().tolist()) == (2 * 2**64, [2, 4, 6])
             assert state.checkpoint == b"trainer"
 
@@ -185,6 +192,6 @@ def test_the_fixture_of_the_first_release_migrates(tmp_path):
     for state in (read_state(files), recover_state(files), read_state(files)):
         assert state.holding.weight == expected["weight_units"]
         assert state.compute_mass().tolist() == expected["mass"]
-        assert [dataclasses.asdict(receipt) for receipt in state.receipts.recent.values()] == expected["receipts"]
+        assert [describe_receipt(receipt) for receipt in state.receipts.recent.values()] == expected["receipts"]
         assert state.checkpoint == b"trainer"
         assert sorted(map(list, state.staged)) == expected["open_share_ids"] != []

@@ -20,6 +20,8 @@ COMMAND_SUMMARIES = {
     "request": "Create a key and a certificate request on a device.",
     "install": "Combine a device's key and certificate into credentials.",
     "revoke": "Revoke the certificates of devices.",
+    "configure": "Sign the swarm's settings, for running peers to apply.",
+    "publish": "Replace the swarm's model by a signed generation.",
     "peer": "Run one peer and serve its local API.",
     "status": "Show the status of a running peer.",
     "submit": "Save an update from a safetensors file on a running peer.",

@@ -54,6 +54,7 @@ def _add_convergence_option(flag: str, name: str, description: str, **options: A
 @_add_convergence_option("--seeds-per-peer", "seeds_per_peer", "random contacts at the join; 0 means the first peer.")
 @_add_convergence_option("--warmup-rounds", "warmup_rounds", "rounds between the joins and the updates.")
 @_add_convergence_option("--tracking-rounds", "tracking_rounds", "rounds of continuous updates after convergence.")
+@_add_convergence_option("--switch-generation", "switch_generation", "then publish a new generation.", is_flag=True)
 @_add_convergence_option("--max-rounds", "max_rounds", "rounds after which the run fails.")
 @_add_convergence_option("--target-error", "target_error", "the error to reach.")
 @_add_convergence_option("--link-bits-per-s", "link_bits_per_s", "a fast peer's bandwidth each way.")

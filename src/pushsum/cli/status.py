@@ -25,6 +25,7 @@ _FIELDS_HIDDEN_IN_LIVE_VIEW = {
     *("round_period_s", "staleness_limit_rounds", "parameter_count", "partner_joined_weights", "last_refusal"),
     *("address", "is_current", "is_stale", "rounds_since_mix", "is_waiting_for_weight"),
     *("group_id", "group_size", "owned_stripe_count", "reachability", "relayed_connection_count"),
+    *("generation", "pending_generation"),
 }
 
 
@@ -69,9 +70,12 @@ def summarize_health(status: Status) -> str:
         publish += "; the group has too little weight to take updates"
     network = f"{status.reachability}, {status.address or 'dial-only'}; "
     network += f"{_format_count(status.connection_count, 'connection')}, {status.relayed_connection_count} relayed"
-    return format_fields(
-        {"Estimate:": _describe_estimate(status), "Network:": network, "Group:": group, "Last publish:": publish}
-    )
+    estimate = _describe_estimate(status)
+    if status.generation or status.pending_generation:
+        estimate += f"; generation {status.generation}"
+    if status.pending_generation:
+        estimate += f", downloading {status.pending_generation}"
+    return format_fields({"Estimate:": estimate, "Network:": network, "Group:": group, "Last publish:": publish})
 
 
 def build_live_view(status: Status | PeerUnavailableError) -> Group:
@@ -97,6 +101,8 @@ def _describe_estimate(status: Status) -> str:
         return "not current: waiting for an estimate to adopt"
     if status.connection_count == 0:
         return "not current: no other peer is reachable"
+    if status.pending_generation:
+        return "not current: the model has been replaced"
     if status.phase == "frozen":
         return "not current: its last group has not confirmed the restart"
     if status.is_stale:

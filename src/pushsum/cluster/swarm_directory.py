@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from pushsum.errors import InvalidInputError
+from pushsum.fleet.signed_settings import parse_settings_file
 from pushsum.identity.authority import SETTINGS_FILE_NAME, create_swarm, open_authority
 from pushsum.settings import SwarmSettings
 from pushsum.toml_files import parse_settings, read_toml
@@ -17,7 +18,7 @@ def open_swarm(directory: Path, values: dict[str, Any], *, may_create: bool) -> 
     if may_create and not settings_path.exists():
         create_swarm(directory, settings)
         return settings
-    saved_settings = parse_settings(read_toml(settings_path), settings_path)
+    saved_settings = parse_settings_file(read_toml(settings_path), settings_path).swarm
     for name, saved_value in dataclasses.asdict(saved_settings).items():
         if values.get(name, saved_value) != saved_value:
             raise InvalidInputError(f"{name} is {values[name]!r}, but {settings_path} has {saved_value!r}")

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from pushsum.arrays import Buffer
 from pushsum.errors import ProtocolError
-from pushsum.ledger.ledger import Liability, PeerObservation
+from pushsum.ledger.ledger import MODEL_MASS_NAME, Liability, PeerObservation
 from pushsum.ledger.shares import Channel, EstateShare, Inbox, Outbox
 from pushsum.ledger.state import StagedMass
 from pushsum.ledger.weights import MAX_UNITS
@@ -52,7 +52,7 @@ def decode_estate(share: EstateShare) -> Estate:
     blob_names = {mass.blob_name for chain in chains for entry in chain for mass in entry.resumed if mass.blob_name}
     blob_names.update(each.blob_name for each in estate.staged.values())
     has_valid_names = all(name.isascii() and name.replace("-", "").isalnum() and len(name) < 64 for name in blob_names)
-    if blob_names != estate.blobs.keys() or not has_valid_names:
+    if blob_names - {MODEL_MASS_NAME} != estate.blobs.keys() or not has_valid_names:
         raise ProtocolError("invalid estate: its blobs are not the ones that it names")
     if not all(chains) or any(outbox.archived for outbox in estate.outboxes.values()):
         raise ProtocolError("invalid estate: it has an empty chain or an archived outbox")

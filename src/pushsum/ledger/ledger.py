@@ -13,6 +13,8 @@ from pushsum.ledger.shares import Contact, Inbox
 LINEAGE_LENGTH = 8
 # Limits the memory for rollback evidence. The peers seen least recently are forgotten first.
 MAX_OBSERVATION_COUNT = 4096
+# A blob name that stands for the mass `weight * model` of the peer's generation. No such blob is saved or sent.
+MODEL_MASS_NAME = "generation-model"
 
 
 @dataclass(slots=True)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from pushsum.arrays import Buffer
 from pushsum.codec.updates import LoggedUpdate
+from pushsum.fleet.generations import Generation
 from pushsum.ledger.ledger import PeerObservation, ResumedMass
 from pushsum.ledger.shares import ArchivedShares, Block, Channel, Contact, Publish, Share
 from pushsum.ledger.state import CountedMember, SavedClock, SavedContacts
@@ -205,6 +206,25 @@ class Left:
     pass
 
 
+@dataclass(frozen=True, slots=True)
+class GenerationAnnounced:
+    """Starts the download of a signed generation, in place of any other."""
+
+    generation: Generation
+
+
+@dataclass(frozen=True, slots=True)
+class PieceSaved:
+    piece_index: int
+
+
+@dataclass(frozen=True, slots=True)
+class GenerationSwitched:
+    """Replaces all mass on the disk by its weight times the downloaded model."""
+
+    pieces: tuple[Buffer, ...]
+
+
 # A record's index is its tag on disk, so new ones go at the end.
 Record = (
     Started
@@ -237,4 +257,7 @@ Record = (
     | SavedClock
     | Left
     | LateMassNoted
+    | GenerationAnnounced
+    | PieceSaved
+    | GenerationSwitched
 )

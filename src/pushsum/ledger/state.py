@@ -9,10 +9,12 @@ import numpy as np
 
 from pushsum.arrays import Array, Buffer, Float64Array
 from pushsum.errors import CorruptDataError
+from pushsum.fleet.generations import Generation
 from pushsum.ledger.holding import Holding
-from pushsum.ledger.ledger import Ledger
+from pushsum.ledger.ledger import MODEL_MASS_NAME, Ledger
 from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.shares import (
+    BLOCKS_SERIALIZER,
     SHARES_SERIALIZER,
     Block,
     Channel,
@@ -44,6 +46,10 @@ class SavedClock:
     wall_time: float | None = None
     # The local time of the last mix, or None if the peer has never mixed.
     mixed_at: float | None = None
+    # The round period that `swarm_time` counts in, or None if it is the one in the settings.
+    period_s: float | None = None
+    # Keeps `round_index` continuous when the round period changes.
+    round_offset: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,6 +80,15 @@ class StagedMass:
     receiver_incarnation: int
 
 
+@dataclass(slots=True)
+class Download:
+    """A generation that the peer has yet to switch to."""
+
+    generation: Generation
+    # Bit i is set once piece i is in the archive.
+    piece_mask: int = 0
+
+
 @dataclass
 class PeerState:
     swarm_id: str
@@ -98,10 +113,41 @@ class PeerState:
     clock: SavedClock = field(default_factory=SavedClock)
     # Whether an update may count more than once in the peer's mass. See `groups/late_mass.py`.
     has_late_mass: bool = False
+    # None in generation 0. The archive has all its pieces.
+    generation: Generation | None = None
+    download: Download | None = None
+
+    @property
+    def generation_number(self) -> int:
+        return self.generation.number if self.generation else 0
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:
         return split_stripes(self.schema.bounds, self.stripe_count)
+
+    def get_newest_generation(self) -> Generation | None:
+        return self.download.generation if self.download else self.generation
+
+    def set_generation(self, generation: Generation) -> None:
+        self.generation, self.schema, self.stripe_count = generation, generation.schema, generation.piece_count
+        vars(self).pop("stripes", None)
+
+    def list_piece_blobs(self) -> dict[tuple[int, int], str]:
+        """Return the blob name of each saved piece, by (generation number, piece index)."""
+        downloads = [self.download, Download(self.generation, piece_mask=-1) if self.generation else None]
+        return {
+            (each.generation.number, index): each.generation.get_blob_name(index)
+            for each in filter(None, downloads)
+            for index in range(each.generation.piece_count)
+            if each.piece_mask >> index & 1
+        }
+
+    def load_mass(self, blob_name: str, weight: int, load_blob: Callable[[str], Buffer]) -> tuple[Block, ...]:
+        """Return the blocks of a `ResumedMass` or a `StagedMass`."""
+        if blob_name != MODEL_MASS_NAME:
+            return BLOCKS_SERIALIZER.decode(load_blob(blob_name))
+        pieces = load_pieces(self.generation, load_blob) if self.generation else ()
+        return tuple(CodedBlock(index, to_float(weight), data) for index, data in enumerate(pieces))
 
     def list_blocks(self) -> tuple[Block, ...]:
         """Return the mass that this disk holds, as views. A committed share counts for nobody until it is credited."""
@@ -140,7 +186,8 @@ class PeerState:
     def list_blob_names(self) -> set[str]:
         chains = [self.ledger.chain, *(liability.chain for liability in self.ledger.liabilities.values())]
         return {
-            ADOPTED_BLOB_NAME,
+            *([ADOPTED_BLOB_NAME] if self.has_adopted or self.generation is None else []),
+            *self.list_piece_blobs().values(),
             *(mass.blob_name for chain in chains for entry in chain for mass in entry.resumed if mass.blob_name),
             *(outbox.archived.blob_name for outbox in self.outboxes.values() if outbox.archived),
             *(staged.blob_name for staged in self.staged.values()),
@@ -170,6 +217,10 @@ def create_state(
     for stripe in state.stripes:
         holding.rebase(stripe, stripe.select(model), stripe.select(model).astype(np.float64))
     return state
+
+
+def load_pieces(generation: Generation, load_blob: Callable[[str], Buffer]) -> tuple[Buffer, ...]:
+    return tuple(load_blob(generation.get_blob_name(index)) for index in range(generation.piece_count))
 
 
 def load_shares(outbox: Outbox, load_blob: Callable[[str], Buffer]) -> list[Share]:

@@ -1,13 +1,14 @@
 """The total mass and weight of a set of disks, with the shares that are in flight between them."""
 
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
 from pushsum.arrays import Buffer, Float64Array
-from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.estate import Estate, decode_estate
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import BLOCKS_SERIALIZER, Channel, EstateShare, Inbox, Share, StagedShare, get_weight
+from pushsum.ledger.shares import Block, Channel, EstateShare, Inbox, Share, StagedShare, get_weight
 from pushsum.ledger.state import PeerState, StagedMass
 
 
@@ -16,12 +17,15 @@ class DiskTotals:
 
     def __init__(self, first: PeerState) -> None:
         self._first = first
+        # That of any disk, since all have the pieces of the same generation.
+        self._load_piece: Callable[[str], Buffer] = lambda _: b""
         self._mass, self._weight = np.zeros(first.schema.size), 0
         self._shares: dict[tuple[Channel, int], Share] = {}
         self._cursors: dict[int, dict[int, int]] = {}
-        self._staged: dict[tuple[int, int], tuple[Buffer, int]] = {}
+        self._staged: dict[tuple[int, int], tuple[tuple[Block, ...], int]] = {}
 
     def add_disk(self, state: PeerState, load_blob: Callable[[str], Buffer]) -> None:
+        self._load_piece = load_blob
         self._mass += state.compute_mass()
         self._weight += state.holding.weight
         for channel, outbox in state.outboxes.items():
@@ -37,15 +41,14 @@ class DiskTotals:
         }:
             opened.update(estates)
             for estate in map(decode_estate, estates.values()):
-                self._add_receivers(estate.inboxes, estate.staged, estate.blobs.__getitem__)
+                self._add_receivers(estate.inboxes, estate.staged, partial(self._load_estate_blob, estate))
                 for channel, outbox in estate.outboxes.items():
                     for number, share in enumerate(outbox.shares, outbox.first_number):
                         self._add_share(channel, number, share)
         for ((sender, _), _), share in self._list_in_flight():
             blocks, weight = self._first.list_share_blocks(share), get_weight(share)
             if isinstance(share, StagedShare):
-                data, weight = self._staged.get((sender, share.number), (b"", 0))
-                blocks = BLOCKS_SERIALIZER.decode(data) if data else ()
+                blocks, weight = self._staged.get((sender, share.number), ((), 0))
             self._first.sum_blocks(blocks, self._mass)
             self._weight += weight
         return self._mass, self._weight
@@ -59,7 +62,11 @@ class DiskTotals:
         for receiver, inbox in inboxes.items():
             cursors = self._cursors.setdefault(receiver, {})
             cursors.update((sender, max(number, cursors.get(sender, 0))) for sender, number in inbox.cursors.items())
-        self._staged.update((key, (load_blob(each.blob_name), each.weight)) for key, each in staged.items())
+        for key, each in staged.items():
+            self._staged[key] = self._first.load_mass(each.blob_name, each.weight, load_blob), each.weight
+
+    def _load_estate_blob(self, estate: Estate, name: str) -> Buffer:
+        return estate.blobs[name] if name in estate.blobs else self._load_piece(name)
 
     def _list_in_flight(self) -> list[tuple[tuple[Channel, int], Share]]:
         return [

@@ -3,13 +3,14 @@
 A transition that rejects remote data raises ProtocolError before it changes anything.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
 from pushsum.codec.updates import decode_update
 from pushsum.codec.vectors import decode_vector
-from pushsum.ledger import records, share_transitions
+from pushsum.ledger import generation_transitions, records, share_transitions
 from pushsum.ledger.ledger import Incarnation, ResumedMass, list_debts, truncate_chain
 from pushsum.ledger.lineage import SHARE_INCREMENT, UPDATE_INCREMENT
 from pushsum.ledger.shares import Inbox, get_stripe, read_block
@@ -27,6 +28,9 @@ def apply_record(state: PeerState, record: records.Record) -> None:
 
 def estimate_replay_cost(state: PeerState, record: records.Record) -> float:
     """Return about how many passes over the model it takes to apply `record`."""
+    if isinstance(record, records.GenerationSwitched):
+        # A snapshot is no larger than this record, and frees the old generation's mass on the disk.
+        return math.inf
     if isinstance(record, records.ShareCommitted | records.ShareCredited | records.StripePublished):
         return 1.0 / state.stripe_count
     return float(isinstance(record, records.UpdateSaved | records.PendingMerged))
@@ -205,4 +209,7 @@ _TRANSITIONS: dict[type, Callable[[PeerState, Any], object]] = {
     SavedContacts: lambda state, record: setattr(state, "contacts", record),
     SavedClock: lambda state, record: setattr(state, "clock", record),
     records.Left: lambda state, _: setattr(state, "has_left", True),
+    records.GenerationAnnounced: generation_transitions.announce_generation,
+    records.PieceSaved: generation_transitions.add_piece,
+    records.GenerationSwitched: generation_transitions.switch_generation,
 }

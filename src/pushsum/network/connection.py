@@ -15,8 +15,9 @@ from collections.abc import Callable, Sequence
 
 from pushsum.arrays import Buffer
 from pushsum.errors import ProtocolError
+from pushsum.fleet.document_gossip import MAX_DOCUMENT_FRAME_SIZE_BYTES, is_document_frame
+from pushsum.fleet.documents import DocumentKind
 from pushsum.identity.credentials import Identity, get_remote_identity
-from pushsum.identity.revocation_gossip import MAX_REVOCATION_FRAME_SIZE_BYTES, is_revocation_frame
 from pushsum.network.addresses import format_address, may_resolve_to, normalize_host
 from pushsum.network.dialing import DialError, connect_socket
 from pushsum.network.events import Connected, Disconnected, FrameProgressed
@@ -73,8 +74,8 @@ class Connection:
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=not is_client)
-        # A revocation list may precede the first message.
-        self._reader = FrameReader(max(link.max_first_frame_size_bytes, MAX_REVOCATION_FRAME_SIZE_BYTES))
+        # A signed document may precede the first message.
+        self._reader = FrameReader(max(link.max_first_frame_size_bytes, MAX_DOCUMENT_FRAME_SIZE_BYTES))
         self._has_first_message = False
         # The Unix time at which the first of the two certificates expires.
         self._expiry_time = math.inf
@@ -190,14 +191,14 @@ class Connection:
             self._timer.cancel()
             self._timer = self._link.loop.call_at(end_time, self._end_lingering)
 
-    def apply_revocation_list(self) -> None:
-        """Cut the connection if the peer's new list revokes either end, and otherwise announce the list."""
+    def apply_documents(self) -> None:
+        """Cut the connection if either end is now revoked, and otherwise announce the peer's documents."""
         if self._remote_identity is None:
             return
-        if reason := self._link.revocations.describe_revocation(self._remote_identity):
+        if reason := self._link.documents.describe_revocation(self._remote_identity):
             self.abort(reason)
         else:
-            self._send_revocation_frame(self._link.revocations.create_announcement())
+            self._send_document_frames(self._link.documents.create_announcement())
 
     def has_output(self) -> bool:
         return bool(self._outgoing.pending) or self._has_plaintext()
@@ -322,16 +323,16 @@ class Connection:
             self.abort(failure="punch failed by punch_failure_fraction")
             return
         self.remote_name = self._remote_identity.name
-        revocations = self._link.revocations
+        documents = self._link.documents
         if self.remote_name in self._link.blocked_names:
             self.abort()
-        elif reason := revocations.describe_revocation(self._remote_identity):
+        elif reason := documents.describe_revocation(self._remote_identity):
             # A revoked device gets none of the queued frames, only the list that tells it why.
             self._writer = FrameWriter()
-            self._writer.add_frame(revocations.create_list_frame())
+            self._writer.add_frame(documents.create_document_frame(DocumentKind.REVOCATION_LIST))
             self._refuse(reason)
         elif not self._is_closing:
-            self._send_revocation_frame(revocations.create_announcement())
+            self._send_document_frames(documents.create_announcement())
             self._is_reported = True
             self._link.emit_event(
                 Connected(self.connection_id, self._remote_host, self._remote_port, self._local_address)
@@ -344,6 +345,8 @@ class Connection:
         while not self._is_closing and not reader.pending_size_bytes:
             if not self._incoming.pending and not self._tls.pending():
                 return
+            if self._has_first_message:
+                reader.max_frame_size_bytes = self._link.max_frame_size_bytes
             buffer = reader.get_buffer()
             byte_count: int = self._tls.read(len(buffer), buffer)  # type: ignore[assignment]
             if not byte_count:
@@ -356,9 +359,9 @@ class Connection:
     def _handle_frame(self, frame: memoryview) -> None:
         link = self._link
         self._reserved_size_bytes = 0
-        if is_revocation_frame(frame):
+        if is_document_frame(frame):
             self._budget.release_frame(len(frame))
-            self._send_revocation_frame(link.revocations.handle_frame(frame))
+            self._send_document_frames(link.documents.handle_frame(frame))
         elif is_tunnel_frame(frame):
             self._budget.release_frame(len(frame))
             if isinstance(self._pipe, TunnelPipe):
@@ -366,7 +369,6 @@ class Connection:
             self._multiplexer.handle_frame(frame)
         elif self._has_first_message or len(frame) <= link.max_first_frame_size_bytes:
             self._has_first_message = True
-            self._reader.max_frame_size_bytes = link.max_frame_size_bytes
             link.emit_frame(self.connection_id, frame, self._budget)
         else:
             self._budget.release_frame(len(frame))
@@ -374,8 +376,8 @@ class Connection:
                 f"the first frame length must be at most {link.max_first_frame_size_bytes} bytes, got {len(frame)}"
             )
 
-    def _send_revocation_frame(self, parts: list[Buffer] | None) -> None:
-        if parts:
+    def _send_document_frames(self, frames: list[list[Buffer]]) -> None:
+        for parts in frames:
             self.send_frame(parts)
             self._link.loop.call_soon(self.flush)
 

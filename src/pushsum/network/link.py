@@ -6,7 +6,7 @@ from collections.abc import Callable, Container
 import numpy as np
 
 from pushsum.identity.credentials import Identity
-from pushsum.identity.revocation_gossip import RevocationGossip
+from pushsum.identity.document_store import DocumentStore
 from pushsum.network.events import FrameReceived, NetworkEvent
 from pushsum.network.shaping import Shaping, create_rate_limiter
 
@@ -26,7 +26,7 @@ class FrameBudget:
     """Limits the memory of inbound frames, from their header until the caller takes them."""
 
     def __init__(self, limit_bytes: int, loop: asyncio.AbstractEventLoop) -> None:
-        self._limit_bytes = limit_bytes
+        self.limit_bytes = limit_bytes
         self._loop = loop
         self._reserved_bytes = 0
         self._waiters: list[Callable[[], None]] = []
@@ -35,7 +35,7 @@ class FrameBudget:
         """Count a frame against the inbound limit. If it does not fit, `on_release` is called when it might."""
         allowance_bytes = _SMALL_FRAME_ALLOWANCE_BYTES if size_bytes <= _SMALL_FRAME_SIZE_BYTES else 0
         reserved_bytes = self._reserved_bytes + size_bytes + _FRAME_OVERHEAD_BYTES
-        if reserved_bytes > self._limit_bytes + allowance_bytes:
+        if reserved_bytes > self.limit_bytes + allowance_bytes:
             self._waiters.append(on_release)
             return False
         self._reserved_bytes = reserved_bytes
@@ -58,14 +58,13 @@ class Link:
         max_frame_size_bytes: int,
         progress_period_s: float,
         shaping: Shaping,
-        revocations: RevocationGossip,
+        documents: DocumentStore,
         on_event: Callable[[], None],
     ) -> None:
         self.loop = asyncio.get_running_loop()
         self.identity = identity
         self.max_first_frame_size_bytes = min(max_first_frame_size_bytes, max_frame_size_bytes)
         self.max_frame_size_bytes = max_frame_size_bytes
-        self.buffer_limit_bytes = max(_MAX_BUFFERED_FRAME_COUNT * max_frame_size_bytes, _MIN_BUFFER_LIMIT_BYTES)
         self.progress_period_s = progress_period_s
         self.shaping = shaping
         self.delay_s = shaping.delay_s
@@ -77,7 +76,7 @@ class Link:
         # One buffer for all sockets: `recv` would allocate a whole piece for every small message.
         self.receive_buffer = np.empty(self.piece_size_bytes, np.uint8).data
         self.blocked_names: Container[str] = frozenset()
-        self.revocations = revocations
+        self.documents = documents
         self.counters = {"bytes_sent": 0, "bytes_received": 0, "handshakes": 0, "relay_bytes_sent": 0}
         self._events: list[NetworkEvent] = []
         self._on_event = on_event
@@ -85,6 +84,10 @@ class Link:
         # With one budget, a carrier could wait for memory held by the incomplete frames of its own tunnels.
         self.tunnel_budget = FrameBudget(self.buffer_limit_bytes, self.loop)
         self._queued_frames: list[tuple[FrameBudget, int]] = []
+
+    @property
+    def buffer_limit_bytes(self) -> int:
+        return max(_MAX_BUFFERED_FRAME_COUNT * self.max_frame_size_bytes, _MIN_BUFFER_LIMIT_BYTES)
 
     def emit_frame(self, connection_id: int, frame: memoryview, budget: FrameBudget) -> None:
         self._queued_frames.append((budget, len(frame)))

@@ -57,9 +57,13 @@ class RateLimiter:
     _MIN_PIECE_SIZE_BYTES = 1024
 
     def __init__(self, bytes_per_s: float, piece_duration_s: float = DEFAULT_PIECE_DURATION_S) -> None:
-        self._bytes_per_s = bytes_per_s
+        self._piece_duration_s = piece_duration_s
         self._idle_time = 0.0
-        self.piece_size_bytes = max(self._MIN_PIECE_SIZE_BYTES, int(bytes_per_s * piece_duration_s))
+        self.set_rate(bytes_per_s)
+
+    def set_rate(self, bytes_per_s: float) -> None:
+        self._bytes_per_s = bytes_per_s
+        self.piece_size_bytes = max(self._MIN_PIECE_SIZE_BYTES, int(bytes_per_s * self._piece_duration_s))
 
     def reserve_bytes(self, byte_count: int, now: float) -> float:
         """Return the time at which `byte_count` more bytes will have crossed the link."""

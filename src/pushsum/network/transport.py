@@ -12,7 +12,7 @@ from pushsum.arrays import Buffer
 from pushsum.descriptors import Headroom, can_accept_connection
 from pushsum.errors import InvalidInputError
 from pushsum.identity.credentials import Credentials
-from pushsum.identity.revocation_gossip import RevocationGossip
+from pushsum.identity.document_store import DocumentStore
 from pushsum.network.addresses import configure_socket
 from pushsum.network.connection import Connection
 from pushsum.network.events import Disconnected, NetworkEvent
@@ -54,21 +54,21 @@ class Transport:
         max_first_frame_size_bytes: int = MAX_FIRST_FRAME_SIZE_BYTES,
         progress_period_s: float = 1.0,
         shaping: Shaping | None = None,
-        revocations: RevocationGossip | None = None,
+        documents: DocumentStore | None = None,
         handshake_timeout_s: float = HANDSHAKE_TIMEOUT_S,
         relay_bytes_per_s: float | None = None,
     ) -> None:
         if relay_bytes_per_s is not None and not 0 < relay_bytes_per_s < math.inf:
             raise InvalidInputError(f"relay_bytes_per_s must be a positive finite number, got {relay_bytes_per_s!r}")
-        revocations = revocations or RevocationGossip(credentials)
-        revocations.on_change = self._apply_revocation_list
+        documents = documents or DocumentStore(credentials)
+        documents.listeners.append(self._apply_documents)
         self._link = Link(
             credentials.identity,
             max_first_frame_size_bytes,
             max_frame_size_bytes,
             progress_period_s,
             shaping or Shaping(),
-            revocations,
+            documents,
             on_event,
         )
         self._client_context = credentials.client_context
@@ -90,6 +90,15 @@ class Transport:
         relay_bytes_sent is the part of bytes_sent that is the payload of other peers' tunnels.
         """
         return self._link.counters
+
+    def set_limits(self, max_frame_size_bytes: int, progress_period_s: float, relay_bytes_per_s: float) -> None:
+        """Change those arguments of the constructor. The frame limit only grows, since frames may be in transit."""
+        link = self._link
+        link.max_frame_size_bytes = max(link.max_frame_size_bytes, max_frame_size_bytes)
+        link.direct_budget.limit_bytes = link.tunnel_budget.limit_bytes = link.buffer_limit_bytes
+        link.progress_period_s = progress_period_s
+        self._relay_quota = self._relay_quota or RateLimiter(relay_bytes_per_s)
+        self._relay_quota.set_rate(relay_bytes_per_s)
 
     def start_accepting(self, listener: socket.socket) -> None:
         """Accept connections on `listener`, which `close` will close."""
@@ -193,9 +202,9 @@ class Transport:
         for _ in range(2):
             await asyncio.sleep(0)
 
-    def _apply_revocation_list(self) -> None:
+    def _apply_documents(self) -> None:
         for connection in list(self._connections.values()):
-            connection.apply_revocation_list()
+            connection.apply_documents()
 
     def _release_punch_port(self, addresses: Sequence[str]) -> None:
         for connection in self._connections.values():

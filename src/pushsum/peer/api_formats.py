@@ -9,7 +9,7 @@ from pushsum.tensors.safetensors_io import decode_safetensors, encode_safetensor
 
 
 def build_estimate_metadata(estimate: Estimate) -> dict[str, str]:
-    return {"round_index": json.dumps(estimate.round_index), "is_current": json.dumps(estimate.is_current)}
+    return {name: json.dumps(getattr(estimate, name)) for name in ("round_index", "is_current", "generation")}
 
 
 def encode_estimate(estimate: Estimate) -> list[Buffer]:
@@ -22,12 +22,13 @@ def decode_estimate(body: Buffer) -> Estimate:
 
 
 def encode_join_receipt(receipt: JoinReceipt) -> list[Buffer]:
-    return encode_safetensors(receipt.adopted_tensors or {}, {"weight": json.dumps(receipt.weight)})
+    metadata = {"weight": json.dumps(receipt.weight), "generation": json.dumps(receipt.generation)}
+    return encode_safetensors(receipt.adopted_tensors or {}, metadata)
 
 
 def decode_join_receipt(body: Buffer) -> JoinReceipt:
     tensors, fields = _decode_body(body)
-    return JoinReceipt(fields["weight"], tensors or None)
+    return JoinReceipt(fields["weight"], tensors or None, fields["generation"])
 
 
 def _decode_body(body: Buffer) -> tuple[Tensors, dict[str, Any]]:

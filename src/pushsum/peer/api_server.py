@@ -6,7 +6,8 @@ from http import HTTPStatus
 from typing import Any
 
 from pushsum.errors import InvalidInputError
-from pushsum.identity.revocations import MAX_REVOCATION_LIST_SIZE_BYTES
+from pushsum.fleet.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind
+from pushsum.fleet.generations import MAX_GENERATION_FILE_SIZE_BYTES
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER
 from pushsum.peer.api_formats import encode_estimate, encode_join_receipt
 from pushsum.peer.driver import PeerDriver
@@ -20,7 +21,14 @@ _NO_CONTENT = Response(status=HTTPStatus.NO_CONTENT)
 # Room for a checkpoint after the delta: four float64 copies of the model, such as optimizer state, and a fixed part.
 _CHECKPOINT_BYTES_PER_PARAMETER = 32
 _CHECKPOINT_FIXED_SIZE_BYTES = 64 * 2**20
-_UPDATE_PARAMETER_NAMES = ("update_id", "base_round_index", "as_step", "step_weight", "checkpoint_size_bytes")
+_UPDATE_PARAMETER_NAMES = (
+    "update_id",
+    "base_round_index",
+    "generation",
+    "as_step",
+    "step_weight",
+    "checkpoint_size_bytes",
+)
 
 
 class ApiServer:
@@ -28,29 +36,36 @@ class ApiServer:
 
     def __init__(self, driver: PeerDriver) -> None:
         self._driver = driver
-        checkpoint_size_bytes = _CHECKPOINT_FIXED_SIZE_BYTES + _CHECKPOINT_BYTES_PER_PARAMETER * driver.schema.size
-        max_update_size_bytes = get_max_encoded_size(driver.schema.size) + checkpoint_size_bytes
         self.metrics_routes: Routes = {"GET /metrics": Route(self._get_metrics)}
         self.routes: Routes = {
             "GET /v1/status": Route(self._get_status),
             "GET /v1/estimate": Route(self._get_estimate),
             "GET /v1/current-estimate": Route(self._wait_for_estimate, ("mixed_after", "timeout_s")),
             "GET /v1/partner-estimate": Route(self._fetch_partner_estimate, ("timeout_s",)),
-            "POST /v1/updates": Route(self._submit_update, _UPDATE_PARAMETER_NAMES, max_update_size_bytes),
+            "POST /v1/updates": Route(self._submit_update, _UPDATE_PARAMETER_NAMES, self._get_max_update_size),
             "GET /v1/receipt": Route(self._get_receipt, ("update_id",)),
             "GET /v1/join-receipt": Route(self._get_join_receipt),
             "GET /v1/checkpoint": Route(self._get_checkpoint),
             "GET /v1/ledger-report": Route(self._get_ledger_report),
-            "PUT /v1/revocation-list": Route(self._install_revocation_list, (), MAX_REVOCATION_LIST_SIZE_BYTES),
+            "PUT /v1/revocation-list": Route(self._install_revocation_list, (), MAX_DOCUMENT_SIZE_BYTES),
+            "GET /v1/settings": Route(self._get_settings),
+            "PUT /v1/settings": Route(self._install_settings, (), MAX_DOCUMENT_SIZE_BYTES),
+            "PUT /v1/generation": Route(
+                self._install_generation, ("allow_schema_change",), MAX_GENERATION_FILE_SIZE_BYTES
+            ),
             "POST /v1/suspend": Route(self._suspend_peer, ("timeout_s",)),
             "POST /v1/leave": Route(self._leave_swarm, ("timeout_s",)),
             **self.metrics_routes,
         }
 
+    def _get_max_update_size(self) -> int:
+        size = self._driver.schema.size
+        return get_max_encoded_size(size) + _CHECKPOINT_FIXED_SIZE_BYTES + _CHECKPOINT_BYTES_PER_PARAMETER * size
+
     async def _get_metrics(self, _request: Request) -> Response:
         gauges = {
             "certificate_expiry_timestamp_s": self._driver.identity.expires_at.timestamp(),
-            "revocation_list_number": self._driver.revocations.revocation_list.number,
+            "revocation_list_number": self._driver.documents.get_number(DocumentKind.REVOCATION_LIST),
         }
         return Response([format_metrics(await self._driver.get_status(), gauges).encode()], CONTENT_TYPE)
 
@@ -88,6 +103,7 @@ class ApiServer:
             base=None if base_round_index is None else Estimate({}, base_round_index, is_current=True),
             as_step=bool(_parse_parameter(request, "as_step", bool)),
             checkpoint=checkpoint,
+            generation=_parse_parameter(request, "generation", int),
             delta_buffer=body,
             step_weight=_parse_parameter(request, "step_weight", float, int),
         )
@@ -108,8 +124,20 @@ class ApiServer:
         return Response(LEDGER_REPORT_SERIALIZER.encode(await self._driver.get_ledger_report()))
 
     async def _install_revocation_list(self, request: Request) -> Response:
-        await self._driver.install_revocation_list(bytes(request.body))
+        await self._driver.install_document(DocumentKind.REVOCATION_LIST, bytes(request.body))
         return _NO_CONTENT
+
+    async def _get_settings(self, _request: Request) -> Response:
+        return create_json_response(dataclasses.asdict(await self._driver.get_settings()))
+
+    async def _install_settings(self, request: Request) -> Response:
+        number = await self._driver.install_document(DocumentKind.SETTINGS, bytes(request.body))
+        return create_json_response({"number": number})
+
+    async def _install_generation(self, request: Request) -> Response:
+        is_allowed = bool(_parse_parameter(request, "allow_schema_change", bool))
+        number = await self._driver.install_generation(request.body, allow_schema_change=is_allowed)
+        return create_json_response({"number": number})
 
     async def _suspend_peer(self, request: Request) -> Response:
         await self._driver.suspend(_parse_timeout(request, DEFAULT_SUSPEND_TIMEOUT_S))

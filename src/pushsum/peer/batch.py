@@ -61,14 +61,17 @@ class BatchOutput:
 class BatchProcessor:
     """Owns the core and the store. Not thread-safe: one batch runs at a time."""
 
-    def __init__(self, core: PeerCore, store: Store, round_period_s: float, slowdown: float, now: float) -> None:
+    def __init__(self, core: PeerCore, store: Store, slowdown: float, now: float) -> None:
         self.core = core
         self._store = store
         self._slowdown = slowdown
-        self._slow_round_period_s = slowdown * round_period_s
         self._earliest_round_time = (
             now + random.Random().uniform(0, self._slow_round_period_s) if slowdown > 1 else -math.inf
         )
+
+    @property
+    def _slow_round_period_s(self) -> float:
+        return self._slowdown * self.core.settings.round_period_s
 
     def get_deadline(self) -> float:
         return min(self.core.get_deadline(), self._get_round_deadline())

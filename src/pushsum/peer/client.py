@@ -16,12 +16,14 @@ import numpy as np
 from pushsum import errors
 from pushsum.arrays import Buffer, Tensors
 from pushsum.errors import PeerUnavailableError
+from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport
 from pushsum.peer.api_formats import decode_estimate, decode_join_receipt
-from pushsum.peer.config import check_path, check_step_weight, check_timeout, check_type
+from pushsum.peer.config import check_path, check_step_weight, check_timeout, check_type, resolve_generation
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
 from pushsum.peer.unix_socket import connect_unix_socket
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+from pushsum.settings import SwarmSettings
 from pushsum.tensors.safetensors_io import encode_safetensors
 from pushsum.tensors.schema import convert_to_arrays
 
@@ -65,6 +67,7 @@ class Client(PeerInterface):
         as_step: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
+        generation: int | None = None,
     ) -> Receipt:
         check_type("update_id", update_id, str)
         check_type("as_step", as_step, bool)
@@ -75,6 +78,8 @@ class Client(PeerInterface):
         if base is not None:
             check_type("base", base, Estimate)
             parameters["base_round_index"] = str(base.round_index)
+        if (generation := resolve_generation(generation, base)) is not None:
+            parameters["generation"] = str(generation)
         if step_weight is not None:
             parameters["step_weight"] = json.dumps(float(step_weight))
         if checkpoint is not None:
@@ -113,15 +118,32 @@ class Client(PeerInterface):
     def get_ledger_report(self) -> LedgerReport:
         return LEDGER_REPORT_SERIALIZER.decode(self._fetch_body("GET /v1/ledger-report"))
 
+    def get_settings(self) -> SignedSettings:
+        content = _parse_json(self._fetch_body("GET /v1/settings"))
+        return SignedSettings(content["version"], SwarmSettings(**content["swarm"]), content["app"])
+
     def install_revocation_list(self, data: bytes) -> None:
         check_type("data", data, bytes)
         self._fetch_body("PUT /v1/revocation-list", parts=[data])
+
+    def install_settings(self, data: bytes) -> int:
+        return self._install_document("PUT /v1/settings", data)
+
+    def install_generation(self, data: bytes, *, allow_schema_change: bool = False) -> int:
+        check_type("allow_schema_change", allow_schema_change, bool)
+        return self._install_document(
+            "PUT /v1/generation", data, {"allow_schema_change": json.dumps(allow_schema_change)}
+        )
 
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
         self._fetch_body("POST /v1/suspend", timeout_s=timeout_s)
 
     def leave(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         self._fetch_body("POST /v1/leave", timeout_s=timeout_s)
+
+    def _install_document(self, route: str, data: bytes, parameters: Mapping[str, str] | None = None) -> int:
+        check_type("data", data, bytes)
+        return int(_parse_json(self._fetch_body(route, parameters, [data]))["number"])
 
     def _fetch_body(
         self,

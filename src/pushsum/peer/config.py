@@ -13,6 +13,7 @@ from pushsum.ledger.weights import MAX_JOINED_WEIGHT, MIN_JOINED_WEIGHT
 from pushsum.network.addresses import parse_address
 from pushsum.network.shaping import Shaping
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
+from pushsum.results import Estimate
 
 DEFAULT_LISTEN_ADDRESS = "0.0.0.0:0"
 
@@ -90,6 +91,14 @@ def check_step_weight(step_weight: float | None, as_step: bool) -> None:
         )
     if not as_step:
         raise InvalidInputError("step_weight needs as_step=True")
+
+
+def resolve_generation(generation: int | None, base: Estimate | None) -> int | None:
+    """Return the generation of an update, if it is known. A `base` with no tensors only states a round."""
+    if generation is None and base is not None and base.tensors:
+        generation = base.generation
+    check_type("generation", generation, int, is_optional=True)
+    return generation
 
 
 def check_type(name: str, value: object, expected_type: type, *, is_optional: bool = False) -> None:

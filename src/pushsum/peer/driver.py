@@ -11,18 +11,20 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from pushsum.arrays import Buffer, Tensors
-from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError
+from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, StaleUpdateError
+from pushsum.fleet.documents import DocumentKind
+from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.forking import release_on_fork
 from pushsum.identity.credentials import Identity, load_credentials
-from pushsum.identity.revocation_gossip import RevocationGossip
-from pushsum.identity.revocations import REVOCATION_FILE_NAME
+from pushsum.identity.document_store import DocumentStore
 from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
-from pushsum.peer import startup
+from pushsum.peer import model_check, startup
 from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, PENDING, BatchProcessor, Pending
 from pushsum.peer.batch_loop import BatchLoop
-from pushsum.peer.config import PeerConfig, check_step_weight, check_timeout, check_type
+from pushsum.peer.config import PeerConfig, check_step_weight, check_timeout, check_type, resolve_generation
+from pushsum.peer.document_applier import DocumentApplier
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
@@ -34,9 +36,6 @@ from pushsum.storage.store import Store
 from pushsum.tensors.schema import TensorSchema
 
 T = TypeVar("T")
-_PROGRESS_PERIOD_ROUNDS = 0.1
-# Handshakes and control messages do not shrink with the model.
-_MIN_RELAY_PARAMETER_COUNT = 500_000
 _FIRST_CONTACT_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
@@ -50,10 +49,12 @@ class PeerDriver:
 
     # The advertised "host:port", or None for a dial-only peer.
     address: str | None
-    settings: SwarmSettings
-    schema: TensorSchema
+    # That of the `model` argument, if there was one.
+    model_schema: TensorSchema | None
     identity: Identity
-    revocations: RevocationGossip
+    documents: DocumentStore
+    _core: PeerCore
+    _applier: DocumentApplier
     _transport: Transport
     _store: Store
     _batches: BatchLoop
@@ -82,11 +83,20 @@ class PeerDriver:
             raise
         try:
             await driver._wait_for_join(config.join_timeout_s)
+            await driver._wait_for_generation(config)
         except BaseException:
             await driver.close()
             raise
         driver._is_new = False
         return driver
+
+    @property
+    def settings(self) -> SwarmSettings:
+        return self._core.settings
+
+    @property
+    def schema(self) -> TensorSchema:
+        return self._core.state.schema
 
     async def get_estimate(self) -> Estimate:
         return await self._batches.submit_call(PeerCore.get_estimate)
@@ -100,6 +110,7 @@ class PeerDriver:
         as_step: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
+        generation: int | None = None,
         delta_buffer: Buffer = b"",
     ) -> Receipt:
         """`delta_buffer` is memory that holds `delta` and never changes. Passing it can save a copy."""
@@ -110,10 +121,16 @@ class PeerDriver:
         check_type("checkpoint", checkpoint, bytes, is_optional=True)
         base_round_index = None if base is None else base.round_index
         check_type("base.round_index", base_round_index, int, is_optional=True)
+        generation = resolve_generation(generation, base)
         self._batches.check_running()
-        flat_delta = await self._worker.run(self.schema.flatten, delta, delta_buffer)
-        return await self._batches.submit_call(
-            lambda core, now: core.submit_update(
+        schema = self.schema
+        model_check.check_delta(self._core.state.generation_number, schema, delta)
+        flat_delta = await self._worker.run(schema.flatten, delta, delta_buffer)
+
+        def submit(core: PeerCore, now: float) -> Receipt:
+            if core.state.schema.fingerprint != schema.fingerprint:
+                raise StaleUpdateError(f"the peer has just switched to generation {core.state.generation_number}")
+            return core.submit_update(
                 flat_delta,
                 update_id,
                 now,
@@ -121,8 +138,10 @@ class PeerDriver:
                 as_step=as_step,
                 checkpoint=checkpoint,
                 step_weight=step_weight,
+                generation=generation,
             )
-        )
+
+        return await self._batches.submit_call(submit)
 
     async def get_receipt(self, update_id: str) -> Receipt | None:
         check_type("update_id", update_id, str)
@@ -175,10 +194,17 @@ class PeerDriver:
     async def get_ledger_report(self) -> LedgerReport:
         return await self._batches.submit_call(PeerCore.get_ledger_report)
 
-    async def install_revocation_list(self, data: bytes) -> None:
-        check_type("data", data, bytes)
+    async def get_settings(self) -> SignedSettings:
         self._batches.check_running()
-        self.revocations.install_list(data)
+        return self.documents.get_settings()
+
+    async def install_document(self, kind: DocumentKind, data: bytes) -> int:
+        check_type("data", data, bytes)
+        return await self._applier.install_document(kind, data)
+
+    async def install_generation(self, data: Buffer, *, allow_schema_change: bool = False) -> int:
+        check_type("allow_schema_change", allow_schema_change, bool)
+        return await self._applier.install_generation(data, allow_schema_change)
 
     async def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
         await self._hand_over(timeout_s, is_permanent=False)
@@ -202,9 +228,9 @@ class PeerDriver:
         run, data_directory = self._worker.run, Path(config.data_directory)
         credentials = load_credentials(config.credentials)
         self.identity = credentials.identity
-        self.revocations = RevocationGossip(credentials, data_directory / REVOCATION_FILE_NAME)
-        schema = await run(startup.validate_join, config)
+        schema = self.model_schema = await run(startup.validate_join, config)
         store = self._store = await run(startup.open_store, config, self._resources)
+        self.documents = DocumentStore(credentials, data_directory)
         listener = self.address = None
         if config.listen is not None:
             listener = self._resources.enter_context(await startup.bind_listener(config.listen, data_directory))
@@ -212,13 +238,13 @@ class PeerDriver:
             self.address = startup.get_advertised_address(config.advertise, listener)
         state = await run(startup.load_state, config, credentials, schema, store)
         self._is_new = (state.is_joining or not state.ledger.chain) and not state.receipts.count
-        self.settings, self.schema = credentials.settings, state.schema
-        shaping, now = config.shaping or Shaping(), read_clock()
-        core = await run(
+        settings, shaping, now = self.documents.get_settings(), config.shaping or Shaping(), read_clock()
+        core = self._core = await run(
             PeerCore,
             state,
-            self.settings,
+            settings.swarm,
             store,
+            settings_version=settings.version,
             address=self.address,
             seeds=tuple(config.seeds),
             rng=random.Random(),
@@ -233,18 +259,14 @@ class PeerDriver:
         self._resources.callback(self._discard_refused_join, core, data_directory)
         if inspect_core is not None:
             await run(inspect_core, core, now)
-        processor = BatchProcessor(core, store, self.settings.round_period_s, shaping.slowdown, now)
+        processor = BatchProcessor(core, store, shaping.slowdown, now)
         wakeup = asyncio.Event()
         self._transport = Transport(
             credentials,
             max_frame_size_bytes=get_max_message_size(self.schema),
             on_event=wakeup.set,
-            progress_period_s=_PROGRESS_PERIOD_ROUNDS * self.settings.round_period_s,
             shaping=shaping,
-            relay_bytes_per_s=self.settings.relay_bytes_per_parameter
-            * max(self.schema.size, _MIN_RELAY_PARAMETER_COUNT)
-            / self.settings.round_period_s,
-            revocations=self.revocations,
+            documents=self.documents,
         )
         self._transport.set_blocked_peers(config.blocked_peers)
         if listener:
@@ -253,6 +275,7 @@ class PeerDriver:
         if self.schema.size <= MAX_INLINE_PARAMETER_COUNT:
             self._worker.stop_thread()
         self._batches = BatchLoop(processor, self._transport, self._worker, wakeup, self._release_resources)
+        self._applier = DocumentApplier(self.documents, self._batches, self._transport, self._worker, self.schema)
         _logger.info("opened %s as %s, address %s", data_directory, credentials.name, self.address or "dial-only")
 
     async def _wait_for_join(self, timeout_s: float) -> None:
@@ -264,6 +287,8 @@ class PeerDriver:
                 return PENDING
             if self._is_new and (mismatch := core.find_model_mismatch()):
                 raise InvalidInputError(f"model does not match the swarm's at {mismatch}")
+            if self._is_new:
+                model_check.check_new_peer(core, self.model_schema)
             return PENDING if core.phase == "joining" else None
 
         await self._wait_for_result(
@@ -276,6 +301,22 @@ class PeerDriver:
         # reaches nobody opens all the same.
         deadline = read_clock() + _FIRST_CONTACT_TIMEOUT_S
         await self._batches.submit_call(poll, deadline)
+
+    async def _wait_for_generation(self, config: PeerConfig) -> None:
+        def poll(core: PeerCore, now: float) -> Pending | None:
+            if self._is_new:
+                model_check.check_new_peer(core, self.model_schema)
+            if model_check.needs_switch(core, self.model_schema, is_new=self._is_new):
+                return PENDING
+            model_check.check_saved_schema(config, core.state, self.model_schema)
+            return None
+
+        await self._wait_for_result(
+            poll,
+            config.join_timeout_s,
+            lambda core, now: f"the swarm's generation is not downloaded yet: {_describe_connectivity(core, now)}",
+            timeout_name="join_timeout_s",
+        )
 
     def _discard_refused_join(self, core: PeerCore, data_directory: Path) -> None:
         if self._is_new and core.find_model_mismatch():

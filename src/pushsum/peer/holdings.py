@@ -40,6 +40,11 @@ def read_holdings(data_directory: DirectoryPath, *other_directories: DirectoryPa
     for directory, state in zip(directories, itertools.chain([first], states), strict=True):
         if (state.swarm_id, state.schema.fingerprint) != (first.swarm_id, first.schema.fingerprint):
             raise InvalidInputError("the data directories belong to different swarms or models")
+        if state.generation != first.generation:
+            raise InvalidInputError(
+                f"{directory} is in generation {state.generation_number}, "
+                f"but {data_directory} is in generation {first.generation_number}"
+            )
         totals.add_disk(state, functools.partial(read_blob, LocalDirectory(directory)))
     total_mass, weight_units = totals.compute_totals()
     return Holdings(first.schema.split(total_mass), to_float(weight_units), weight_units)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import logging
 import socket
@@ -60,7 +61,11 @@ class Response:
 class Route:
     handle_request: Callable[[Request], Awaitable[Response]]
     parameter_names: tuple[str, ...] = ()
-    max_body_size_bytes: int = 0
+    # A function, if the limit depends on the model, which a generation can change.
+    max_body_size_bytes: int | Callable[[], int] = 0
+
+    def get_max_body_size(self) -> int:
+        return self.max_body_size_bytes() if callable(self.max_body_size_bytes) else self.max_body_size_bytes
 
 
 # Keyed by method and path, as in "GET /metrics".
@@ -89,8 +94,8 @@ async def serve_http(listener: socket.socket, routes: Routes) -> AsyncIterator[N
 
 
 async def _accept_connections(listener: socket.socket, routes: Routes, tasks: set[asyncio.Task[None]]) -> None:
-    # All large request bodies together take no more memory than the largest valid one.
-    body_budget = ByteBudget(max(route.max_body_size_bytes for route in routes.values()))
+    # All large request bodies with the same limit together take no more memory than that limit.
+    get_body_budget = functools.cache(ByteBudget)
     headroom = Headroom.LOCAL_API if listener.family == socket.AF_UNIX else Headroom.INBOUND
     while True:
         while len(tasks) >= MAX_CONNECTION_COUNT:
@@ -104,7 +109,7 @@ async def _accept_connections(listener: socket.socket, routes: Routes, tasks: se
             logger.debug("cannot accept an HTTP connection: %s", error)
             await asyncio.sleep(_ACCEPT_RETRY_PERIOD_S)
             continue
-        task = asyncio.create_task(_Connection(client_socket, routes, body_budget).serve_request())
+        task = asyncio.create_task(_Connection(client_socket, routes, get_body_budget).serve_request())
         tasks.add(task)
         task.add_done_callback(tasks.discard)
         # `sock_accept` does not yield while connections are queued, which would starve the peer.
@@ -112,10 +117,12 @@ async def _accept_connections(listener: socket.socket, routes: Routes, tasks: se
 
 
 class _Connection:
-    def __init__(self, client_socket: socket.socket, routes: Routes, body_budget: ByteBudget) -> None:
+    def __init__(
+        self, client_socket: socket.socket, routes: Routes, get_body_budget: Callable[[int], ByteBudget]
+    ) -> None:
         self._socket = client_socket
         self._routes = routes
-        self._body_budget = body_budget
+        self._get_body_budget = get_body_budget
         self._method = ""
         self._has_read_request = False
         self._loop = asyncio.get_running_loop()
@@ -175,7 +182,7 @@ class _Connection:
         parameters = _parse_query(query.replace("+", "%2B"), route.parameter_names)
         headers = dict(head.headers)
         is_chunked = b"transfer-encoding" in headers
-        max_size_bytes = route.max_body_size_bytes if is_chunked else int(headers.get(b"content-length", 0))
+        max_size_bytes = route.get_max_body_size() if is_chunked else int(headers.get(b"content-length", 0))
         _check_body_size(max_size_bytes, route)
         if self._protocol.they_are_waiting_for_100_continue:
             await self._send_event(h11.InformationalResponse(status_code=HTTPStatus.CONTINUE, headers=[]))
@@ -191,7 +198,9 @@ class _Connection:
             _check_body_size(size_bytes, route)
             if len(body) <= _SMALL_BODY_SIZE_BYTES < size_bytes:
                 # The whole size at once: partial reservations could all wait for each other.
-                await resources.enter_async_context(self._body_budget.reserve_bytes(max_size_bytes))
+                budget = self._get_body_budget(route.get_max_body_size())
+                _check_body_size(max_size_bytes, route)
+                await resources.enter_async_context(budget.reserve_bytes(max_size_bytes))
                 if not is_chunked:
                     return await self._read_remaining_body(body + event.data, max_size_bytes)
             body += event.data
@@ -231,8 +240,8 @@ class _Connection:
 
 
 def _check_body_size(size_bytes: int, route: Route) -> None:
-    if size_bytes > route.max_body_size_bytes:
-        message = f"a request body of {size_bytes} bytes exceeds the limit of {route.max_body_size_bytes}"
+    if size_bytes > route.get_max_body_size():
+        message = f"a request body of {size_bytes} bytes exceeds the limit of {route.get_max_body_size()}"
         raise h11.RemoteProtocolError(message, HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
 
 

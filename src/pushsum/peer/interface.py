@@ -6,6 +6,7 @@ from pushsum.arrays import Tensors
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 
 if TYPE_CHECKING:
+    from pushsum.fleet.signed_settings import SignedSettings
     from pushsum.ledger.audit import LedgerReport
 
 DEFAULT_TIMEOUT_S = 60.0
@@ -30,11 +31,13 @@ class PeerInterface(Protocol):
         as_step: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
+        generation: int | None = None,
     ) -> Receipt:
         """Add `delta` to the peer's contribution, and return once it is on disk.
 
         A repeated `update_id` returns the first receipt, or raises `UpdateConflictError` if the data differs.
-        `StaleUpdateError` is raised if `base`, the estimate that `delta` was computed from, is too old.
+        `StaleUpdateError` is raised if `base`, the estimate that `delta` was computed from, is too old, or if the
+        peer has left `generation`, which defaults to that of `base`.
         With `as_step`, `delta` is scaled so that one step of every training member moves the estimate by their mean,
         weighted by `step_weight`: the current amount of local data, by default the joined weight.
         `checkpoint` is saved atomically with the update, and replaces the previous one.
@@ -63,8 +66,20 @@ class PeerInterface(Protocol):
     def get_ledger_report(self) -> "LedgerReport":
         """Return the peer's part of an audit."""
 
+    def get_settings(self) -> "SignedSettings":
+        """Return the newest settings that the peer has, with the application's own values."""
+
     def install_revocation_list(self, data: bytes) -> None:
         """Enforce and spread the content of the authority's `revocations.crl`. An older list has no effect."""
+
+    def install_settings(self, data: bytes) -> int:
+        """Apply and spread the result of `sign_settings`, unless it is older. Return the peer's settings version."""
+
+    def install_generation(self, data: bytes, *, allow_schema_change: bool = False) -> int:
+        """Switch to the result of `sign_generation` and spread it, unless it is older. Return the newest generation.
+
+        It returns once the switch is on disk. The peer must then keep running until another peer has switched.
+        """
 
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
         """Hand the mass to other peers and stop. Opening the data directory again resumes.

@@ -11,13 +11,18 @@ from typing import Any, Self, TypeVar
 from pushsum.arrays import Tensors
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError
 from pushsum.escaping import escape_library_logs
+from pushsum.fleet.documents import DocumentKind
+from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig, check_type
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
+from pushsum.peer.model_check import check_schema
 from pushsum.protocol.core import PeerCore
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+from pushsum.settings import SwarmSettings
+from pushsum.tensors.schema import TensorSchema
 
 T = TypeVar("T")
 _INTERRUPT_CHECK_INTERVAL_S = 0.2
@@ -86,7 +91,10 @@ class Peer(PeerInterface):
             raise
         # The advertised "host:port", or None for a dial-only peer.
         self.address = self._driver.address
-        self.settings = self._driver.settings
+
+    @property
+    def settings(self) -> SwarmSettings:
+        return self._driver.settings
 
     def __enter__(self) -> Self:
         return self
@@ -95,7 +103,7 @@ class Peer(PeerInterface):
         self.close()
 
     def get_estimate(self) -> Estimate:
-        return self._loop_thread.run(self._driver.get_estimate)
+        return self._read_estimate(self._driver.get_estimate)
 
     def submit_update(
         self,
@@ -106,10 +114,17 @@ class Peer(PeerInterface):
         as_step: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
+        generation: int | None = None,
     ) -> Receipt:
         return self._loop_thread.run(
             lambda: self._driver.submit_update(
-                delta, update_id=update_id, base=base, as_step=as_step, checkpoint=checkpoint, step_weight=step_weight
+                delta,
+                update_id=update_id,
+                base=base,
+                as_step=as_step,
+                checkpoint=checkpoint,
+                step_weight=step_weight,
+                generation=generation,
             )
         )
 
@@ -125,12 +140,10 @@ class Peer(PeerInterface):
     def wait_for_estimate(
         self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> Estimate:
-        return self._loop_thread.run(
-            lambda: self._driver.wait_for_estimate(mixed_after=mixed_after, timeout_s=timeout_s)
-        )
+        return self._read_estimate(lambda: self._driver.wait_for_estimate(mixed_after=mixed_after, timeout_s=timeout_s))
 
     def fetch_partner_estimate(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Estimate:
-        return self._loop_thread.run(lambda: self._driver.fetch_partner_estimate(timeout_s))
+        return self._read_estimate(lambda: self._driver.fetch_partner_estimate(timeout_s))
 
     def get_status(self) -> Status:
         return self._loop_thread.run(self._driver.get_status)
@@ -138,8 +151,20 @@ class Peer(PeerInterface):
     def get_ledger_report(self) -> LedgerReport:
         return self._loop_thread.run(self._driver.get_ledger_report)
 
+    def get_settings(self) -> SignedSettings:
+        return self._loop_thread.run(self._driver.get_settings)
+
     def install_revocation_list(self, data: bytes) -> None:
-        self._loop_thread.run(lambda: self._driver.install_revocation_list(data))
+        self._loop_thread.run(lambda: self._driver.install_document(DocumentKind.REVOCATION_LIST, data))
+
+    def install_settings(self, data: bytes) -> int:
+        return self._loop_thread.run(lambda: self._driver.install_document(DocumentKind.SETTINGS, data))
+
+    def install_generation(self, data: bytes, *, allow_schema_change: bool = False) -> int:
+        check_type("data", data, bytes)
+        return self._loop_thread.run(
+            lambda: self._driver.install_generation(data, allow_schema_change=allow_schema_change)
+        )
 
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
         self._loop_thread.run(lambda: self._driver.suspend(timeout_s))
@@ -161,6 +186,13 @@ class Peer(PeerInterface):
         with contextlib.suppress(IndexError):
             return self._stale_holdings.pop()
         return None
+
+    def _read_estimate(self, create_coroutine: Callable[[], Coroutine[Any, Any, Estimate]]) -> Estimate:
+        """Raise GenerationMismatchError instead of returning tensors that differ from the `model` argument."""
+        estimate = self._loop_thread.run(create_coroutine)
+        if estimate.generation:
+            check_schema(estimate.generation, TensorSchema.from_tensors(estimate.tensors), self._driver.model_schema)
+        return estimate
 
     def _keep_stale_holding(self, core: PeerCore, now: float) -> None:
         status = core.get_status(now)

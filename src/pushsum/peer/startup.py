@@ -13,6 +13,7 @@ from pushsum.ledger.state import PeerState, create_state
 from pushsum.ledger.weights import to_float, to_units
 from pushsum.network.addresses import format_address, open_listener, parse_address
 from pushsum.peer.config import PeerConfig
+from pushsum.peer.model_check import check_saved_schema
 from pushsum.private_files import sync_path
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import MARKER_NAME, STATE_NAME, Store
@@ -131,8 +132,9 @@ def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSc
             f"data directory {directory} belongs to swarm {state.swarm_id}, "
             f"but the credentials are for another swarm, {credentials.swarm_id}"
         )
-    if schema is not None and (difference := state.schema.describe_difference(schema)):
-        raise InvalidInputError(f"model has another schema than the one saved in {directory}: {difference}")
+    # Otherwise the check waits for the first contact, which may bring a generation with that schema.
+    if not (config.seeds or state.ledger.observations):
+        check_saved_schema(config, state, schema)
     if state.has_left:
         raise PeerStateError(f"the peer in {directory} has left its swarm; join again with a new data directory")
     if config.weight is not None and to_units(config.weight) != state.joined_weight:

@@ -20,9 +20,14 @@ class Worker:
 
     def __init__(self) -> None:
         self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
-        self._is_inline = False
-        self._thread = threading.Thread(target=self._run_jobs, name="pushsum-worker", daemon=True)
-        self._thread.start()
+        self._is_inline = True
+        self.start_thread()
+
+    def start_thread(self) -> None:
+        if self._is_inline:
+            self._is_inline = False
+            self._thread = threading.Thread(target=self._run_jobs, name="pushsum-worker", daemon=True)
+            self._thread.start()
 
     async def run(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
         if self._is_inline:
@@ -34,9 +39,10 @@ class Worker:
 
     def stop_thread(self) -> None:
         """Wait for the submitted functions, and run later ones inline."""
-        self._is_inline = True
-        self._jobs.put(None)
-        self._thread.join()
+        if not self._is_inline:
+            self._is_inline = True
+            self._jobs.put(None)
+            self._thread.join()
 
     def _run_jobs(self) -> None:
         while job := self._jobs.get():

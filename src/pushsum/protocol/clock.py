@@ -20,9 +20,8 @@ class Clock:
         self.now = now
         # No timer is due before this. Every component schedules its timers again in each `advance`.
         self.deadline = now
-        self.period_s = settings.round_period_s
-        self.retry_s = min(tuning.RETRY_ROUNDS * self.period_s, tuning.MAX_RETRY_S)
-        self.staleness_limit_s = settings.staleness_limit_rounds * self.period_s
+        self.period_s = saved.period_s or settings.round_period_s
+        self._round_offset = saved.round_offset
         # The local time of the last mix.
         self.mixed_at = saved.mixed_at
         self._wall_offset = wall_time - now
@@ -32,6 +31,7 @@ class Clock:
         self._saved_swarm_offset = self._swarm_offset
         # Jumps of the swarm time count as downtime until then. The first partner may have been off as well.
         self._catch_up_until = -math.inf if saved.wall_time is None else math.inf
+        self.apply_settings(settings)
         if saved.wall_time is not None:
             self._count_downtime(wall_time - saved.wall_time)
 
@@ -50,7 +50,21 @@ class Clock:
 
     @property
     def round_index(self) -> int:
-        return int(self.local_time / self.period_s)
+        return self.to_round_index(self.local_time)
+
+    def apply_settings(self, settings: SwarmSettings) -> None:
+        """With another round period both round counters go on from their values, so the swarm time is rescaled."""
+        period_s = settings.round_period_s
+        jump_s = self.swarm_time * (period_s / self.period_s - 1)
+        self._swarm_offset += jump_s
+        self._saved_swarm_offset += jump_s
+        self._round_offset += self.local_time * (1 / self.period_s - 1 / period_s)
+        self.period_s = period_s
+        self.retry_s = min(tuning.RETRY_ROUNDS * period_s, tuning.MAX_RETRY_S)
+        self.staleness_limit_s = settings.staleness_limit_rounds * period_s
+
+    def to_round_index(self, local_time: float) -> int:
+        return math.floor(local_time / self.period_s + self._round_offset)
 
     def get_time(self, swarm_round: float) -> float:
         """Return the value of `now` at a point on the swarm's round counter."""
@@ -81,7 +95,8 @@ class Clock:
         return False
 
     def build_record(self) -> SavedClock:
-        return SavedClock(self.swarm_time, self.local_time, self.now + self._wall_offset, self.mixed_at)
+        wall_time = self.now + self._wall_offset
+        return SavedClock(self.swarm_time, self.local_time, wall_time, self.mixed_at, self.period_s, self._round_offset)
 
     def _count_downtime(self, downtime_s: float) -> None:
         limit_s = max(_MAX_COUNTED_DOWNTIME_S, 2 * self.staleness_limit_s)

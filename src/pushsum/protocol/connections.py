@@ -50,6 +50,9 @@ class Connection:
     # Set by the other end's Hello.
     remote: Contact | None = None
     lineage: Lineage | None = None
+    generation_number: int = 0
+    # False if the other end has another generation or round period; see `handshake.restrict_message`.
+    can_mix: bool = True
     # Request key -> when it was sent.
     requests: dict[Hashable, float] = field(default_factory=dict)
     ping_number: int = 0

@@ -10,8 +10,9 @@ from itertools import islice
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.arrays import Array, Buffer
 from pushsum.errors import PeerStateError
+from pushsum.fleet.generations import Generation
 from pushsum.ledger import audit
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState
 from pushsum.ledger.weights import to_float, to_units
@@ -43,17 +44,27 @@ class PeerCore:
         wall_time: float,
         alternate_address: str | None = None,
         constants: Mapping[str, str] | None = None,
+        settings_version: int = 0,
     ) -> None:
         """Start a new incarnation on `state`, which must be durable. `address` is None for a dial-only peer."""
         if state.has_left:
             raise PeerStateError("this peer has left the swarm; join again with an empty data directory")
         self.state = state
-        self._settings = settings
         self._archive = archive
         self._address = address
         self._clock = Clock(state.clock, settings, now, wall_time)
         self._router = Router(
-            state, settings, archive, address, alternate_address, seeds, constants, rng, self._clock, wall_time
+            state,
+            settings,
+            settings_version,
+            archive,
+            address,
+            alternate_address,
+            seeds,
+            constants,
+            rng,
+            self._clock,
+            wall_time,
         )
         self._started_round = self._clock.swarm_round
         self.advance(now)
@@ -69,6 +80,25 @@ class PeerCore:
         """True while dials are open that may yet copy a new peer's join, or tell a restarted one the swarm's time."""
         connections = self._router.connections
         return self._router.joins.is_under_way or (connections.is_dialing and not connections)
+
+    @property
+    def settings(self) -> SwarmSettings:
+        return self._router.settings
+
+    @property
+    def has_newer_partner(self) -> bool:
+        """Whether a connected peer is in a later generation. Its signed document may not have arrived yet."""
+        return self._router.models.has_newer_partner
+
+    def apply_settings(self, settings: SwarmSettings, version: int, now: float) -> None:
+        """Use signed settings. If their values differ, the peer reconnects and looks for a group again."""
+        if self.phase not in FINAL_PHASES:
+            self._set_time(now).apply_settings(settings, version)
+
+    def announce_generation(self, generation: Generation, now: float, pieces: tuple[Buffer, ...] = ()) -> None:
+        """Switch to a signed generation, unless a later one is known. Without `pieces`, its model is downloaded."""
+        if self.phase not in FINAL_PHASES:
+            self._set_time(now).models.announce_generation(generation, pieces)
 
     def find_model_mismatch(self) -> str | None:
         """Return how the swarm's model differs, if this peer has only ever met peers with another one."""
@@ -156,13 +186,12 @@ class PeerCore:
         as_step: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
+        generation: int | None = None,
     ) -> Receipt:
         """Save `delta`, a validated flat vector that the caller must not modify afterwards."""
         router = self._set_time(now)
         units = None if step_weight is None else to_units(step_weight)
-        return updates.save_update(
-            router, self._settings, delta, update_id, base_round_index, as_step, checkpoint, units
-        )
+        return updates.save_update(router, delta, update_id, base_round_index, as_step, checkpoint, units, generation)
 
     def get_receipt(self, update_id: str) -> Receipt | None:
         return updates.get_receipt(self.state.receipts, update_id)
@@ -172,15 +201,16 @@ class PeerCore:
         if state.has_adopted:
             values = np.frombuffer(self._archive.load_blob(ADOPTED_BLOB_NAME), state.schema.estimate_dtype)
             tensors = state.schema.split(values.copy())
-        return JoinReceipt(to_float(state.joined_weight), tensors)
+        return JoinReceipt(to_float(state.joined_weight), tensors, state.generation_number)
 
     def get_checkpoint(self) -> bytes | None:
         return self.state.checkpoint
 
     def get_estimate(self, now: float) -> Estimate:
         is_current, clock = self._set_time(now).is_current, self._clock
-        round_index = int((clock.mixed_at or 0.0) / clock.period_s)
-        return Estimate(self.state.schema.unflatten(self.state.holding.estimate), round_index, is_current)
+        return self._build_estimate(
+            self.state.holding.estimate, clock.to_round_index(clock.mixed_at or 0.0), is_current
+        )
 
     def has_mixed(self, update_index: int, now: float) -> bool:
         """Return whether the estimate is current and was published after that update; 0 stands for no update."""
@@ -194,7 +224,7 @@ class PeerCore:
 
     def take_partner_estimate(self) -> Estimate | None:
         values = self._router.adoption.take_values()
-        return None if values is None else Estimate(self.state.schema.unflatten(values), self._clock.round_index, True)
+        return None if values is None else self._build_estimate(values, self._clock.round_index, is_current=True)
 
     def begin_handover(self, now: float, *, is_permanent: bool) -> None:
         """Start `leave` or `suspend`. It has finished when `phase` is "left" or "suspended"."""
@@ -238,7 +268,7 @@ class PeerCore:
             phase=self.phase,
             round_index=clock.round_index,
             round_period_s=clock.period_s,
-            staleness_limit_rounds=self._settings.staleness_limit_rounds,
+            staleness_limit_rounds=self.settings.staleness_limit_rounds,
             is_current=is_current,
             is_stale=clock.mixed_at is not None and not clock.is_recent(clock.mixed_at),
             is_leaf=mixer is not None and mixer.pace.is_slow,
@@ -271,7 +301,13 @@ class PeerCore:
             group_size=len(group.members) if group else 0,
             owned_stripe_count=group.owner_ids.count(state.ledger.peer_id) if group else 0,
             is_waiting_for_weight=mixer is not None and mixer.is_withholding_mass,
+            generation=state.generation_number,
+            pending_generation=state.download.generation.number if state.download else None,
+            settings_version=router.settings_version,
         )
+
+    def _build_estimate(self, values: Array, round_index: int, is_current: bool) -> Estimate:
+        return Estimate(self.state.schema.unflatten(values), round_index, is_current, self.state.generation_number)
 
     def _set_time(self, now: float) -> Router:
         clock = self._clock

@@ -240,7 +240,7 @@ class ForkDetector:
             replace(block, scale=mass.sign * block.scale)
             for mass in debts
             if mass.blob_name is not None
-            for block in self._writer.load_blocks(mass.blob_name)
+            for block in self._writer.load_blocks(mass.blob_name, mass.weight)
         )
         self._writer.write(records.RolledBack(liability_key, fork_depth, owed_blocks), sync=True)
         _logger.warning(

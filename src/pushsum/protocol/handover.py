@@ -10,10 +10,11 @@ from collections.abc import Callable
 from dataclasses import replace
 from itertools import islice
 
+from pushsum.arrays import Buffer
 from pushsum.errors import PeerStateError
 from pushsum.groups.mixer import Mixer
 from pushsum.ledger.estate import Estate, encode_estate
-from pushsum.ledger.ledger import Incarnation, Liability
+from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Contact
@@ -185,12 +186,10 @@ class Handover:
             liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
         for key, liability in liabilities.items():
             names = {mass.blob_name for entry in liability.chain for mass in entry.resumed if mass.blob_name}
-            estates.append(
-                Estate(liabilities={key: liability}, blobs={name: load_blob(name) for name in sorted(names)})
-            )
+            estates.append(Estate(liabilities={key: liability}, blobs=self._load_blobs(names)))
         estates.append(Estate(observations=tuple(ledger.observations.values())))
         # The inboxes follow all evidence of forks, which decides between two copies of one.
-        staged_blobs = {each.blob_name: load_blob(each.blob_name) for each in state.staged.values()}
+        staged_blobs = self._load_blobs({each.blob_name for each in state.staged.values()})
         estates.append(Estate(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
@@ -199,6 +198,9 @@ class Handover:
             self._transfers.commit(successor, encode_estate(estate))
         while batch := dict(islice(joins, JOIN_BATCH_SIZE)):
             self._transfers.commit(self._rng.choice(self._successors), encode_estate(Estate(joins=batch)))
+
+    def _load_blobs(self, names: set[str]) -> dict[str, Buffer]:
+        return {name: self._writer.archive.load_blob(name) for name in sorted(names - {MODEL_MASS_NAME})}
 
     def _finish(self) -> None:
         self._stage = _Stage.FINISHED

@@ -47,6 +47,9 @@ class Hello:
     # The sender has restarted, and wants a ForkCheckReply even if there is no conflict.
     is_unconfirmed: bool
     swarm_time: float
+    generation_number: int
+    round_period_s: float
+    settings_version: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -371,6 +374,28 @@ class ForwardedDelivery:
     is_complete: bool
 
 
+@dataclass(frozen=True, slots=True)
+class PieceInventory:
+    """The pieces that the sender has of a generation that it is downloading. It also acknowledges a PieceReply."""
+
+    generation_number: int
+    piece_mask: int
+
+
+@dataclass(frozen=True, slots=True)
+class PieceRequest:
+    generation_number: int
+    piece_index: int
+
+
+@dataclass(frozen=True, slots=True)
+class PieceReply:
+    generation_number: int
+    piece_index: int
+    # Empty if the sender is busy, or lacks the piece.
+    data: Buffer
+
+
 # A message's index is its tag on the wire, so new ones go at the end.
 Message = (
     Hello
@@ -407,6 +432,9 @@ Message = (
     | Introduction
     | Resignation
     | ForwardedDelivery
+    | PieceInventory
+    | PieceRequest
+    | PieceReply
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES)
 

@@ -12,6 +12,7 @@ from dataclasses import replace
 from typing import Any
 
 from pushsum.errors import ProtocolError
+from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.groups.mixer import Mixer
 from pushsum.ledger import records
 from pushsum.ledger.estate import Estate, decode_estate
@@ -25,7 +26,7 @@ from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.effects import Archive, Effects
 from pushsum.protocol.fork_detector import ForkDetector
 from pushsum.protocol.handover import Handover
-from pushsum.protocol.handshake import Handshake, identify_sender
+from pushsum.protocol.handshake import Handshake, identify_sender, restrict_message
 from pushsum.protocol.join_replication import JoinReplication
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.reachability import Reachability
@@ -47,6 +48,7 @@ class Router:
         self,
         state: PeerState,
         settings: SwarmSettings,
+        settings_version: int,
         archive: Archive,
         address: str | None,
         alternate_address: str | None,
@@ -57,7 +59,8 @@ class Router:
         wall_time: float,
     ) -> None:
         self._state = state
-        self._settings = settings
+        self.settings = settings
+        self.settings_version = settings_version
         self._rng = rng
         self.clock = clock
         self.effects = Effects()
@@ -86,6 +89,7 @@ class Router:
         )
         self.adoption = Adoption(writer, clock, connections, membership, rng)
         self.handover = Handover(writer, clock, connections, membership, transfers, rng, self.renew_incarnation)
+        self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng, self._handle_switch)
         # None while the peer is joining or fenced.
         self.mixer: Mixer | None = None
         self._group_handlers: _Handlers = {}
@@ -110,6 +114,9 @@ class Router:
             messages.RouteReply: self.traversal.handle_route_reply,
             messages.IntroductionRequest: self.traversal.handle_introduction_request,
             messages.Introduction: self._handle_introduction,
+            messages.PieceInventory: self.models.handle_inventory,
+            messages.PieceRequest: self.models.handle_request,
+            messages.PieceReply: self.models.handle_reply,
         }
         forks.announce_restart()
         if state.is_joining or len(state.ledger.chain) > 1:
@@ -119,7 +126,7 @@ class Router:
     def is_current(self) -> bool:
         if self.mixer is not None:
             self.mixer.publish_if_alone()
-        return self.mixer is not None and self.mixer.is_current
+        return self.mixer is not None and self.mixer.is_current and not self.models.is_outdated
 
     @property
     def is_reachable(self) -> bool:
@@ -128,6 +135,10 @@ class Router:
 
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
         self.connections.record_message(connection, is_ping=isinstance(message, messages.Ping))
+        if not connection.can_mix:
+            if (restricted := restrict_message(message)) is None:
+                return
+            message = restricted
         try:
             check_message(message, self._state.stripe_count)
             if connection.remote is not None:
@@ -146,11 +157,12 @@ class Router:
 
     def advance(self) -> None:
         self.clock.deadline = math.inf
+        self.models.advance()
         self.connections.advance()
         self.reachability.advance()
         self.traversal.advance()
         self.membership.advance()
-        self.adoption.advance()
+        self.adoption.advance(is_outdated=self.models.is_outdated)
         if self.mixer is None and not self._state.is_joining:
             self._activate_if_possible()
         self.joins.advance()
@@ -170,6 +182,7 @@ class Router:
         self.connections.start_round()
         self.forks.start_round()
         self.adoption.start_round()
+        self.models.start_round()
         if self.mixer is None:
             return
         self.transfers.start_round()
@@ -181,6 +194,13 @@ class Router:
             self.renew_incarnation()
         self.writer.archive.retain_blobs(self._state.list_blob_names())
 
+    def apply_settings(self, settings: SwarmSettings, version: int) -> None:
+        previous, self.settings, self.settings_version = self.settings, settings, version
+        if settings != previous:
+            self.clock.apply_settings(settings)
+            self.transfers.departure_timeout_s = settings.departure_timeout_s
+            self._restart_mixing()
+
     def renew_incarnation(self) -> None:
         """Start an incarnation in a running peer, which knows that it has not resumed an old disk."""
         self._start_incarnation(self._state.ledger.head.started_at)
@@ -189,6 +209,20 @@ class Router:
         self.handover.restart()
         self.mixer, self._group_handlers, self.forks.is_fenced = None, {}, True
         self.clock.schedule(self.clock.now)
+
+    def _handle_switch(self) -> None:
+        self.transfers.restart_deliveries()
+        self.adoption.discard_values()
+        self._restart_mixing()
+
+    def _restart_mixing(self) -> None:
+        """Send a new Hello, and build a new mixer. A fenced peer keeps its incarnation, which is yet to be checked."""
+        if self.mixer is None:
+            self.connections.close_all()
+            self.forks.announce_restart()
+            self.membership.sample(tuning.SAMPLE_COUNT)
+        else:
+            self.renew_incarnation()
 
     def _start_incarnation(self, started_at: int) -> None:
         state, writer = self._state, self.writer
@@ -212,7 +246,7 @@ class Router:
             self.connections,
             self.membership,
             self.transfers,
-            self._settings,
+            self.settings,
             self.counters,
             self._rng,
             self.is_reachable,
@@ -246,7 +280,9 @@ class Router:
             self.mixer.apply_configuration()
 
     def _build_hello(self, connection: Connection) -> messages.Hello:
-        return self.handshake.build_hello(connection, self.reachability.addresses, self.traversal.load)
+        return self.handshake.build_hello(
+            connection, self.reachability.addresses, self.traversal.load, self.settings_version
+        )
 
     def _handle_addresses(self, connection: Connection, addresses: messages.Addresses) -> None:
         connection.addresses = addresses
@@ -268,7 +304,7 @@ class Router:
         # The answering Hello goes out first, so that a refused dialer learns the reason too.
         if not connection.is_outbound:
             self.connections.send(connection, self._build_hello(connection))
-        if not self.handshake.has_same_model(hello):
+        if not self.handshake.has_compatible_model(hello):
             self.connections.send(connection, self.handshake.describe_model())
         elif contact.peer_id == ledger.peer_id:
             self.connections.close(connection, "it is this peer, or a copy of it")
@@ -279,7 +315,10 @@ class Router:
             # The connection stays open for one more message, which may be evidence against this peer.
             return
         elif self.connections.register(connection, contact, ledger.peer_id):
-            self.clock.observe(hello.swarm_time)
+            connection.generation_number = hello.generation_number
+            connection.can_mix = self.handshake.can_mix(hello, self.settings_version)
+            if connection.can_mix:
+                self.clock.observe(hello.swarm_time)
             self.reachability.handle_hello(connection, hello)
             self.membership.add_partner(connection)
             self.transfers.resume_with(connection)

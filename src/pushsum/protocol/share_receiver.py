@@ -120,7 +120,7 @@ class ShareReceiver:
     def _credit(self, channel: Channel, share: Share, destination: Location) -> None:
         state, ledger, writer = self._state, self._state.ledger, self._writer
         staged = state.staged.get((channel[0], share.number)) if isinstance(share, StagedShare) else None
-        staged_blocks = () if staged is None else writer.load_blocks(staged.blob_name)
+        staged_blocks = () if staged is None else writer.load_blocks(staged.blob_name, staged.weight)
         previous_weight, depths = state.holding.weight, ledger.find_holder_depths(ledger.inboxes[channel[1]])
         writer.write(records.ShareCredited(channel, share, destination, staged_blocks), sync=True)
         self._counters["shares_received"] += 1

@@ -76,7 +76,7 @@ class Transfers:
         self._connections = connections
         self._counters = counters
         self._rng = rng
-        self._departure_timeout_s = departure_timeout_s
+        self.departure_timeout_s = departure_timeout_s
         self._receiver = receiver
         self.forwarder = PublishForwarder(writer.state, connections, counters)
         self._attempts: dict[Channel, _Attempts] = {}
@@ -111,6 +111,11 @@ class Transfers:
         """Make the next `advance` deliver outboxes that an estate has added."""
         self._active.update(dict.fromkeys(channels))
         self._clock.schedule(self._clock.now)
+
+    def restart_deliveries(self) -> None:
+        """Forget all attempts, whose shares and stripes a switch of generation has replaced."""
+        self._attempts.clear()
+        self.schedule_delivery(self._state.outboxes)
 
     def restore_outbox(self, channel: Channel) -> None:
         if (outbox := self._state.outboxes.get(channel)) is not None and outbox.archived:
@@ -250,7 +255,7 @@ class Transfers:
         if attempts.failing_since is None:
             attempts.failing_since = clock.now
         age_s = clock.now - attempts.failing_since
-        max_interval_s = max(max_rounds * clock.period_s, (age_s - self._departure_timeout_s) / 16)
+        max_interval_s = max(max_rounds * clock.period_s, (age_s - self.departure_timeout_s) / 16)
         attempts.retry_at = clock.now + min(max(4 * clock.retry_s, age_s / 2), max_interval_s)
         clock.schedule(attempts.retry_at)
 
@@ -271,6 +276,9 @@ class Transfers:
             since, partners = attempts.failing_since, self._state.recent_partners
             if partners and since is not None and self._clock.now - since > 2 * self._connections.timeout_s:
                 self._connections.connect(self._rng.choice(partners))
+            self._postpone(attempts)
+            return
+        if connection is not None and not (is_local or connection.can_mix):
             self._postpone(attempts)
             return
         self.restore_outbox(channel)

@@ -53,6 +53,15 @@ MAX_RELAY_COUNT = 512
 # Punches and tunnels that a peer starts at one time.
 MAX_TRAVERSAL_COUNT = 32
 
+# Generations
+
+# The pieces of a model that a peer sends at one time. Few, so that each arrives early and can be passed on.
+MAX_PIECE_UPLOAD_COUNT = 3
+# The pieces that it fetches at one time. Several, so that a slow holder does not leave its link idle.
+MAX_PIECE_DOWNLOAD_COUNT = 4
+# After this long without a new piece, a peer connects to one more contact.
+PIECE_SEARCH_ROUNDS = 1
+
 # Groups
 
 # A small group compares the groups of this many random peers before it merges.

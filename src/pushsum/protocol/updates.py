@@ -12,7 +12,6 @@ from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.records import UpdateSaved
 from pushsum.protocol.router import Router
 from pushsum.results import Receipt
-from pushsum.settings import SwarmSettings
 
 MAX_UPDATE_ID_LENGTH = 256
 _DIGEST_CHUNK_SIZE = 32_768
@@ -20,15 +19,15 @@ _DIGEST_CHUNK_SIZE = 32_768
 
 def save_update(
     router: Router,
-    settings: SwarmSettings,
     delta: Array,
     update_id: str,
     base_round_index: int | None,
     as_step: bool,
     checkpoint: bytes | None,
     step_weight: int | None,
+    generation: int | None,
 ) -> Receipt:
-    state, clock, mixer = router.writer.state, router.clock, router.mixer
+    state, clock, mixer, settings = router.writer.state, router.clock, router.mixer, router.settings
     digest = _compute_digest(delta, as_step)
     receipt = get_receipt(state.receipts, update_id)
     if receipt is not None:
@@ -37,15 +36,12 @@ def save_update(
         return receipt
     if router.handover.phase is not None or state.is_joining:
         raise PeerStateError("the peer takes no updates while it is joining or handing over its mass")
-    age_rounds = 0 if base_round_index is None else clock.round_index - base_round_index
-    if age_rounds > settings.staleness_limit_rounds:
+    if reason := _describe_staleness(router, base_round_index, generation):
         router.counters["stale_updates_refused"] += 1
-        raise StaleUpdateError(
-            f"base last mixed {age_rounds} rounds ago; staleness_limit_rounds is {settings.staleness_limit_rounds}"
-        )
+        raise StaleUpdateError(reason)
     _check_norm(delta, settings.max_update_norm)
     scale = mixer.take_step_scale(step_weight or state.joined_weight) if as_step and mixer is not None else 1.0
-    receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest)
+    receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest, state.generation_number)
     router.writer.write(clock.build_record())
     router.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint), sync=True)
     if mixer is not None:
@@ -62,6 +58,18 @@ def get_receipt(receipts: Receipts, update_id: str) -> Receipt | None:
     if receipts.has_expired(update_id):
         raise UpdateConflictError(f"update_id {update_id!r} was saved so long ago that its receipt has expired")
     return receipts.recent.get(update_id)
+
+
+def _describe_staleness(router: Router, base_round_index: int | None, generation: int | None) -> str | None:
+    """Return why an update is stale, or None if it is not."""
+    own_generation, limit_rounds = router.writer.state.generation_number, router.settings.staleness_limit_rounds
+    if generation not in (None, own_generation):
+        return f"the update is for generation {generation}, but the peer is in generation {own_generation}"
+    if router.models.is_outdated:
+        return f"generation {own_generation} has been replaced, and the peer is downloading the new model"
+    if base_round_index is not None and (age_rounds := router.clock.round_index - base_round_index) > limit_rounds:
+        return f"base last mixed {age_rounds} rounds ago; staleness_limit_rounds is {limit_rounds}"
+    return None
 
 
 def _check_norm(delta: Array, max_update_norm: float | None) -> None:

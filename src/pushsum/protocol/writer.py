@@ -36,5 +36,5 @@ class StateWriter:
     def save_blocks(self, blocks: tuple[Block, ...]) -> str | None:
         return self.save_blob("mass", BLOCKS_SERIALIZER.encode(blocks)) if blocks else None
 
-    def load_blocks(self, blob_name: str) -> tuple[Block, ...]:
-        return BLOCKS_SERIALIZER.decode(self.archive.load_blob(blob_name))
+    def load_blocks(self, blob_name: str, weight: int) -> tuple[Block, ...]:
+        return self.state.load_mass(blob_name, weight, self.archive.load_blob)

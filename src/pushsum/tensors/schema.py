@@ -111,7 +111,7 @@ class TensorSchema:
 
     def describe_difference(self, other: "TensorSchema") -> str:
         """Return how `other` differs from this schema, or "" if they are equal."""
-        if difference := self._describe_layout_difference({spec.name: spec.shape for spec in other.specs}):
+        if difference := self.describe_layout_difference({spec.name: spec.shape for spec in other.specs}):
             return difference
         for expected, actual in zip(self.specs, other.specs, strict=True):
             if expected.dtype != actual.dtype:
@@ -125,7 +125,7 @@ class TensorSchema:
         If the tensors are views that already form that vector at the end of `buffer`, the result aliases `buffer`.
         """
         arrays = convert_to_arrays(tensors)
-        if difference := self._describe_layout_difference({name: array.shape for name, array in arrays.items()}):
+        if difference := self.describe_layout_difference({name: array.shape for name, array in arrays.items()}):
             raise InvalidInputError(f"the tensors do not match the model: {difference}")
         dtypes = {array.dtype for array in arrays.values() if array.size}
         flat_dtype = np.dtype(np.float32 if all(np.can_cast(dtype, np.float32) for dtype in dtypes) else np.float64)
@@ -165,7 +165,7 @@ class TensorSchema:
         is_same = all(view.__array_interface__ == arrays[name].__array_interface__ for name, view in views)
         return flat if is_same and flat.flags.aligned else None
 
-    def _describe_layout_difference(self, shapes: dict[str, tuple[int, ...]]) -> str:
+    def describe_layout_difference(self, shapes: dict[str, tuple[int, ...]]) -> str:
         expected_shapes = {spec.name: spec.shape for spec in self.specs}
         problems = []
         if missing_names := expected_shapes.keys() - shapes.keys():

@@ -25,6 +25,7 @@ class Deferral:
     interval_count: int = 0
     # The norm of any unpublished updates with which the peer was cut off. They stand for all that it trained alone.
     unpublished_norm: float = 0.0
+    generation: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,12 +6,15 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import Any
 
 from pushsum.arrays import Tensors
 from pushsum.errors import PeerTimeoutError
 from pushsum.peer.interface import PeerInterface
+from pushsum.peer.model_check import check_schema
 from pushsum.peer.peer import Peer
 from pushsum.results import Estimate, Receipt
+from pushsum.tensors.schema import TensorSchema
 from pushsum.training.interruption import Waiter
 from pushsum.training.rounding import compute_total_norm
 
@@ -38,12 +41,15 @@ class PeerMonitor:
         self._counters = counters
         self.unpublished: list[UnpublishedUpdate] = []
         self._has_timed_out = False
+        self.app_settings: dict[str, Any] = {}
+        self._settings_version = 0
         # The estimate and the weight with which the peer became stale. The trainer clears it.
         self.stale_holding = peer.take_stale_holding() if isinstance(peer, Peer) else None
         self._read_status()
         # Any of an earlier trainer's updates may be unpublished.
         self._initial_update_count = self.status.update_count
-        self._record_estimate(waiter.run_call(peer.get_estimate))
+        self.estimate = waiter.run_call(peer.get_estimate)
+        self._record_estimate(self.estimate)
 
     @property
     def is_alone(self) -> bool:
@@ -91,6 +97,7 @@ class PeerMonitor:
         self._read_status()
         has_changed = (
             self.status.is_current != self.estimate.is_current
+            or self.status.generation != self.estimate.generation
             or self.status.mixed_update_index != self._estimate_update_index
             or (self.is_stale and self.stale_holding is None)
             or (self.has_mixed_since(self._estimate_mix_time) and not self.is_alone)
@@ -133,9 +140,19 @@ class PeerMonitor:
         self.status = self._waiter.run_call(self._peer.get_status)
         # When the estimate last mixed, on the waiter's clock.
         self.mix_time = self._waiter.read_clock() - self.status.rounds_since_mix * self.status.round_period_s
+        if self.status.settings_version > self._settings_version:
+            settings = self._waiter.run_call(self._peer.get_settings)
+            self.app_settings, self._settings_version = settings.app, settings.version
 
     def _record_estimate(self, estimate: Estimate) -> None:
         status = self.status
+        if estimate.generation != self.estimate.generation:
+            check_schema(
+                estimate.generation, *(TensorSchema.from_tensors(each.tensors) for each in (estimate, self.estimate))
+            )
+            self.unpublished = []
+        if self.stale_holding and self.stale_holding[0].generation != estimate.generation:
+            self.stale_holding = None
         self.estimate = estimate
         self._estimate_mix_time, self._estimate_update_index = self.mix_time, status.mixed_update_index
         self.unpublished = [each for each in self.unpublished if each.receipt.update_index > status.mixed_update_index]

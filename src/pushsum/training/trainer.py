@@ -14,7 +14,13 @@ from collections.abc import Collection, Iterator, MutableMapping, Sequence
 from typing import Any, Generic, Self, TypeVar
 
 from pushsum.arrays import Array, Tensors
-from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError
+from pushsum.errors import (
+    GenerationMismatchError,
+    InvalidInputError,
+    PeerStateError,
+    PeerTimeoutError,
+    PeerUnavailableError,
+)
 from pushsum.ledger.weights import to_units
 from pushsum.peer.config import check_path, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, PeerInterface
@@ -107,6 +113,16 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         return self._monitor.status.swarm_round_index
 
     @property
+    def generation(self) -> int:
+        """The generation of the model. When it changes, reset the optimizer's state, which belongs to the old model."""
+        return self._saver.generation
+
+    @property
+    def app_settings(self) -> dict[str, Any]:
+        """The `[app]` table of the swarm's signed settings, when the peer was last read."""
+        return self._monitor.app_settings
+
+    @property
     def weight(self) -> float:
         """The amount of local data. Assign to it when that changes, and the next update is weighted by it."""
         return self._weight
@@ -175,8 +191,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         try:
             trainer = cls(peer, model, settings, include=include, exclude=exclude, interrupt_event=interrupt_event)
             trainer.weight = weight
-        except BaseException:
-            peer.close()
+        except BaseException as error:
+            _close_peer(peer, type(error))
             raise
         trainer._owns_peer = True
         return trainer
@@ -223,7 +239,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._is_suspended = True
         with contextlib.closing(self), waiter.finish_calls_if_interrupted(), self._tolerate_unavailable_peer():
             timeout_rounds = min(self.settings.mix_timeout_rounds, timeout_s / 2 / monitor.status.round_period_s)
-            self._saver.save_progress(0.0, timeout_rounds if monitor.status.connection_count else 0.0, is_last=True)
+            with contextlib.suppress(GenerationMismatchError):
+                self._saver.save_progress(0.0, timeout_rounds if monitor.status.connection_count else 0.0, is_last=True)
             is_offline = not monitor.status.connection_count and not monitor.is_alone
             remaining_s = 0.0 if is_offline else max(0.0, deadline - waiter.read_clock())
             try:
@@ -246,6 +263,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         try:
             if exception_type is None and not self._is_forked() and not self._is_suspended:
                 self.synchronize()
+            elif self._owns_peer and not self._is_forked():
+                _close_peer(self.peer, exception_type)
         finally:
             self.close()
 
@@ -327,6 +346,13 @@ class Trainer(BaseTrainer[MutableMapping[str, Array]]):
     @staticmethod
     def create_adapter(model: MutableMapping[str, Array], selection: TensorSelection) -> ModelAdapter:
         return NumpyAdapter(model, selection)
+
+
+def _close_peer(peer: PeerInterface, error_type: type[BaseException] | None) -> None:
+    """An application that cannot use the generation may not return for long, so it hands its weight over first."""
+    with contextlib.closing(peer), contextlib.suppress(PeerTimeoutError, PeerUnavailableError):
+        if error_type is GenerationMismatchError and peer.get_status().contact_count:
+            peer.suspend()
 
 
 def _open_peer(adapter: ModelAdapter, **arguments: Any) -> Peer:

@@ -38,6 +38,7 @@ class _Update:
 
     delta: Tensors
     checkpoint: bytes
+    generation: int
     base: Estimate | None = None
     # None unless the update is a step.
     step_weight: float | None = None
@@ -68,6 +69,10 @@ class UpdateSaver:
         self._counters = counters
         self._build_checkpoint = build_checkpoint
         self._on_update = on_update
+        # That of the estimate from which the model's progress was trained.
+        self.generation = monitor.estimate.generation
+        if checkpoint.deferral and checkpoint.deferral.generation != self.generation:
+            checkpoint = Checkpoint()
         local_model.add_progress(checkpoint.deferred_progress)
         self._loaded_estimate: Estimate | None = monitor.estimate
         self._unsaved_update: _Update | None = None
@@ -97,6 +102,7 @@ class UpdateSaver:
     def follow_peer(self) -> None:
         """Act on the state that was last read: settle an absence that has ended, and load a new estimate."""
         monitor = self._monitor
+        self._follow_generation()
         self._rebase_stale_mass()
         if self._deferral and monitor.can_submit:
             self._local_model.check_model()
@@ -115,6 +121,8 @@ class UpdateSaver:
         except PeerUnavailableError:
             self.defer_interval()
             raise
+        if self._follow_generation():
+            return False
         self._rebase_stale_mass()
         is_last = (is_last or self._waiter.interrupt_event.is_set()) and not self._deferral
         if monitor.can_submit or (is_last and monitor.can_submit_last):
@@ -122,22 +130,30 @@ class UpdateSaver:
         self.defer_interval()
         with self._undo_invalid_progress():
             progress = self._local_model.round_progress(CHECKPOINT_STEP_RATIO)
-        self._save_update(_Update(self._local_model.create_zero_delta(), self._encode_checkpoint(progress)))
-        self._counters["deferred_updates"] += 1
-        return True
+        update = _Update(self._local_model.create_zero_delta(), self._encode_checkpoint(progress), self.generation)
+        is_saved = self._save_update(update)
+        self._counters["deferred_updates"] += is_saved
+        return is_saved
 
     def defer_interval(self) -> None:
         """Count the training since the last call as one interval, if there was any."""
         monitor = self._monitor
         if monitor.is_alone:
             return
-        deferral = self._deferral or Deferral(self._base_round_index)
+        deferral = self._deferral or Deferral(self._base_round_index, generation=self.generation)
         previous_norm, self._deferred_norm = self._deferred_norm, self._local_model.measure_progress()
         self._deferral = replace(
             deferral,
             interval_count=deferral.interval_count + (self._deferral is None or self._deferred_norm != previous_norm),
             unpublished_norm=deferral.unpublished_norm or (0.0 if monitor.is_mixing else monitor.measure_unpublished()),
         )
+
+    def _follow_generation(self) -> bool:
+        """Return whether the peer is in a new generation. Its model then replaces the old one and all progress."""
+        if self._monitor.estimate.generation == self.generation:
+            return False
+        self._load_estimate(keep_progress=False)
+        return True
 
     def _submit_step(self, step_ratio: float) -> bool:
         checkpoint, scale, base_round_index = self._encode_checkpoint(), 1.0, self._base_round_index
@@ -151,7 +167,7 @@ class UpdateSaver:
         self._base_round_index = self._monitor.estimate.round_index
         with self._undo_invalid_progress():
             delta = self._local_model.take_step(scale, step_ratio)
-            return self._save_update(_Update(delta, checkpoint, base, self._build_checkpoint().weight))
+            return self._save_update(_Update(delta, checkpoint, self.generation, base, self._build_checkpoint().weight))
 
     @contextlib.contextmanager
     def _undo_invalid_progress(self) -> Iterator[None]:
@@ -180,6 +196,7 @@ class UpdateSaver:
                     as_step=update.step_weight is not None,
                     checkpoint=update.checkpoint,
                     step_weight=update.step_weight,
+                    generation=update.generation,
                 )
             )
         except (InvalidInputError, StaleUpdateError) as error:
@@ -191,7 +208,7 @@ class UpdateSaver:
             self._load_estimate(keep_progress=False)
             return False
         self._unsaved_update = None
-        if update.step_weight is not None:
+        if update.step_weight is not None and receipt.generation == self._monitor.estimate.generation:
             self._monitor.unpublished.append(UnpublishedUpdate(update.delta, receipt, self._waiter.read_clock()))
         self._counters["updates"] += 1
         if self._on_update:
@@ -206,6 +223,10 @@ class UpdateSaver:
         self._loaded_estimate = self._monitor.estimate
         if not keep_progress:
             self._deferral = None
+        if self._loaded_estimate.generation != self.generation:
+            self.generation = self._loaded_estimate.generation
+            logger.info("loaded generation %d, and discarded the local progress", self.generation)
+            self.start_interval()
 
     def _rebase_stale_mass(self) -> None:
         """Move the mass that the peer held during its absence to the swarm's estimate, which it would pull back."""
@@ -223,7 +244,7 @@ class UpdateSaver:
             return
         try:
             progress = local_model.round_progress(CHECKPOINT_STEP_RATIO) if self._deferral else None
-            self._save_update(_Update(delta, self._encode_checkpoint(progress)))
+            self._save_update(_Update(delta, self._encode_checkpoint(progress), self.generation))
         except InvalidInputError as error:
             logger.info("skipped the rebase: %s", error)
         else:

@@ -15,7 +15,7 @@ from pushsum.testing.oracle import history
 from pushsum.testing.oracle.history import Amount, Channels, Disk, Model
 from pushsum.testing.oracle.projection import compute_norms
 
-UNITS_PER_WEIGHT = 2**64
+UNITS_PER_WEIGHT = history.UNITS_PER_WEIGHT
 MASS_TOLERANCE = 1e-12
 
 
@@ -156,6 +156,7 @@ class ReceiptBook:
         self.contributed = create_zero_amount(bounds)
         self.lost = sum_disks([], bounds)
         self.update_count = 0
+        self.published_model: Float64Array | None = None
         # Breaches of the Saved promise.
         self.violations: list[str] = []
         self._bounds = bounds
@@ -168,10 +169,14 @@ class ReceiptBook:
 
     def add_record(self, record: history.Record) -> None:
         match record:
+            case history.RunStarted():
+                self.published_model = record.published_model
+            case history.Published():
+                self._contribute(np.zeros(self._bounds[-1]), 0, record.generation)
             case history.Joined():
                 self._weights[record.peer] = record.weight
                 units = round(Fraction(record.weight) * UNITS_PER_WEIGHT)
-                self.contributed += Amount(mass=record.weight * record.model, weight_units=units)
+                self._contribute(record.weight * record.model, units, record.generation)
             case history.UpdateSent():
                 self._unacknowledged[record.peer] = record
             case history.UpdateAcknowledged():
@@ -185,6 +190,10 @@ class ReceiptBook:
         """Return what the receipts leave for the live disks, ignoring shares in flight with a lost one."""
         return self.contributed - self.lost.holdings
 
+    def _contribute(self, mass: Float64Array, weight_units: int, generation: int) -> None:
+        model = self.published_model if generation else None
+        self.contributed += Amount(mass=mass, weight_units=weight_units, generation=generation, model=model)
+
     def _add_receipt(self, peer: int, receipt: Receipt) -> None:
         """Count the update of a first receipt. A repeated receipt must equal the first."""
         update, last = self._unacknowledged.get(peer), self._last_receipts.get(peer)
@@ -195,7 +204,7 @@ class ReceiptBook:
         del self._unacknowledged[peer]
         self._last_receipts[peer] = receipt
         self.update_count += 1
-        self.contributed += Amount(mass=self._weights[peer] * receipt.scale * update.delta, weight_units=0)
+        self._contribute(self._weights[peer] * receipt.scale * update.delta, 0, receipt.generation)
         if receipt.update_index != (expected_index := last.update_index + 1 if last else 1):
             self.violations.append(
                 f"peer {peer} saved {receipt.update_id!r} as update {receipt.update_index}, expected {expected_index}"

@@ -79,7 +79,7 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[CheckResult, T
     balance = functools.reduce(operator.add, (summary.balance for summary in summaries))
     result = accounting.reconcile_balance(balance, bounds)
     running = functools.reduce(operator.add, (summary.running for summary in summaries))
-    target = accounting.compute_average(running.compute_total())
+    target = accounting.compute_average(running.compute_total().convert_to(balance.contributed))
     points = _merge_samples(summaries, target)
     quiet_time_s = max(summary.quiet_time_s for summary in summaries)
     running_peers = {peer for summary in summaries for peer in summary.running_peers}

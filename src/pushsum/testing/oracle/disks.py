@@ -17,13 +17,20 @@ from pushsum.testing.oracle.history import Amount, Channels, Disk
 from pushsum.testing.oracle.projection import Projection
 
 
-def read_disk(peer: int, data_directory: Path, projection: Projection) -> Disk:
+def read_disk(
+    peer: int, data_directory: Path, projection: Projection, published_model: Float64Array | None = None
+) -> Disk:
     """Replay the disk of a stopped or paused peer. `read_holdings` cannot match shares with a lost or remote disk."""
     files = LocalDirectory(data_directory)
     state = read_state(files)
 
     def project_amount(mass: Float64Array, weight_units: int) -> Amount:
-        return Amount(mass=projection.project_tensors(state.schema.split(mass)), weight_units=weight_units)
+        return Amount(
+            mass=projection.project_tensors(state.schema.split(mass)),
+            weight_units=weight_units,
+            generation=state.generation_number,
+            model=published_model if state.generation else None,
+        )
 
     def read_channels(outboxes: Mapping[Channel, Outbox], inboxes: Mapping[int, Inbox]) -> Channels:
         channels = Channels()

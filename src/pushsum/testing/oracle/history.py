@@ -20,6 +20,8 @@ from pushsum.results import Receipt
 from pushsum.testing.scenarios.definition import Action, Scenario, describe_validation_error
 from pushsum.testing.scenarios.schedule import PeerState
 
+UNITS_PER_WEIGHT = 2**64
+
 
 def _decode_vector(value: Any) -> Any:
     return value if isinstance(value, np.ndarray) else np.frombuffer(base64.b64decode(str(value)), "<f8")
@@ -37,16 +39,29 @@ class Model(pydantic.BaseModel, ser_json_bytes="base64", val_json_bytes="base64"
 
 
 class Amount(Model):
-    """Projected mass, and weight in units of 2**-64."""
+    """Projected mass, and weight in units of 2**-64. In a later generation, it counts as its weight times the model."""
 
     mass: Vector
     weight_units: int
+    generation: int = 0
+    # The generation's model. None in generation 0.
+    model: Vector | None = None
 
     def __add__(self, other: "Amount") -> "Amount":
-        return Amount(mass=self.mass + other.mass, weight_units=self.weight_units + other.weight_units)
+        first, second = self.convert_to(other), other.convert_to(self)
+        return first.model_copy(
+            update={"mass": first.mass + second.mass, "weight_units": first.weight_units + second.weight_units}
+        )
 
     def __sub__(self, other: "Amount") -> "Amount":
-        return Amount(mass=self.mass - other.mass, weight_units=self.weight_units - other.weight_units)
+        return self + other.model_copy(update={"mass": -other.mass, "weight_units": -other.weight_units})
+
+    def convert_to(self, other: "Amount") -> "Amount":
+        """Return this amount in the generation of `other`, if that is a later one."""
+        if other.model is None or other.generation <= self.generation:
+            return self
+        mass = self.weight_units / UNITS_PER_WEIGHT * other.model
+        return other.model_copy(update={"mass": mass, "weight_units": self.weight_units})
 
 
 class Channels(Model):
@@ -80,6 +95,8 @@ class RunStarted(Model):
     machine_index: int
     machine_count: int
     bounds: Bounds
+    # The model of every generation, if the scenario publishes any.
+    published_model: Vector | None = None
 
 
 class ClockStarted(Model):
@@ -96,6 +113,14 @@ class Joined(Model):
     peer: int
     weight: float
     model: Vector
+    # That of an adopted model. A peer's own model belongs to generation 0.
+    generation: int = 0
+
+
+class Published(Model):
+    kind: Literal["published"] = "published"
+    time_s: float
+    generation: int
 
 
 class UpdateSent(Model):
@@ -136,6 +161,7 @@ class Sampled(Model):
     counters: dict[str, int]
     latencies_s: dict[str, float]
     connection_count: int = 0
+    generation: int = 0
 
 
 class Measured(Model):
@@ -204,6 +230,7 @@ Record = (
     RunStarted
     | ClockStarted
     | Joined
+    | Published
     | UpdateSent
     | UpdateAcknowledged
     | StaleUpdateProbed

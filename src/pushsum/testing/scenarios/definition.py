@@ -35,6 +35,7 @@ Action = Literal[
     "heal",
     "expire_mappings",
     "change_address",
+    "publish",
     "inspect",
     "expect_convergence",
 ]
@@ -195,6 +196,10 @@ class Scenario(_Table):
     @property
     def load_end_s(self) -> float:
         return self.duration_s if self.load.end_s is None else self.load.end_s
+
+    @property
+    def has_publish(self) -> bool:
+        return any(fault.action == "publish" for fault in self.faults)
 
     def describe_late_start(self, ready_time_s: float) -> str:
         """Return a warning if a machine whose peers had joined at `ready_time_s` missed some of the load."""

@@ -82,7 +82,11 @@ def run_scenario(
     session_class = TrainingSession if is_training else InProcessSession if load.in_process else PeerSession
     projection = Projection(workload.get_model(0), scenario.checks.projection_size)
     started = history.RunStarted(
-        scenario=scenario, machine_index=machine.index, machine_count=machine.count, bounds=projection.bounds
+        scenario=scenario,
+        machine_index=machine.index,
+        machine_count=machine.count,
+        bounds=projection.bounds,
+        published_model=projection.project_tensors(workload.get_model(0)) if scenario.has_publish else None,
     )
     is_resumed = _check_previous_run(started, history_path, data_directory)
     if abandon and not is_resumed:

@@ -117,7 +117,9 @@ class PeerSession:
                 # A fault from outside may cause this. The runner notices a process that has exited.
                 pass
             except PushsumError as error:
-                if version == self._state_version:
+                # A peer refuses updates while it downloads a generation. They are sent again.
+                is_expected = isinstance(error, StaleUpdateError) and self._scenario.has_publish
+                if version == self._state_version and not is_expected:
                     self.record_failure(f"refused a call: {type(error).__name__}: {error}")
                     self.mark_disk_lost()
             due_s = min(self._next_sample_s, self._next_update_s if self._has_updates_left() else math.inf)
@@ -153,6 +155,7 @@ class PeerSession:
             counters={**increases, "cpu_ms": self._context.read_cpu_increase_ms(self.index)},
             estimate=self._project_estimate(estimate),
             is_current=estimate.is_current and status.is_current,
+            generation=estimate.generation,
             connection_count=status.connection_count,
             rounds_since_mix=status.rounds_since_mix,
             has_partner=self._context.connectivity.has_partner(self.index),

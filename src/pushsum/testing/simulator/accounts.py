@@ -3,11 +3,12 @@
 A share's amount is fixed when it is committed, and a credit adds that amount whatever the receiver was sent.
 """
 
+from dataclasses import replace
 from typing import TYPE_CHECKING
 
 import numpy as np
 
-from pushsum.arrays import Array, Buffer
+from pushsum.arrays import Buffer
 from pushsum.codec.vectors import decode_vector
 from pushsum.ledger import records
 from pushsum.ledger.estate import decode_estate
@@ -76,7 +77,7 @@ class BatchAccountant:
                 version.receipts = version.receipts | {receipt.update_id: receipt}
                 version.change_count += 1
                 delta = self._client.updates[receipt.update_id].astype(np.float64) * receipt.scale
-                version.held.add(Amount(0, delta, scale=self._client.weight))
+                version.held.add(Amount(0, delta, 0, self._client.weight, version.held.generation))
                 self._oracle.raise_marker_limits(delta)
             case records.Started():
                 self._start_incarnation(record)
@@ -85,7 +86,7 @@ class BatchAccountant:
             case records.RestartConfirmed():
                 version.chain = (*version.chain[:-1], version.chain[-1]._replace(is_confirmed=True))
             case records.Adopted():
-                self._adopt_model(self._state.holding.estimate if record.has_estimate else self._client.model)
+                self._adopt_model(record.has_estimate)
             case records.JoinsReplicated():
                 obligations.join_ids |= frozenset(record.joins)
             case records.OutboxExpired():
@@ -94,6 +95,8 @@ class BatchAccountant:
                 }
             case records.RolledBack():
                 self._roll_back(record)
+            case records.GenerationSwitched():
+                version.held.add(replace(_NOTHING, generation=self._oracle.generations[self._state.generation_number]))
             case records.Left():
                 self._oracle.left_ids.add(version.chain[0].incarnation)
 
@@ -115,10 +118,15 @@ class BatchAccountant:
         if version.has_joined and len(chain) == 1:
             self._record_join()
 
-    def _adopt_model(self, values: Array) -> None:
+    def _adopt_model(self, has_estimate: bool) -> None:
+        values, generation = self._client.model, None
+        if has_estimate:
+            values, generation = self._state.holding.estimate, self._version.held.generation
         require(not self._version.has_joined, "weight", f"{self._name} joined twice")
         self._oracle.check_markers(self._name, values)
-        self._version.held.add(Amount(self._client.units, values.astype(np.float64), scale=self._client.weight))
+        self._version.held.add(
+            Amount(self._client.units, values.astype(np.float64), 0, self._client.weight, generation)
+        )
         self._version.has_joined = True
         self._record_join()
 
@@ -156,6 +164,7 @@ class BatchAccountant:
 
     def _debit_share(self, receiver: int, amount: Amount, estate: Obligations | None = None) -> None:
         channel, number = share_id = self._get_next_id(receiver)
+        amount = replace(amount, generation=self._version.held.generation)
         self._oracle.shares[share_id] = CommittedShare(amount, self._oracle.scheduler.now, estate)
         self._version.committed_counts[channel] = number
         self._version.change_count += 1
@@ -169,6 +178,8 @@ class BatchAccountant:
         is_due = (channel, number) in self._oracle.shares and channel[1] in obligations.inboxes
         require(is_due, "exactly-once", f"{self._name} credited share {number} of {channel}, which was not due to it")
         share, holders = self._oracle.take_share((channel, number)), obligations.inboxes[channel[1]]
+        is_early = share.amount.generation_number > version.held.generation_number
+        require(not is_early, "generation", f"{self._name} credited a share of a generation that it has not reached")
         version.change_count += 1
         version.held.add(share.amount)
         self._add_owed(holders, share.amount, 1)

@@ -15,6 +15,7 @@ from pushsum.ledger.state import STATE_SERIALIZER
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.stripes import choose_stripe_count
 from pushsum.testing.simulator.faults import FaultSchedule
+from pushsum.testing.simulator.generation_switch import measure_switch
 from pushsum.testing.simulator.network import LinkModel
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
@@ -56,6 +57,8 @@ class ConvergenceConfig:
     max_rounds: int = 200
     # After convergence, each peer saves an update in each of its own rounds for this long.
     tracking_rounds: int = 12
+    # After that, one peer gets a new generation.
+    switch_generation: bool = False
     target_error: float = 1e-3
     link_bits_per_s: float = 20e6
     round_trip_s: float = 0.05
@@ -113,6 +116,8 @@ class ConvergenceResult:
     mean_bytes_by_kind: dict[str, float]
     # `median_error`, `worst_error` and `current_fraction` while updates continue.
     tracking: dict[str, float]
+    # The figures of `measure_switch`, with `switch_generation`.
+    generation_switch: dict[str, float]
     control_bytes_per_peer_round: float
     messages_per_peer_round: float
     dials_per_peer_round: float
@@ -217,6 +222,7 @@ def measure_convergence(
         mean_state_bytes=statistics.fmean(sum(map(len, STATE_SERIALIZER.encode(state))) for state in sample),
         counters={name: count / len(growth) for name, count in sorted(totals.items())},
         tracking=measure_tracking(swarm, config.tracking_rounds),
+        generation_switch=measure_switch(swarm, config.max_rounds) if config.switch_generation else {},
     )
 
 

@@ -26,7 +26,15 @@ from pushsum.testing.simulator.swarm_checks import (
 )
 
 _PROTOCOL_LOGGER = logging.getLogger("pushsum.protocol")
-_FAULT_WEIGHTS = {"update": 6, "crash": 5, "power_loss": 2, "role_failure": 3, "uninstall": 0.5, "lost_disk": 0.5}
+_FAULT_WEIGHTS = {
+    "update": 6,
+    "crash": 5,
+    "power_loss": 2,
+    "role_failure": 3,
+    "uninstall": 0.5,
+    "lost_disk": 0.5,
+    "generation": 0.5,
+}
 _FAULT_WEIGHTS |= {"swarm_restart": 0.3, "mass_suspend": 0.5, "training": 0.5}
 _FIRST_SEED_NAME = "host0"
 _LINK_BYTES_PER_ROUND = 25e6
@@ -158,12 +166,17 @@ def _limit_model_scale(swarm: Swarm) -> None:
 
 
 def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
-    def replace_first_seed() -> None:
+    def repair_swarm() -> None:
         # Without it, the peers may have no address in common.
         if _FIRST_SEED_NAME not in swarm.devices:
             swarm.add_peer(_FIRST_SEED_NAME)
+        # The operator repeats a publish whose model has reached no surviving disk.
+        if all(
+            each.current.held.generation_number < len(swarm.oracle.generations) for each in swarm.oracle.list_live()
+        ):
+            swarm.install_generation(_FIRST_SEED_NAME)
 
-    counts["healing_rounds"] = wait_for_convergence(swarm, before_round=replace_first_seed)
+    counts["healing_rounds"] = wait_for_convergence(swarm, before_round=repair_swarm)
     rng, names = swarm.rng, list(swarm.devices)
     listeners = {name for name in names if swarm.hosts[name].is_public}
     epilogue = rng.choice(("long_partition", "final_suspend", "final_leave", None))
@@ -189,4 +202,4 @@ def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
         if sum(each.current.held.weight - each.client.units for each in swarm.oracle.list_live()) >= 0:
             swarm.submit_update(names[0])
         complete_handover(swarm, names[0], is_permanent=epilogue == "final_leave")
-    wait_for_convergence(swarm, before_round=replace_first_seed)
+    wait_for_convergence(swarm, before_round=repair_swarm)

@@ -197,6 +197,9 @@ class FaultSchedule:
         self._network.intercept = watch_message
         self._swarm.submit_update(device.name)
 
+    def inject_generation(self, device: Device) -> None:
+        self._swarm.publish_generation(device.name)
+
     def _fail_host(self, name: str, phase: str, action: Callable[[Device], object]) -> None:
         if name in self._swarm.devices:
             self._swarm.scheduler.log_event(name, "fails in phase", phase, "by", action.__name__)

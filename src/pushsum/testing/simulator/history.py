@@ -27,6 +27,11 @@ def require(condition: object, promise: str, details: str) -> None:
         raise PromiseViolationError(promise, details)
 
 
+class Generation(NamedTuple):
+    number: int
+    model: Float64Array
+
+
 @dataclass(slots=True)
 class Amount:
     """Weight in units of 2**-64, and the mass `scale * mass` on the values from `offset` on."""
@@ -35,15 +40,27 @@ class Amount:
     mass: Float64Array
     offset: int = 0
     scale: float = 1.0
+    generation: Generation | None = None
+
+    @property
+    def generation_number(self) -> int:
+        return self.generation.number if self.generation else 0
 
     def add(self, other: "Amount", sign: int = 1) -> "Amount":
-        """Add in place to this amount, which spans the whole model, and return it."""
+        """Add in place to this amount, which spans the whole model, and return it.
+
+        The sum is in the later generation, in which the other amount counts as its weight times the model.
+        """
+        if other.generation and self.generation_number < other.generation.number:
+            self.mass, self.generation = self.weight / UNITS_PER_WEIGHT * other.generation.model, other.generation
+        elif self.generation and other.generation_number < self.generation.number:
+            other = Amount(other.weight, self.generation.model, scale=other.weight / UNITS_PER_WEIGHT)
         self.weight += sign * other.weight
         self.mass[other.offset : other.offset + len(other.mass)] += (sign * other.scale) * other.mass
         return self
 
     def copy(self) -> "Amount":
-        return Amount(self.weight, self.mass.copy())
+        return Amount(self.weight, self.mass.copy(), generation=self.generation)
 
 
 @dataclass(eq=False, slots=True)

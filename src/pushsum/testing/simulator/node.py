@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
+from pushsum.fleet.generations import Generation
 from pushsum.ledger.state import PeerState
 from pushsum.protocol.core import PeerCore
 from pushsum.protocol.effects import Archive, Dial, Effects
@@ -134,6 +135,12 @@ class Node:
     def handle_message(self, socket: Socket, message: Message) -> None:
         self._supervisor.observe_arrival(message)
         self._queue_event(socket, self.core.handle_message, message)
+        # Signed documents spread below the protocol, which is not simulated. Here they accompany any message.
+        sender = socket.remote.process if socket.remote else None
+        if isinstance(sender, Node) and (generation := sender.core.state.get_newest_generation()):
+            known = self.core.state.get_newest_generation()
+            if known is None or known.number < generation.number:
+                self._queue_event(socket, self._announce_generation, generation)
 
     def handle_progress(self, socket: Socket) -> None:
         self._queue_event(socket, self.core.handle_progress)
@@ -143,6 +150,9 @@ class Node:
 
     def _add_connection(self, connection_id: int, remote_host: str, remote_port: int, now: float) -> None:
         self.core.handle_connected(connection_id, remote_host, now, remote_port, format_address(self._host.name))
+
+    def _announce_generation(self, _connection_id: int, generation: Generation, now: float) -> None:
+        self.core.announce_generation(generation, now)
 
     def _remove_connection(self, connection_id: int, now: float) -> None:
         del self.sockets[connection_id]

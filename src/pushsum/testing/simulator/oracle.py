@@ -22,6 +22,7 @@ from pushsum.testing.simulator.history import (
     Amount,
     Client,
     CommittedShare,
+    Generation,
     History,
     PromiseViolationError,
     ShareId,
@@ -49,6 +50,8 @@ class Oracle:
         self.joined_weights: dict[int, int] = {}
         self.left_ids: set[int] = set()
         self.copy_count = 0
+        # What the operator has published, by number.
+        self.generations: dict[int, Generation] = {}
         # The largest mass that any disk has held, which bounds the rounding error of all.
         self.magnitude = 0.0
         self.record_counts: Counter[str] = Counter()
@@ -220,5 +223,14 @@ def _compute_digest(state: PeerState, mass: Float64Array) -> int:
     """Hash what identifies a version. Serializing the whole state after every batch would double a run's time."""
     ledger = state.ledger
     chain = [(each.incarnation, each.sequence, each.is_confirmed) for each in ledger.chain]
-    seed = hash((*chain, state.holding.weight, len(ledger.observations), len(ledger.joins), state.has_left))
+    seed = hash(
+        (
+            *chain,
+            state.holding.weight,
+            len(ledger.observations),
+            len(ledger.joins),
+            state.has_left,
+            state.generation_number,
+        )
+    )
     return xxhash.xxh3_64_intdigest(mass.data, xxhash.xxh3_64_intdigest(state.holding.estimate.data, abs(seed)))

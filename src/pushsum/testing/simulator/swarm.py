@@ -4,7 +4,10 @@ import random
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from pushsum.arrays import Tensors
+import numpy as np
+
+from pushsum.arrays import Buffer, Tensors
+from pushsum.fleet.generations import decode_generation, encode_model
 from pushsum.ledger.state import create_state
 from pushsum.results import Receipt
 from pushsum.settings import SwarmSettings
@@ -12,7 +15,7 @@ from pushsum.storage.store import SnapshotPolicy
 from pushsum.tensors.schema import TensorSchema
 from pushsum.testing.simulator.device import Device
 from pushsum.testing.simulator.disk import SimulatedDisk
-from pushsum.testing.simulator.history import Client, History, Version
+from pushsum.testing.simulator.history import Client, Generation, History, Version
 from pushsum.testing.simulator.marked_workload import find_marker_indexes
 from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.testing.simulator.network import Host, LinkModel, Network, format_address
@@ -56,6 +59,8 @@ class Swarm:
         self.devices: dict[str, Device] = {}
         # Called for a device that has stopped and can be started again.
         self.on_stop: Callable[[Device], None] = lambda device: None
+        # The content and the pieces of the last generation.
+        self._published: tuple[bytes, tuple[Buffer, ...]] = b"", ()
         self.traversal = NatTraversal(self.network)
         self._world = World(
             scheduler, self.network, self.traversal, self.rng, config.settings, config.max_batch_delay_s
@@ -106,6 +111,20 @@ class Swarm:
         client.update_count += 1
         update_id = f"{'step' if options.get('as_step') else 'update'}{client.update_count}"
         return device.submit_update(values, update_id, **options)
+
+    def publish_generation(self, name: str, model: Tensors | None = None) -> None:
+        """Give the next generation to the peer `name`. Its model has the swarm's schema."""
+        model, number = model or self.workload.get_model(0), len(self.oracle.generations) + 1
+        self.oracle.generations[number] = Generation(number, self.schema.flatten(model).astype(np.float64))
+        self._published = encode_model(model, self.config.stripe_count)
+        self.install_generation(name)
+
+    def install_generation(self, name: str) -> None:
+        """Give the last generation to the peer `name`, if it answers."""
+        content, pieces = self._published
+        generation = decode_generation(len(self.oracle.generations), content)
+        self.scheduler.log_event(name, "install generation", generation.number)
+        self.devices[name].call(lambda core, now: core.announce_generation(generation, now, pieces))
 
     def destroy_disk(self, name: str) -> None:
         device = self.devices[name]

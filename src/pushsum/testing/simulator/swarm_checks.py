@@ -145,6 +145,7 @@ def _check_convergence(swarm: Swarm, devices: list[Device]) -> None:
         name, served = device.history.name, device.get_estimate()
         if served is None or device.node is None or device.node.core.phase != "active":
             raise PromiseViolationError("progress", f"{name} is not active")
+        require(served.generation == len(swarm.oracle.generations), "generation", f"{name} is in {served.generation}")
         # A lone peer cannot tell a partition from being the last, so it is not current and keeps its updates pending.
         if (
             len(devices) > 1

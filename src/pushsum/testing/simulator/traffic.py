@@ -21,6 +21,8 @@ def list_payloads(message: messages.Message) -> list[tuple[str, int]]:
             return [("gossip", len(message.data))]
         case messages.EstimateReply():
             return [("sync", len(data)) for data in message.stripes]
+        case messages.PieceReply() if message.data:
+            return [("sync", len(message.data))]
     return []
 
 
