@@ -10,11 +10,11 @@ come by both paths, and count twice. Late mass is credited and gossiped like any
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.ledger.records import LateMassNoted
-from pushsum.ledger.shares import Contact, Correction
+from pushsum.ledger.shares import Correction
 from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
@@ -26,9 +26,6 @@ from pushsum.protocol.writer import StateWriter
 class _StripeAccount:
     # The corrections in the peer's own pending mass.
     pending: Correction
-    # The incarnations whose corrections are in time: those that last owned the stripe for this peer.
-    owner_incarnations: set[int]
-    previous_incarnations: set[int]
     # The late weight in the sum, and how much of that is expected to exceed the other groups' part.
     late_weight: float
     unspread_weight: float
@@ -38,6 +35,8 @@ class _StripeAccount:
     exchanged_at: float = -math.inf
     # The weight of the corrections that have been in time since.
     corrected_weight: float = 0.0
+    # The estimate that a share has last corrected. A member that two owners have counted gets a part from each.
+    corrected_digest: int | None = None
 
     def record_exchange(self, time: float) -> None:
         self.exchanged_at, self.corrected_weight = time, 0.0
@@ -56,12 +55,9 @@ class LateMass:
         weight = abs(to_float(state.holding.weight))
         sum_weight = abs(to_float(sum(each.weight for each in state.counted))) or weight
         late_weight = sum_weight * state.has_late_mass
-        last_group = {each.contact.incarnation for each in state.counted}
         self._accounts = [
             _StripeAccount(
                 Correction(weight, weight * state.has_late_mass),
-                last_group,
-                set(),
                 late_weight,
                 late_weight,
                 sum_weight,
@@ -116,14 +112,18 @@ class LateMass:
         ):
             self._writer.write(LateMassNoted(is_held=False))
 
-    def add_pending(self, index: int, correction: Correction, sender_incarnation: int | None = None) -> None:
+    def add_pending(self, index: int, correction: Correction) -> None:
+        self._accounts[index].pending += correction
+        self._save_flag(correction.late_weight)
+
+    def add_share(self, index: int, correction: Correction) -> None:
+        """Account for a share that was credited to the pending mass."""
         account = self._accounts[index]
-        owner = self._get_owner(index).incarnation
-        senders = {None, owner, *account.owner_incarnations}
-        if owner in account.owner_incarnations:
-            senders |= account.previous_incarnations
-        account.pending += correction if sender_incarnation in senders else correction.mark_late()
-        self._save_flag(account.pending.late_weight)
+        if account.corrected_digest != correction.base_digest == self._get_digest(index):
+            account.corrected_digest = correction.base_digest
+        else:
+            correction = correction.mark_late()
+        self.add_pending(index, correction)
 
     def take_pending(self, index: int, fraction: float) -> Correction:
         """Return what an upload of `fraction` of the pending mass carries."""
@@ -131,16 +131,9 @@ class LateMass:
         correction, account.pending = account.pending * fraction, account.pending * (1 - fraction)
         return correction if fraction == 1 else correction.mark_late()
 
-    def record_mix(self, index: int) -> None:
-        """Note that the stripe's estimate, or some of its pending mass, now depends on the present owner."""
-        account, owner = self._accounts[index], self._get_owner(index).incarnation
-        if account.owner_incarnations != {owner}:
-            account.previous_incarnations, account.owner_incarnations = account.owner_incarnations, {owner}
-
     def record_install(self, index: int) -> None:
         """A correction that is still pending no longer starts from the estimate."""
         account = self._accounts[index]
-        self.record_mix(index)
         is_pending = index in self._state.holding.changed_stripes
         account.pending = account.pending.mark_late() if is_pending else Correction()
         self._save_flag(account.pending.late_weight)
@@ -166,7 +159,7 @@ class LateMass:
         account.late_weight -= correction.late_weight
         account.unspread_weight *= 1 - fraction
         account.record_exchange(self._clock.now)
-        return correction
+        return replace(correction, base_digest=self._get_digest(index))
 
     def summarize_mean(self, index: int) -> MeanSummary:
         account, weight = self._accounts[index], to_float(self._configuration.weight)
@@ -174,7 +167,6 @@ class LateMass:
 
     def start_exchange(self, index: int) -> None:
         self._accounts[index].record_exchange(self._clock.now)
-        self.record_mix(index)
 
     def record_average(self, index: int, own: MeanSummary, partner: MeanSummary, *, was_equal: bool) -> None:
         """Note that the two means, as they were summarized, have become equal."""
@@ -204,8 +196,8 @@ class LateMass:
         if not self.is_estimate_unverified:
             self._accounts[index].late_weight = self._accounts[index].unspread_weight = 0.0
 
-    def _get_owner(self, index: int) -> Contact:
-        return self._configuration.by_peer_id[self._configuration.owner_ids[index]].contact
+    def _get_digest(self, index: int) -> int:
+        return self._state.holding.get_digest(self._state.stripes[index])
 
     def _save_flag(self, late_weight: float) -> None:
         if late_weight and not self._state.has_late_mass:

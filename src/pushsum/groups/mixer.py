@@ -228,7 +228,11 @@ class Mixer:
         # `can_take_updates` guards pending mass only up to this peer's own weight.
         location = Location.SUM if self._would_magnify(weight, own_weight) else Location.PENDING
         index, late_mass = block.stripe_index, self._late_mass
-        correction = share.correction if isinstance(share, MassShare) else Correction(weight)
+        correction = (
+            share.correction
+            if isinstance(share, MassShare)
+            else Correction(weight, base_digest=share.publish.base_digest)
+        )
         if is_publish and location is Location.SUM:
             credit(Location.PENDING)
             self._transfers.commit(self._contact, MassShare(Purpose.RETURN, block, correction))
@@ -261,8 +265,11 @@ class Mixer:
             credit(Location.PENDING)
             self._transfers.commit(sender, MassShare(Purpose.RETURN, block, correction.mark_late()))
             return
-        add = late_mass.add_to_sum if location is Location.SUM else late_mass.add_pending
-        add(index, correction, origin.sender_incarnation)
+        if location is Location.SUM:
+            late_mass.add_to_sum(index, correction, origin.sender_incarnation)
+        else:
+            late_mass.add_share(index, correction)
+            self.replica.invalidate_stripe(index)
 
     def _divide_share(self, origin: Origin, purpose: Purpose, block: Block) -> dict[Contact, float]:
         """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""

@@ -70,6 +70,11 @@ class Replica:
     def is_stripe_synced(self, index: int) -> bool:
         return index not in self._unsynced
 
+    def invalidate_stripe(self, index: int) -> None:
+        """Compare the stripe with its owner's again, so that no share is uploaded without its rebase."""
+        if self._configuration.owner_ids[index] != self._state.ledger.peer_id:
+            self._unsynced.setdefault(index, _Sync.UNKNOWN)
+
     def confirm_counted(self, index: int) -> bool:
         """Return whether the stripe is synced with an owner that counts this peer's present weight, and else ask it."""
         owner_id, weight = self._configuration.owner_ids[index], self._state.holding.weight

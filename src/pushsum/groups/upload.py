@@ -271,7 +271,6 @@ class Uploader:
         if data := encode_rounded(pending, stripe.bounds, codings, dither_seed, 1 / scale):
             block = CodedBlock(stripe.index, fraction * scale, data)
             self._transfers.commit(owner, MassShare(purpose, block, correction))
-            self._late_mass.record_mix(stripe.index)
             self._budget.spend(len(data))
             # Remainders must not use up the turn of an update that is about to be saved.
             if purpose is not Purpose.UPLOAD:

@@ -76,6 +76,8 @@ class Correction:
 
     weight: float = 0.0
     late_weight: float = 0.0
+    # Of the estimate that a member's part of a sum starts from.
+    base_digest: int | None = None
 
     def __add__(self, other: "Correction") -> "Correction":
         """Corrections that are in time continue each other."""
