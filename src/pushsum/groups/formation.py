@@ -251,9 +251,21 @@ class Formation:
         else:
             self._follow(successor)
 
+    def _confirm_alive(self, coordinator: Contact) -> bool:
+        """A group that is mixing must not break up for a coordinator that has failed since it was heard of."""
+        if len(self.configuration.members) == 1:
+            return True
+        connection = self._connections.connect(coordinator)
+        return connection is not None and self._connections.confirm_alive(connection)
+
     def _seek_merge(self) -> None:
         clock, configuration, candidate = self._clock, self.configuration, self._merge_candidate
-        if candidate is not None and (not self._membership.is_sampling or clock.is_due(self._merge_at)):
+        if candidate is not None and self._connections.has_failed(
+            candidate.coordinator, self._merge_at - 2 * clock.retry_s
+        ):
+            candidate = self._merge_candidate = None
+        is_due = candidate is not None and (not self._membership.is_sampling or clock.is_due(self._merge_at))
+        if candidate is not None and is_due and self._confirm_alive(candidate.coordinator):
             self._merge_candidate = None
             if configuration.should_merge_into(candidate, self._max_size):
                 for member in configuration.members:

@@ -185,7 +185,6 @@ class Router:
         self.models.start_round()
         if self.mixer is None:
             return
-        self.transfers.start_round()
         self.mixer.start_round()
         if clock.now >= self._expire_at and self.handover.phase is None:
             self._expire_at = clock.now + _EXPIRY_PERIOD_S

@@ -85,6 +85,7 @@ class Transfers:
         # Seconds from the sending to the acknowledgment of recent deliveries.
         self.durations_s: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._fastest_upload_s: float | None = None
+        self._reviewed_round = clock.swarm_round
 
     @property
     def is_delivering(self) -> bool:
@@ -132,6 +133,10 @@ class Transfers:
         return outbox is not None and (attempts is None or attempts.sent_number < outbox.last_number)
 
     def advance(self) -> None:
+        # A slow device starts its rounds too rarely to find a leaver's successor in time.
+        if self._clock.swarm_round != self._reviewed_round:
+            self._reviewed_round = self._clock.swarm_round
+            self._review_outboxes()
         # A relay must get a publish before it is asked to forward it.
         for channel in sorted(self._active, key=self._is_relayed):
             outbox = self._state.outboxes.get(channel)
@@ -142,7 +147,7 @@ class Transfers:
             if outbox is None or outbox.archived:
                 del self._active[channel]
 
-    def start_round(self) -> None:
+    def _review_outboxes(self) -> None:
         clock = self._clock
         for channel, outbox in list(self._state.outboxes.items()):
             idle_s = clock.local_time - outbox.committed_at
