@@ -225,7 +225,7 @@ class Publisher:
         others = [each for each in state.counted if each.weight and each.contact.peer_id != state.ledger.peer_id]
         self._return_parts(stripe, others)
         self._writer.write(SumReleased(stripe.index))
-        self._late_mass.add_pending(stripe.index, self._late_mass.take_from_sum(stripe.index))
+        self._late_mass.add_share(stripe.index, self._late_mass.take_from_sum(stripe.index))
 
     def _forward_sum(self, stripe: Stripe) -> None:
         """Pass a sum to the stripe's new owner, which counts the same members."""
