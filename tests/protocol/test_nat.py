@@ -8,6 +8,7 @@ from pushsum.ledger.shares import Contact, WeightShare
 from pushsum.protocol import tuning
 from pushsum.protocol.effects import Dial, Punch
 from pushsum.protocol.messages import Addresses, DialBackRequest, Hello, Introduction, IntroductionRequest, Shuffle
+from pushsum.protocol.target_filter import MAX_UNVERIFIED_COUNT
 from pushsum.testing.simulator.node import Node
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from tests.protocol.support import (
@@ -202,3 +203,72 @@ def test_a_phone_finds_its_weight_in_a_group_with_no_public_member():
     swarm.run_rounds(0.1)
     submit_update(swarm, "a", 3.0)
     assert assert_converges_to(swarm, 2.0) <= 20
+
+
+def send_forged_introduction(swarm, token, punch_addresses=(), lan_address=None, public_address=None):
+    introduction = Introduction(
+        Contact(token, token, public_address), token, False, False, punch_addresses, lan_address
+    )
+    send_message(swarm, "public", "phone0", introduction)
+    swarm.run_rounds(0.02)
+
+
+def list_punch_addresses(openings):
+    return [address for _, each in openings if isinstance(each, Punch) for address in each.addresses]
+
+
+def test_a_forged_introduction_reaches_no_system_port_and_no_internal_host(openings):
+    swarm = create_nat_swarm("home", 1)
+    internal = ["127.0.0.1:8080", "[::ffff:7f00:1]:8080", "[::1]:8080", "169.254.0.9:8080", "[fe80::9]:8080"]
+    for token, address in enumerate([*internal, "192.0.2.9:443", "192.168.0.1:80", "192.0.2.9:8080"], 1):
+        send_forged_introduction(swarm, token, (address, "10.0.0.9:8080"), address)
+    assert list_punch_addresses(openings) == ["192.0.2.9:8080"]
+
+
+def test_a_host_with_no_enrolled_peer_gets_few_attempts(openings):
+    swarm = create_nat_swarm("home", 1)
+    swarm.add_host("outsider", [])
+    for token in range(2000, 2040):
+        send_forged_introduction(swarm, token, (f"192.0.2.9:{token}", f"[2001:db8::{token}]:{token}"))
+        send_forged_introduction(swarm, token, public_address=f"outsider:{token}")
+    assert len(list_punch_addresses(openings)) == 2 * MAX_UNVERIFIED_COUNT
+    assert sum(isinstance(each, Dial) and "outsider" in each.address for _, each in openings) == MAX_UNVERIFIED_COUNT
+
+
+def count_tunnels(swarm):
+    return sum(device.get_status().relayed_connection_count for device in swarm.devices.values())
+
+
+def test_a_punch_replaces_a_tunnel_after_a_transient_failure():
+    swarm = create_nat_swarm("home", 3, stripe_count=6)
+    swarm.traversal.punch_failure_fraction = 1.0
+    add_peer(swarm, "late", nat_kind="home")
+    swarm.run_rounds(5)
+    assert count_tunnels(swarm)
+    swarm.traversal.punch_failure_fraction = 0.0
+    swarm.run_rounds(20)
+    assert count_tunnels(swarm) == 0
+    assert swarm.devices["late"].get_status().reachability == "punchable"
+
+
+def test_tunnels_move_to_a_public_peer_that_joins_later():
+    swarm = create_nat_swarm("home", 5, stripe_count=6)
+    for index in range(6):
+        add_peer(swarm, f"symmetric{index}", nat_kind="symmetric")
+    swarm.run_rounds(5)
+    relay_count = swarm.devices["public"].get_status().relay_count
+    add_peer(swarm, "second")
+    swarm.run_rounds(30)
+    assert all(swarm.devices[name].get_status().relay_count >= relay_count / 4 > 0 for name in ("public", "second"))
+
+
+def test_symmetric_nats_spread_over_the_groups_of_public_peers_and_then_stay():
+    swarm = create_nat_swarm("symmetric", 24, group_size=12)
+    for name in "abc":
+        add_peer(swarm, name)
+    swarm.run_rounds(30)
+    groups = [get_router(swarm, name).mixer.configuration.summary for name in ("public", *"abc")]
+    assert max(each.dependent_count / each.public_count for each in groups) <= 8
+    join_count = sum_counter(swarm, "groups_joined")
+    swarm.run_rounds(10)
+    assert sum_counter(swarm, "groups_joined") == join_count

@@ -12,6 +12,9 @@ from functools import cached_property
 from pushsum.ledger.shares import Contact
 from pushsum.protocol import tuning
 
+# Members move only to a group whose public members each serve this fraction fewer, since a move can cost a sync.
+_MIN_IMBALANCE = 1 / 4
+
 
 class Capability(enum.IntEnum):
     """Only the members with a group's highest capability coordinate it and own its stripes."""
@@ -19,7 +22,16 @@ class Capability(enum.IntEnum):
     UNREACHABLE = 0
     LEAVING = 1
     SLOW = 2
-    FAST = 3
+    # Fast, but relaying for many others.
+    BUSY = 3
+    FAST = 4
+
+
+class Connectivity(enum.IntEnum):
+    # No punch has succeeded, so all of the member's traffic crosses the links of public peers.
+    DEPENDENT = 0
+    PUNCHING = 1
+    PUBLIC = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,6 +53,15 @@ class Member:
     target_weight: int = 0
     # Whether its estimate may be one of disk format 1, which can magnify an update.
     is_estimate_unverified: bool = False
+    connectivity: Connectivity = Connectivity.PUNCHING
+
+    @property
+    def is_public(self) -> bool:
+        return self.connectivity is Connectivity.PUBLIC and self.capability > Capability.SLOW
+
+    @property
+    def is_dependent(self) -> bool:
+        return self.connectivity is Connectivity.DEPENDENT
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,6 +73,9 @@ class GroupSummary:
     is_current: bool
     weight: int
     joined_weight: int
+    # The fast public members, and the members that can connect directly only to those.
+    public_count: int = 0
+    dependent_count: int = 0
 
     @property
     def rank(self) -> tuple[int, ...]:
@@ -84,6 +108,10 @@ class GroupConfiguration:
         for index, owner_id in enumerate(self.owner_ids):
             stripes.setdefault(owner_id, []).append(index)
         return stripes
+
+    @cached_property
+    def members_per_owner(self) -> float:
+        return len(self.members) / len(list_eligible(self.members))
 
     @cached_property
     def weight(self) -> int:
@@ -128,6 +156,8 @@ class GroupConfiguration:
             self.is_current,
             self.weight,
             self.joined_weight,
+            sum(each.is_public for each in self.members),
+            sum(each.is_dependent for each in self.members),
         )
 
     @cached_property
@@ -166,6 +196,17 @@ class GroupConfiguration:
             other.capability > own.capability and is_as_current
         ) or other.joined_weight > own.joined_weight == 0
         return is_more_capable or (self.is_starved and can_add_weight)
+
+    def count_moves_to(self, other: GroupSummary, max_size: int) -> int:
+        """Return how many dependent members to send to `other`, to even out their number for each public member."""
+        own = self.summary
+        excess = own.dependent_count * other.public_count - other.dependent_count * own.public_count
+        is_uneven = excess > _MIN_IMBALANCE * own.dependent_count * other.public_count
+        if not (is_uneven and own.is_current and other.is_current) or other.coordinator.peer_id in self.by_peer_id:
+            return 0
+        count = min(excess // (own.public_count + other.public_count), own.size - get_min_size(max_size))
+        # After a split, only one half would have the public member.
+        return count if other.public_count > 1 else min(count, max_size - other.size)
 
 
 def get_min_size(max_size: int) -> int:

@@ -4,6 +4,7 @@ All weight in a group moves through the coordinator. It therefore knows every me
 owner never counts weight twice or not at all while it moves.
 """
 
+import math
 import random
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -12,6 +13,7 @@ from pushsum.groups.census import GROUP_ID_BIT_COUNT
 from pushsum.groups.configuration import (
     Capability,
     GroupConfiguration,
+    GroupSummary,
     Member,
     assign_owners,
     assign_target_weights,
@@ -22,21 +24,26 @@ from pushsum.groups.weight_sender import WeightSender
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
-from pushsum.protocol.messages import CoordinatorReport, MemberReport
+from pushsum.protocol.messages import CoordinatorReport, MemberReport, Redirect
 from pushsum.protocol.writer import StateWriter
 
 _CHECKS_PER_TIMEOUT = 6
 _MAX_WEIGHT_WAIT_TIMEOUTS = 4
+# A demotion waits one timeout for each multiple of this many owners that a member cannot reach.
+_OWNERS_PER_DEMOTION_TIMEOUT = 3
 
 
 @dataclass(slots=True)
 class _Entry:
     # Its weight leaves out the shares between the member and the coordinator.
     member: Member
+    joined_at: float
     reported_at: float
     estimate_digest: int | None = None
     # The pings since its last report.
     ping_count: int = 0
+    # Since when it has reported owners that it cannot reach.
+    unreachable_since: float = math.inf
 
 
 class Coordinator:
@@ -58,12 +65,14 @@ class Coordinator:
         self._rng = rng
         self._max_size = max_size
         self._group_id = rng.getrandbits(GROUP_ID_BIT_COUNT)
-        self._entries = {each.contact.peer_id: _Entry(self._add_outflow(each, -1), clock.now) for each in others}
+        self._entries = {
+            each.contact.peer_id: _Entry(self._add_outflow(each, -1), clock.now, clock.now) for each in others
+        }
         self._owner_ids = list(owner_ids)
         self._configuration: GroupConfiguration | None = None
         self._own: tuple[Member, bool] | None = None
         self._is_changed = True
-        self._rebuild_at = self._check_at = clock.now
+        self._rebuild_at = self._check_at = self._shed_at = clock.now
         self._rotate_at = clock.now + tuning.ROTATION_ROUNDS * clock.period_s
         self._demoted_until: dict[int, float] = {}
         self._ineligible_since: float | None = None
@@ -71,15 +80,18 @@ class Coordinator:
     def handle_report(self, connection: Connection, report: MemberReport) -> None:
         clock, member = self._clock, replace(report.member, contact=connection.contact, target_weight=0)
         previous, configuration = self._entries.get(member.contact.peer_id), self._configuration
-        if report.group_id == self._group_id:
-            until = clock.now + tuning.DEMOTION_ROUNDS * clock.period_s
-            self._demoted_until.update((each, until) for each in report.unreachable_owner_ids if each in self._entries)
-        else:
+        entry = _Entry(member, previous.joined_at if previous else clock.now, clock.now, report.estimate_digest)
+        if report.group_id == self._group_id and report.unreachable_owner_ids:
+            entry.unreachable_since = min(clock.now, (previous or entry).unreachable_since)
+            self._demote_owners(report.unreachable_owner_ids, entry.unreachable_since)
+        elif report.group_id != self._group_id:
             # Its flags are about the estimate of another group.
             is_known = previous is not None and previous.member.contact == member.contact and previous.member.is_synced
-            member = replace(member, is_synced=is_known and member.is_synced, is_merged=is_known and member.is_merged)
-        self._is_changed |= previous is None or previous.member != member or bool(report.unreachable_owner_ids)
-        self._entries[member.contact.peer_id] = _Entry(member, clock.now, report.estimate_digest)
+            entry.member = replace(
+                member, is_synced=is_known and member.is_synced, is_merged=is_known and member.is_merged
+            )
+        self._is_changed |= previous is None or previous.member != entry.member
+        self._entries[member.contact.peer_id] = entry
         if configuration is not None and (report.group_id, report.version) == (self._group_id, configuration.version):
             configuration = None
         self._send_report([member], configuration if previous is not None else None)
@@ -87,6 +99,19 @@ class Coordinator:
     def remove_member(self, peer_id: int) -> None:
         self._is_changed |= self._entries.pop(peer_id, None) is not None
         self._demoted_until.pop(peer_id, None)
+
+    def shed_members(self, other: GroupSummary) -> None:
+        """Redirect dependent members to `other`, if its public members serve fewer of them."""
+        now, timeout_s = self._clock.now, self._connections.timeout_s
+        if self._configuration is None or now < self._shed_at:
+            return
+        # A new member has not had the time to punch.
+        settled = [each.member for each in self._entries.values() if each.joined_at < now - 2 * timeout_s]
+        movable = [each for each in settled if each.is_dependent and each.is_merged]
+        for member in movable[: max(0, self._configuration.count_moves_to(other, self._max_size))]:
+            if (connection := self._connections.find(member.contact.peer_id)) is not None:
+                self._shed_at = now + timeout_s
+                self._connections.send(connection, Redirect(other.coordinator))
 
     def advance(self, own: Member) -> GroupConfiguration:
         """Return the configuration, which may name another coordinator."""
@@ -102,6 +127,17 @@ class Coordinator:
         if not self._is_changed and own.weight > self._configuration.by_peer_id[own.contact.peer_id].target_weight:
             self._give_weight(own, self._configuration)
         return self._configuration
+
+    def _demote_owners(self, owner_ids: Sequence[int], unreachable_since: float) -> None:
+        """The more owners a member cannot reach, the likelier it is that the fault is its own or its relay's."""
+        clock = self._clock
+        if (
+            clock.now
+            >= unreachable_since + len(owner_ids) // _OWNERS_PER_DEMOTION_TIMEOUT * self._connections.timeout_s
+        ):
+            until = clock.now + tuning.DEMOTION_ROUNDS * clock.period_s
+            self._demoted_until.update((each, until) for each in owner_ids if each in self._entries)
+            self._is_changed = True
 
     def _remove_silent_members(self) -> None:
         clock, timeout_s = self._clock, self._connections.timeout_s
@@ -129,7 +165,8 @@ class Coordinator:
         eligible = list_eligible(members)
         if self._clock.now >= self._rotate_at:
             self._rotate_at = self._clock.now + tuning.ROTATION_ROUNDS * self._clock.period_s
-            if len(eligible) >= 2 * len(self._owner_ids):
+            # Among slow members, the rebases after one rotation can last until the next.
+            if len(eligible) >= 2 * len(self._owner_ids) and eligible[0].capability is Capability.FAST:
                 self._owner_ids[self._rng.randrange(len(self._owner_ids))] = self._rng.choice(eligible).contact.peer_id
         if eligible[0] is members[0]:
             self._ineligible_since = None

@@ -6,7 +6,6 @@ answers with its own. The client then sends one byte on the connection that it s
 
 import asyncio
 import contextlib
-import ipaddress
 import socket
 import struct
 from collections.abc import Callable, Sequence
@@ -22,6 +21,7 @@ from pushsum.network.addresses import (
     share_port,
 )
 from pushsum.network.dialing import connect_candidate
+from pushsum.protocol.hosts import parse_host
 
 GREETING = struct.Struct("<7s?Q")
 GREETING_MAGIC = b"pushpun"
@@ -183,8 +183,8 @@ def _parse_candidates(addresses: Sequence[str]) -> list[Candidate]:
     for address in addresses:
         with contextlib.suppress(ValueError):
             host, port = parse_address(address)
-            ip_address = ipaddress.ip_address(normalize_host(host))
-            if not ip_address.is_unspecified and not ip_address.is_multicast:
+            ip_address = parse_host(host)
+            if ip_address is not None and not ip_address.is_unspecified and not ip_address.is_multicast:
                 family = socket.AF_INET if ip_address.version == 4 else socket.AF_INET6
                 candidates[family, (str(ip_address), port)] = None
     return list(candidates)[:_MAX_ADDRESS_COUNT]

@@ -63,7 +63,7 @@ class Reachability:
             if (
                 current is not None
                 and hello.addresses.public
-                and 1.5 * connection.load + tuning.RELAY_LOAD < current.load
+                and 1.5 * connection.load + tuning.VIEW_SIZE < current.load
             ):
                 self._set_rendezvous(connection)
 

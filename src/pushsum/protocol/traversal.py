@@ -3,8 +3,8 @@
     initiator -- RouteRequest ---------> some neighbors: who is connected to that peer, and how loaded?
     initiator -- IntroductionRequest --> one of them -- Introduction --> both ends, which punch or open a tunnel
 
-An introduction names only addresses at which a peer has been observed, never ones that it claims, so no peer can aim
-a punch at a third party. The one exception is a LAN address, which goes only to a peer behind the same router.
+An introduction names only addresses at which a peer has been observed, never ones that it claims, so no requester can
+aim a punch at a third party. The one exception is a LAN address, which goes only to a peer behind the same router.
 """
 
 import enum
@@ -14,17 +14,18 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from pushsum.ledger.shares import Contact
+from pushsum.ledger.state import PeerState
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.hosts import is_ipv6, is_on_lan, split_address
 from pushsum.protocol.messages import Introduction, IntroductionRequest, RouteReply, RouteRequest
+from pushsum.protocol.relay_selection import FULL_LOAD, RelaySelection
+from pushsum.protocol.target_filter import TargetFilter
 
 _MAX_UNPUNCHABLE_COUNT = 1024
-# How many punches other peers can make this one start within the shortest timeout.
+# How many punches and dials other peers can make this one start within the shortest timeout.
 _MAX_REQUESTED_PUNCH_COUNT = 2 * tuning.MAX_TRAVERSAL_COUNT
-# A peer with this load relays only if nobody else can.
-_FULL_LOAD = tuning.RELAY_LOAD * tuning.MAX_RELAY_COUNT
 
 
 class _Stage(enum.Enum):
@@ -46,30 +47,33 @@ class _Attempt:
     # By neighbor id; None until it answers.
     replies: dict[int, RouteReply | None] = field(default_factory=dict)
     rendezvous_dialed_at: float | None = None
-    # A working tunnel for which a better relay is sought.
+    # A working tunnel for which a better route is sought.
     replaced: Connection | None = None
 
 
 class Traversal:
-    def __init__(self, clock: Clock, connections: Connections, counters: Counter[str], rng: random.Random) -> None:
+    def __init__(
+        self, state: PeerState, clock: Clock, connections: Connections, counters: Counter[str], rng: random.Random
+    ) -> None:
         self._clock = clock
         self._connections = connections
         self._counters = counters
         self._rng = rng
+        self._selection = RelaySelection(state, clock, connections, rng)
+        self.targets = TargetFilter(clock, connections)
         self._attempts: dict[int, _Attempt] = {}
         # The peers with which a punch has failed, in a dict for its order.
         self._unpunchable_ids: dict[int, None] = {}
         self._requested_punch_times: deque[float] = deque(maxlen=_MAX_REQUESTED_PUNCH_COUNT)
         self.has_punched = False
         self._test_count = 0
-        self._test_at = self._reroute_at = clock.now
+        self._test_at = self._review_at = clock.now
         # Set for a peer that is slow or about to stop, so that it relays only if nobody else can.
         self.avoids_relaying = False
 
     @property
     def load(self) -> int:
-        relay_count = self._connections.relay_count + tuning.MAX_RELAY_COUNT * self.avoids_relaying
-        return len(self._connections) + tuning.RELAY_LOAD * relay_count
+        return len(self._connections) + FULL_LOAD * self.avoids_relaying
 
     def connect(self, contact: Contact, *, may_relay: bool = True) -> None:
         if (attempt := self._attempts.get(contact.peer_id)) is not None:
@@ -91,10 +95,12 @@ class Traversal:
             self.connect(self._rng.choice(untried), may_relay=False)
 
     def advance(self) -> None:
-        if self._clock.now >= self._reroute_at:
-            self._reroute_tunnels()
+        if self._clock.now >= self._review_at:
+            self._review_tunnels()
         for peer_id, attempt in list(self._attempts.items()):
             connection = self._connections.find(peer_id)
+            if connection is not attempt.replaced:
+                attempt.replaced = None
             is_opening = attempt.connection is not None and self._connections.is_opening(attempt.connection)
             if connection is not None and connection is not attempt.replaced and not is_opening:
                 del self._attempts[peer_id]
@@ -109,11 +115,12 @@ class Traversal:
     def handle_route_request(self, connection: Connection, request: RouteRequest) -> None:
         target = self._connections.find(request.peer_id)
         can_relay = target is not None and self._can_relay(connection, target)
-        self._connections.send(connection, RouteReply(request.peer_id, target is not None, can_relay, self.load))
+        reply = RouteReply(request.peer_id, target is not None, can_relay, self.load, self._connections.relay_count)
+        self._connections.send(connection, reply)
 
     def handle_route_reply(self, connection: Connection, reply: RouteReply) -> None:
         self._connections.fulfil(connection, ("route", reply.peer_id))
-        connection.load = reply.load
+        connection.load, connection.relay_count = reply.load, reply.relay_count
         if (attempt := self._attempts.get(reply.peer_id)) is not None:
             attempt.replies[connection.contact.peer_id] = reply
 
@@ -149,40 +156,43 @@ class Traversal:
         if introduction.is_initiator and (attempt is None or attempt.token != introduction.token or attempt.connection):
             return
         if not introduction.is_relayed and (is_public or contact.address is not None):
-            if contact.address is not None:
+            if contact.address is not None and self._admit_request() and self.targets.admit_attempt(contact.address):
                 connections.dial(contact.address)
             return
         if attempt is None or not introduction.is_initiator:
-            if not (introduction.is_relayed or self._admit_punch()) or not self._yield_to(
+            if not (introduction.is_relayed or self._admit_request()) or not self._yield_to(
                 contact, attempt, own_peer_id
             ):
                 return
             attempt = self._attempts[contact.peer_id] = _Attempt(contact, _Stage.PUNCHING, 0.0, is_initiator=False)
             # The other end has lost this connection, and a punch needs the same two ports.
-            if not introduction.is_relayed and (previous := connections.find(contact.peer_id)) is not None:
+            previous = connections.find(contact.peer_id)
+            if previous is not None and not (introduction.is_relayed or previous.is_relayed):
                 connections.close(previous)
         self._set_stage(attempt, _Stage.TUNNELING if introduction.is_relayed else _Stage.PUNCHING)
-        attempt.connection = connections.open_introduced(via, introduction)
+        admitted = introduction if introduction.is_relayed else self.targets.filter_punch(introduction)
+        attempt.connection = connections.open_introduced(via, admitted)
 
-    def _reroute_tunnels(self) -> None:
-        """A tunnel may have been opened before one end was public, or when only a slow peer could relay."""
-        connections = self._connections
-        self._reroute_at = self._clock.now + 2 * connections.timeout_s
-        for connection in connections:
-            if connection.is_relayed and connection.contact.address is not None:
-                connections.dial(connection.contact.address)
-        tunnels = [
-            (each, carrier) for each in connections if each.is_outbound and (carrier := connections.find_carrier(each))
-        ]
-        for tunnel, carrier in self._rng.sample(tunnels, min(len(tunnels), tuning.SAMPLE_COUNT)):
+    def _review_tunnels(self) -> None:
+        """A tunnel may have been opened before one end was public, after a transient failure, or on a poor relay."""
+        clock, connections = self._clock, self._connections
+        self._review_at = clock.now + connections.timeout_s / 3
+        tunnels = [each for each in connections if each.is_relayed]
+        for tunnel in tunnels:
+            if tunnel.contact.address is not None:
+                connections.dial(tunnel.contact.address)
+        for tunnel in self._selection.take_due_tunnels(tuning.MAX_TRAVERSAL_COUNT // 4 - len(self._attempts)):
             attempt = _Attempt(tunnel.contact, _Stage.FINDING_RELAY, 0.0, is_initiator=True, replaced=tunnel)
-            if carrier.load < _FULL_LOAD:
-                # The reply has the relay's present load.
-                self._ask_for_route(attempt, carrier)
-            elif self._attempts.setdefault(tunnel.contact.peer_id, attempt) is attempt:
-                self._start_search(attempt, _Stage.FINDING_RELAY)
+            if self._attempts.setdefault(tunnel.contact.peer_id, attempt) is attempt:
+                is_new = clock.now < tunnel.opened_at + 2 * connections.timeout_s
+                self._start_search(attempt, _Stage.FINDING_RELAY if is_new else _Stage.FINDING_INTRODUCER)
+        if tunnels:
+            self._selection.poll_loads(self._rng.choice(tunnels))
 
-    def _admit_punch(self) -> bool:
+    def _find_replaced_carrier(self, attempt: _Attempt) -> Connection | None:
+        return None if attempt.replaced is None else self._connections.find_carrier(attempt.replaced)
+
+    def _admit_request(self) -> bool:
         times = self._requested_punch_times
         if len(times) == times.maxlen and times[0] > self._clock.now - self._connections.min_timeout_s:
             return False
@@ -215,13 +225,13 @@ class Traversal:
     def _start_search(self, attempt: _Attempt, stage: _Stage) -> None:
         self._set_stage(attempt, stage)
         attempt.token, attempt.connection = 0, None
-        neighbors = [each for each in self._connections if not each.is_relayed]
-        self._rng.shuffle(neighbors)
         count = tuning.SAMPLE_COUNT * (3 if stage is _Stage.FINDING_RELAY else 1)
-        introducers = [each for each in self._connections if attempt.contact.peer_id in each.named_ids][-count:]
-        public = [each for each in neighbors if each.contact.address is not None]
-        is_enough = introducers and stage is _Stage.FINDING_INTRODUCER
-        for connection in introducers + ([] if is_enough else neighbors[:count] + public[: tuning.SAMPLE_COUNT]):
+        candidates = [each for each in self._connections if attempt.contact.peer_id in each.named_ids][-count:]
+        if (carrier := self._find_replaced_carrier(attempt)) is not None:
+            candidates = [carrier]
+        if not candidates or stage is _Stage.FINDING_RELAY:
+            candidates += self._selection.sample_neighbors(attempt.contact, count)
+        for connection in candidates:
             self._ask_for_route(attempt, connection)
         self._clock.schedule(self._clock.now)
 
@@ -231,17 +241,18 @@ class Traversal:
             self._connections.ask(connection, RouteRequest(attempt.contact.peer_id), ("route", attempt.contact.peer_id))
 
     def _advance_search(self, attempt: _Attempt) -> None:
-        is_relayed = attempt.stage is _Stage.FINDING_RELAY
+        is_relayed, carrier = attempt.stage is _Stage.FINDING_RELAY, self._find_replaced_carrier(attempt)
         usable = [
             connection
             for peer_id, reply in attempt.replies.items()
             if reply
             and (reply.can_relay if is_relayed else reply.can_introduce)
             and (connection := self._connections.find(peer_id))
-            and (attempt.replaced is None or connection.load < _FULL_LOAD)
+            and (carrier is None or not is_relayed or self._selection.is_better(connection, carrier, attempt.contact))
         ]
         # Public peers are few, so a relay that is one of them is compared with the other end's rendezvous.
         needs_more = not usable or (is_relayed and all(each.contact.address for each in usable))
+        needs_more &= carrier is None or carrier.load >= FULL_LOAD
         is_late = self._clock.is_due(attempt.deadline)
         is_waiting = None in attempt.replies.values() and not is_late
         if needs_more and not is_waiting and self._ask_rendezvous(attempt):
@@ -253,8 +264,8 @@ class Traversal:
             return
         attempt.token = self._rng.getrandbits(62) + 1
         self._set_stage(attempt, _Stage.TUNNELING if is_relayed else _Stage.PUNCHING)
-        via = min(usable, key=lambda each: each.load)
-        via.load += tuning.RELAY_LOAD * is_relayed
+        via = min(usable, key=lambda each: self._selection.compute_cost(each, attempt.contact))
+        via.relay_count += is_relayed
         self._connections.send(via, IntroductionRequest(attempt.contact.peer_id, attempt.token, is_relayed))
 
     def _ask_rendezvous(self, attempt: _Attempt) -> bool:
