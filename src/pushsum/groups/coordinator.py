@@ -170,8 +170,8 @@ class Coordinator:
                 self._owner_ids[self._rng.randrange(len(self._owner_ids))] = self._rng.choice(eligible).contact.peer_id
         if eligible[0] is members[0]:
             self._ineligible_since = None
-        elif not self._wait_for_weight(members):
-            members.sort(key=lambda each: each is not eligible[0])
+        elif not self._wait_for_weight(members) and (successor := self._find_successor(eligible)):
+            members.sort(key=lambda each: each is not successor)
             return self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), members, is_current))
         halves = split_members(members) if len(members) > self._max_size else None
         if halves is not None and self._should_split(members, halves):
@@ -184,6 +184,11 @@ class Coordinator:
             return self._configuration
         self._owner_ids = list(configuration.owner_ids)
         return self._announce(configuration)
+
+    def _find_successor(self, eligible: list[Member]) -> Member | None:
+        """A member that has not reported to this coordinator may be a dead incarnation, whose peer redirects back."""
+        reported_ids = {peer_id for peer_id, entry in self._entries.items() if entry.estimate_digest is not None}
+        return next((each for each in eligible if each.contact.peer_id in reported_ids), None)
 
     def _wait_for_weight(self, members: list[Member]) -> bool:
         """Return whether a slow coordinator keeps its role, since a successor would not count weight in transit."""
@@ -201,9 +206,7 @@ class Coordinator:
         lacks_weight = any(
             2 * each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
         )
-        lacks_weight |= any(
-            2 * sum(each.weight for each in half) < max(each.joined_weight for each in half) for half in halves
-        )
+        lacks_weight |= any(GroupConfiguration(0, 0, tuple(half), (), False).is_starved for half in halves)
         return not lacks_weight or len(members) > 2 * self._max_size + tuning.VIEW_SIZE
 
     def _build(self, group_id: int, members: list[Member], is_current: bool) -> GroupConfiguration:
