@@ -63,9 +63,11 @@ class Formation:
         """Become a group of one."""
         self._coordinate([], [None] * self._writer.state.stripe_count)
 
-    def observe_group(self, connection: Connection, summary: GroupSummary) -> None:
+    def observe_group(self, connection: Connection, summary: GroupSummary, *, is_direct: bool = False) -> None:
         """Remember the best group to merge into: the one that gives a size nearest two thirds of the maximum."""
         if not self.configuration.should_merge_into(summary, self._max_size):
+            if isinstance(self._leader, Coordinator) and is_direct:
+                self._leader.shed_members(replace(summary, coordinator=connection.resolve(summary.coordinator)))
             return
         # An unreachable coordinator is a fallback for connected peers that have found no reachable one.
         has_searched = self._clock.now > self._coordinated_at + self._connections.min_timeout_s

@@ -235,6 +235,7 @@ class Gossip:
         if not is_unfinished or clock.now > clock.get_time(clock.swarm_round + tuning.GOSSIP_END_PHASE):
             return
         if clock.is_due(owned.start_at) and not self._is_occupied(owned, counts_dial=True) and self._budget.has_room:
+            self._drop_relayed_partners(owned)
             owned.exchange = _Exchange(self._rng.choice(list(owned.partners.values())), clock.now)
         exchange = owned.exchange
         if exchange is None or exchange.exchange_id:
@@ -247,6 +248,13 @@ class Gossip:
             connection.contact
         ):
             self._send_offer(connection, stripe, owned)
+
+    def _drop_relayed_partners(self, owned: _OwnedStripe) -> None:
+        """A relay doubles an exchange's bytes, and between groups it is usually one of the few public peers."""
+        for peer_id in list(owned.partners):
+            connection = self._connections.find(peer_id)
+            if connection is not None and connection.is_relayed and len(owned.partners) >= tuning.SAMPLE_COUNT:
+                del owned.partners[peer_id]
 
     def _draw_pause(self) -> float:
         """Owners that all started exchanges back to back would find each other occupied."""

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from pushsum.groups.budget import ByteBudget
-from pushsum.groups.configuration import Capability, GroupConfiguration, Member, get_min_size
+from pushsum.groups.configuration import Capability, Connectivity, GroupConfiguration, Member, get_min_size
 from pushsum.groups.formation import Formation
 from pushsum.groups.gossip import Gossip
 from pushsum.groups.heavy_shares import MAX_MAGNIFICATION, HeavyShares
@@ -58,6 +58,7 @@ class Mixer:
         # Whoever is told of it substitutes the address that it knows.
         self._contact = Contact(state.ledger.peer_id, state.ledger.head.incarnation, None)
         self.is_reachable = is_reachable
+        self.connectivity = Connectivity.DEPENDENT
         self._is_busy_relay = False
         self._max_size = 1 if settings.mixing == "pairs" else settings.group_size
         self.pace = Pace(clock)
@@ -139,7 +140,7 @@ class Mixer:
     def start_round(self) -> None:
         self.pace.start_round()
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
-            self.pace.observe_upload(duration_s)
+            self.pace.observe_upload(duration_s / max(1, self._count_served_members() - 1))
         self.uploader.start_turn()
         self._late_mass.start_round()
         self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
@@ -196,7 +197,7 @@ class Mixer:
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         if shuffle.group is not None:
-            self.formation.observe_group(connection, shuffle.group)
+            self.formation.observe_group(connection, shuffle.group, is_direct=True)
         for summary in filter(None, (shuffle.other_group, shuffle.group)):
             resolved = replace(summary, coordinator=connection.resolve(summary.coordinator))
             self.heavy_shares.observe_group(resolved, is_direct=summary is shuffle.group)
@@ -298,11 +299,19 @@ class Mixer:
         )
         return self._is_mixing and (has_waited or self.publisher.is_awaiting_gossip) and clock.is_due(self._gossip_at)
 
+    def _count_served_members(self) -> float:
+        """Return how many members' worth of traffic shares this peer's link with its uploads."""
+        group = self.configuration
+        is_owner = self._contact.peer_id in group.stripes_by_owner
+        return is_owner * group.members_per_owner + self._connections.relay_count / len(group.members)
+
     def _list_owners(self) -> list[Member]:
         return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]
 
     def _describe_self(self) -> Member:
-        capability = Capability.SLOW if self.pace.is_slow or self._is_busy_relay else Capability.FAST
+        capability = (
+            Capability.SLOW if self.pace.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
+        )
         if not self.is_reachable or self.is_leaving:
             capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE
         starved_s = 0.0 if self._starved_since is None else self._clock.now - self._starved_since
@@ -317,6 +326,7 @@ class Mixer:
             step_weight=0 if self.is_leaving else self._step_weight,
             has_weight_timed_out=starved_s > self._settings.departure_timeout_s,
             is_estimate_unverified=self._is_estimate_unverified,
+            connectivity=self.connectivity,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:

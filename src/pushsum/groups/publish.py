@@ -64,6 +64,7 @@ class Publisher:
         self._configuration = configuration
         self._on_own_report = on_own_report
         self._published_round = clock.swarm_round
+        self._pause_rounds = 0.0
         # The members that have not been told of the last publish, each with its last share that was in it.
         self._unreported: dict[Contact, int] = {}
         self.unpublished_upload_count = 0
@@ -120,7 +121,7 @@ class Publisher:
             self._published_round = max(self._published_round + 1, clock.swarm_round)
             clock.schedule(clock.get_time(self._published_round + 1))
             self.unpublished_upload_count = 0
-            if may_publish and self._owned_stripes and configuration.weight > 0 and not self._is_congested():
+            if may_publish and self._owned_stripes and configuration.weight > 0 and self._take_turn():
                 self._publish_round()
             elif not self._owned_stripes:
                 self.is_awaiting_gossip = False
@@ -156,13 +157,17 @@ class Publisher:
     def _owned_stripes(self) -> list[int]:
         return self._configuration.stripes_by_owner.get(self._state.ledger.peer_id, [])
 
-    def _is_congested(self) -> bool:
-        """Whether most members lack the previous publish, which means that this peer's own link is full."""
+    def _take_turn(self) -> bool:
+        """Return whether to publish in this round. If most members lag, this peer's own link is full."""
         members = [each for each in self._configuration.members if each.contact.peer_id != self._state.ledger.peer_id]
-        late_count = sum(
-            self._transfers.count_unacknowledged(each.contact) > len(self._owned_stripes) for each in members
-        )
-        return 2 * late_count > len(members)
+        is_overloaded = self._configuration.members_per_owner >= tuning.OVERLOAD_MEMBER_COUNT
+        max_count = 0 if is_overloaded else len(self._owned_stripes)
+        if 2 * sum(self._transfers.count_unacknowledged(each.contact) > max_count for each in members) > len(members):
+            max_rounds = self._clock.staleness_limit_s / self._clock.period_s // 8
+            self._pause_rounds = min(self._pause_rounds + tuning.PUBLISH_PAUSE_ROUNDS * is_overloaded, max_rounds)
+            return False
+        is_paused, self._pause_rounds = self._pause_rounds > 0, max(0, self._pause_rounds - 1)
+        return not is_paused
 
     def _publish_round(self) -> None:
         state, configuration = self._state, self._configuration

@@ -44,6 +44,7 @@ class Connection:
     punch_addresses: tuple[str, ...] = ()
     addresses: Addresses = field(default_factory=Addresses)
     load: int = 0
+    relay_count: int = 0
     dial_back_at: float = -math.inf
     # The peers that the other end has named last, to which it is probably connected. A dict for its order.
     named_ids: dict[int, None] = field(default_factory=dict)
@@ -164,7 +165,7 @@ class Connections:
 
     def find_carrier(self, tunnel: Connection) -> Connection | None:
         """Return the connection to the relay of `tunnel`."""
-        return self._by_id.get(self._carrier_ids[tunnel.connection_id][0]) if tunnel.is_relayed else None
+        return self._by_id.get(ids[0]) if (ids := self._carrier_ids.get(tunnel.connection_id)) else None
 
     def get_outcome(self, address: str | None) -> DialOutcome | None:
         return self._outcomes.get(address)
@@ -362,7 +363,7 @@ class Connections:
         for connection in list(self._waiting):
             if not self._is_waiting(connection):
                 self._waiting.pop(connection, None)
-            elif clock.is_due(connection.silent_since + timeout_s):
+            elif clock.is_due(connection.silent_since + timeout_s * self._get_timeout_factor(connection)):
                 self._counters["timeouts"] += 1
                 # If nobody else has answered either, it may be this peer's own link that is slow.
                 if all(each.heard_at <= connection.silent_since for each in self):
@@ -382,6 +383,11 @@ class Connections:
                 self.ping(connection)
             else:
                 self.close(connection)
+
+    def _get_timeout_factor(self, connection: Connection) -> int:
+        """All tunnels of a relay fill its link at the same moment, before any round trip has measured that."""
+        carrier = self.find_carrier(connection) or connection
+        return 1 + max(self.relay_count, carrier.relay_count) // tuning.RELAYS_PER_TIMEOUT
 
     def _renew_mappings(self) -> None:
         """Ping the silent connections, which a NAT would otherwise forget without telling either end."""

@@ -344,6 +344,7 @@ class RouteReply:
     can_introduce: bool
     can_relay: bool
     load: int
+    relay_count: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,6 +13,7 @@ from typing import Any
 
 from pushsum.errors import ProtocolError
 from pushsum.fleet.model_exchange import ModelExchange
+from pushsum.groups.configuration import Connectivity
 from pushsum.groups.mixer import Mixer
 from pushsum.ledger import records
 from pushsum.ledger.estate import Estate, decode_estate
@@ -80,7 +81,7 @@ class Router:
         other_seeds = [seed for seed in seeds if seed != address]
         self.membership = membership = Membership(writer, clock, connections, rng, other_seeds, self._complete_shuffle)
         self.reachability = Reachability(clock, connections, membership, address, alternate_address)
-        self.traversal: Traversal = Traversal(clock, connections, self.counters, rng)
+        self.traversal: Traversal = Traversal(state, clock, connections, self.counters, rng)
         self.forks = forks = ForkDetector(writer, clock, connections, membership, rng, self.renew_incarnation)
         self.joins = JoinReplication(writer, connections, membership)
         self._receiver = ShareReceiver(writer, clock, connections, self.counters, self._handle_share)
@@ -133,6 +134,12 @@ class Router:
         """Whether most peers can get a direct connection to this one."""
         return self.reachability.is_public or (self.traversal.has_punched and not self.reachability.is_symmetric)
 
+    @property
+    def _connectivity(self) -> Connectivity:
+        if self.reachability.is_public:
+            return Connectivity.PUBLIC
+        return Connectivity.PUNCHING if self.traversal.has_punched else Connectivity.DEPENDENT
+
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
         self.connections.record_message(connection, is_ping=isinstance(message, messages.Ping))
         if not connection.can_mix:
@@ -168,6 +175,7 @@ class Router:
         self.joins.advance()
         if self.mixer is not None:
             self.mixer.is_reachable = self.is_reachable
+            self.mixer.connectivity = self._connectivity
             self.traversal.avoids_relaying = self.mixer.is_leaving or self.mixer.pace.is_slow
             if not (self.mixer.is_reachable or self.reachability.is_symmetric):
                 self.traversal.test_punching(self._state.recent_partners[: len(self._state.counted) - 1])
@@ -319,6 +327,7 @@ class Router:
             connection.can_mix = self.handshake.can_mix(hello, self.settings_version)
             if connection.can_mix:
                 self.clock.observe(hello.swarm_time)
+            self.traversal.targets.record_connection(connection)
             self.reachability.handle_hello(connection, hello)
             self.membership.add_partner(connection)
             self.transfers.resume_with(connection)

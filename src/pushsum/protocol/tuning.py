@@ -50,6 +50,8 @@ RELAY_LOAD = 8
 # Relaying this many pairs costs about as much as owning two stripes, so such a peer owns none if others can.
 BUSY_RELAY_COUNT = 40
 MAX_RELAY_COUNT = 512
+# Connections to and through a relay get one more timeout for each multiple of this many pairs that it relays.
+RELAYS_PER_TIMEOUT = 100
 # Punches and tunnels that a peer starts at one time.
 MAX_TRAVERSAL_COUNT = 32
 
@@ -72,6 +74,10 @@ SYNC_FANOUT = 2
 ROTATION_ROUNDS = 64
 # How long an owner that a member could not reach owns nothing.
 DEMOTION_ROUNDS = 64
+# With this many members for each possible owner, a publish can fill the owners' links for rounds. Each such round is
+# then followed by the second number without a publish, up to an eighth of K, so that uploads and gossip get through.
+OVERLOAD_MEMBER_COUNT = 6
+PUBLISH_PAUSE_ROUNDS = 3
 # Weight is spread again once a member holds this multiple of its fair part.
 MAX_WEIGHT_RATIO = 1.5
 # The wait for missing weight starts again if a group is left with less than this fraction of its weight.

@@ -12,7 +12,7 @@ from pushsum.groups.configuration import GroupConfiguration, Member
 from pushsum.ledger.estate import Estate, decode_estate
 from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share, WeightShare, get_weight
 from pushsum.ledger.weights import MAX_UNITS, to_float
-from pushsum.protocol import messages
+from pushsum.protocol import messages, tuning
 
 _MAX_WEIGHT = to_float(MAX_UNITS)
 # Sums over a group must stay below MAX_UNITS.
@@ -31,6 +31,8 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
     for name in ("group", "other_group", "merge_candidate"):
         if (summary := getattr(message, name, None)) is not None:
             _check_range("a group's size", summary.size, 1, 2**32)
+            _check_range("public_count", summary.public_count, 0, summary.size)
+            _check_range("dependent_count", summary.dependent_count, 0, summary.size)
             _check_range("a group's weight", summary.weight, -MAX_UNITS, MAX_UNITS)
     match message:
         case messages.ForwardedDelivery():
@@ -63,6 +65,8 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             _check_summary(message.summary)
         case messages.DialBackRequest():
             _check_range("port", message.port, 1, 65535)
+        case messages.RouteReply():
+            _check_range("relay_count", message.relay_count, 0, tuning.MAX_RELAY_COUNT)
         case messages.IntroductionRequest():
             _check_range("token", message.token, 0, 2**63 - 1)
         case messages.Introduction():
