@@ -13,7 +13,7 @@ import baselines
 import click
 import numpy as np
 from model import SPLITS
-from swarm import SAMPLE_COUNT, SCENARIOS, Swarm
+from swarm import ARRIVAL_FRACTION, SAMPLE_COUNT, SCENARIOS, Swarm
 from tasks import TASKS
 
 import pushsum
@@ -59,6 +59,16 @@ def summarize_sample(round_index, counters, scores, peer_count):
 @click.option("--round-period-s", default=4.0, help="Raise it if the machine cannot keep up.")
 @click.option("--scenario", type=click.Choice(SCENARIOS), default="churn")
 @click.option("--slow-fraction", default=0.1)
+@click.option("--hosts", "host_count", default=0, help="Extra peers that never train and have no budget.")
+@click.option(
+    "--budget",
+    "budget_limits",
+    multiple=True,
+    callback=parse_assignments,
+    metavar="NAME=VALUE",
+    help="Such as network_bytes=200e6.",
+)
+@click.option("--budget-fraction", default=1.0, help="The fraction of the phones that have that budget.")
 @click.option("--jobs", "job_count", default=9, help="Processes that train.")
 @click.option("--seed", default=0)
 @click.option("--split", type=click.Choice(SPLITS), default="test", help="Tune on validation, and report test.")
@@ -70,7 +80,11 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
     logging.getLogger("pushsum.training").setLevel(logging.ERROR)
     task = TASKS[task_name](peer_count, options["seed"], options.pop("split"))
     task.learning_rate = options.pop("learning_rate") or task.learning_rate
-    settings = pushsum.TrainerSettings(steps_per_update=task.steps_per_update, **trainer_settings)
+    task.steps_per_update = trainer_settings.setdefault("steps_per_update", task.steps_per_update)
+    settings = pushsum.TrainerSettings(**trainer_settings)
+    duration_s = rounds * round_period_s * (1 - ARRIVAL_FRACTION * (options["scenario"] == "night"))
+    limits = options.pop("budget_limits")
+    options["budget"] = pushsum.Budget(**{"duration_s": duration_s} | limits) if limits else None
     with baselines.create_pool(task, job_count) as pool:
         swarm = Swarm(task, settings, rounds=rounds, worker_count=job_count, **options)
         with (
@@ -95,6 +109,8 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
         "worst_over_fedavg": round(samples[-1]["worst"] / fedavg[-1]["perplexity"], 4),
         "bytes_per_peer_round": (samples[-1]["bytes_per_peer"] - samples[0]["bytes_per_peer"]) // rounds,
         "disk_bytes_per_peer_round": (samples[-1]["disk_bytes_per_peer"] - samples[0]["disk_bytes_per_peer"]) // rounds,
+        "max_bytes_per_run": run.max_peer_counters["bytes_sent"],
+        "max_disk_bytes_per_run": run.max_peer_counters["disk_bytes_written"],
         "local_step_count": sum(map(len, fedavg_rounds)) * task.steps_per_update,
         "fedavg_round_count": len(fedavg_rounds),
         "counters": run.counters,

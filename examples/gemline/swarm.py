@@ -19,7 +19,7 @@ from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableErro
 from pushsum.testing.scenarios.definition import Fault, Scenario
 from pushsum.testing.scenarios.schedule import build_schedule
 
-SCENARIOS = ("steady", "churn", "suspended", "grown", "outage", "relays")
+SCENARIOS = ("steady", "churn", "suspended", "grown", "outage", "relays", "night")
 SLOWDOWN = 10
 # Ten times Gemline's 10% an hour, at 360 rounds an hour.
 CHURN_PER_ROUND = 1 / 360
@@ -27,6 +27,8 @@ CRASH_ROUNDS = 10
 OUTAGE_ROUNDS = 65
 CHARGING_ROUNDS = 30
 WEIGHT_GROWTH = 20
+# Phones are plugged in during this first part of a night.
+ARRIVAL_FRACTION = 0.2
 SAMPLE_COUNT = 10
 SETTLE_ROUNDS = 3
 MAX_SETTLED_COUNT = 8
@@ -39,6 +41,8 @@ class SwarmRun:
     # By round: the sums of all peers' counters, and the scores of the phones that were training.
     peer_counters: dict = field(default_factory=dict)
     scores: dict = field(default_factory=lambda: defaultdict(list))
+    # The most that one run of a phone's peer has counted.
+    max_peer_counters: Counter = field(default_factory=Counter)
     settled_losses: list = field(default_factory=list)
     counters: Counter = field(default_factory=Counter)
 
@@ -61,8 +65,10 @@ class Phone(threading.Thread):
         with pushsum.Client(self.socket_path) as client, contextlib.suppress(PeerUnavailableError, PeerStateError):
             self.trainer = self.task.trainer_class(client, model, self.settings, interrupt_event=self.stop_event)
             self.stop_event.wait(self.start_time - time.monotonic())
-            while not self.stop_event.is_set():
+            while not self.trainer.is_interrupted:
                 self.train_interval(model, rng)
+            # A phone that has spent its budget still serves its last estimate.
+            self.stop_event.wait()
         if self.trainer:
             self.results.put(("counters", self.trainer.counters))
         self.trainer = None
@@ -128,6 +134,9 @@ def plan_events(scenario, author_count, rounds, seed):
         faults = [Fault(action="suspend", at_s=0, duration_s=duration) for duration in durations.tolist()]
         interval = 3 * CHARGING_ROUNDS / author_count
         faults.append(Fault(action="suspend", mean_interval_s=interval, duration_s=2 * CHARGING_ROUNDS))
+    elif scenario == "night":
+        durations = np.random.default_rng(seed).uniform(1, ARRIVAL_FRACTION * rounds, author_count)
+        faults = [Fault(action="suspend", at_s=0, duration_s=duration) for duration in durations[1:].tolist()]
     # The schedule outlasts the run, because it omits faults that would not end in time.
     return build_schedule(
         Scenario(peer_count=author_count, duration_s=rounds + OUTAGE_ROUNDS, seed=seed, faults=faults)
@@ -135,15 +144,34 @@ def plan_events(scenario, author_count, rounds, seed):
 
 
 class Swarm:
-    def __init__(self, task, settings, *, scenario, rounds, slow_fraction, worker_count, seed):
+    def __init__(
+        self,
+        task,
+        settings,
+        *,
+        scenario,
+        rounds,
+        slow_fraction,
+        worker_count,
+        seed,
+        budget,
+        budget_fraction,
+        host_count,
+    ):
         self.task, self.scenario, self.rounds = task, scenario, rounds
         self.rng = np.random.default_rng(seed)
         self.weights = [len(examples) for examples in task.dataset.training_sets]
         self.authors = range(len(self.weights))
         self.slow_authors = set(self.rng.permutation(self.authors)[: round(slow_fraction * len(self.authors))].tolist())
+        self.budgets = dict.fromkeys(
+            self.rng.permutation(self.authors)[: round(budget_fraction * len(self.authors))].tolist(), budget
+        )
         # A reinstalled app is a new peer with the same author's text.
         self.peer_indexes = list(self.authors)
         self.free_indexes = itertools.count(len(self.authors))
+        # Hosts never train and have no budget. Among relays, they are a third of the peers.
+        host_count = len(self.authors) // 2 if scenario == "relays" else host_count
+        self.host_indexes = list(itertools.islice(self.free_indexes, host_count))
         self.training_authors = set()
         self.events = plan_events(scenario, len(self.authors), rounds, seed)
         self.initially_suspended = {event.peers[0] for event in self.events if event.time_s == 0}
@@ -186,6 +214,8 @@ class Swarm:
                 future.result()
             time.sleep(SETTLE_ROUNDS * self.period_s)
             self.score_settled_peers()
+        for counters in self.counters_by_process.values():
+            self.run.max_peer_counters |= counters
         for worker in self.workers:
             worker.join()
         self.results.put(None)
@@ -203,6 +233,8 @@ class Swarm:
                     self.run.scores[round_index].append(score)
 
     def prepare_peers(self):
+        for index in self.host_indexes:
+            self.cluster.start_peer(index, model=self.task.initial_tensors, weight=float(np.mean(self.weights)))
         list(self.executor.map(self.start_peer, self.authors))
         if self.scenario == "grown":
             # Peers that have joined and left have passed their weight on to the others.
@@ -214,10 +246,6 @@ class Swarm:
                 self.cluster.leave_peer(index, timeout_s=100 * self.period_s)
 
             list(self.executor.map(hand_over_weight, leavers))
-        if self.scenario == "relays":
-            # A third of the peers never train.
-            for index in itertools.islice(self.free_indexes, len(self.authors) // 2):
-                self.cluster.start_peer(index, model=self.task.initial_tensors, weight=float(np.mean(self.weights)))
         list(self.executor.map(self.suspend_phone, self.initially_suspended))
         # Long enough for slow peers to measure that they are slow.
         time.sleep(SLOWDOWN * self.period_s)
@@ -241,6 +269,7 @@ class Swarm:
             weight=self.weights[author],
             slowdown=SLOWDOWN if author in self.slow_authors else 1,
             adopt=adopt,
+            budget=self.budgets.get(author),
         )
 
     def start_training(self, author):
@@ -302,6 +331,7 @@ class Swarm:
         self.run.peer_counters[round_index] = sum(list(self.counters_by_process.values()), Counter())
 
     def score_settled_peers(self):
-        for author in sorted(self.training_authors)[:MAX_SETTLED_COUNT]:
-            estimate = self.cluster.get_client(self.peer_indexes[author]).get_estimate()
+        indexes = self.host_indexes or [self.peer_indexes[author] for author in sorted(self.training_authors)]
+        for index in indexes[:MAX_SETTLED_COUNT]:
+            estimate = self.cluster.get_client(index).get_estimate()
             self.run.settled_losses.append(self.task.compute_loss(estimate.tensors))

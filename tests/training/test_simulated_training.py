@@ -18,11 +18,10 @@ def open_phone(monkeypatch, swarm):
     return partial(Phone, monkeypatch, swarm)
 
 
-def wait_for_others_to_idle(swarm, *phones):
-    """Submit zero steps for K rounds, after which the other peers no longer count as training."""
-    for _ in range(swarm.config.settings.staleness_limit_rounds + 2):
-        for phone in phones:
-            phone.take_steps(1, 0.0)
+def start_training(*phones):
+    """Submit a zero step. Only a first step is scaled as if every idle peer were starting to train too."""
+    for phone in phones:
+        phone.take_steps(1, 0.0)
 
 
 def read_settled_value(swarm):
@@ -34,7 +33,7 @@ def read_settled_value(swarm):
 
 def test_one_update_a_round_moves_the_estimate_in_full_although_five_peers_do_not_train(swarm, open_phone):
     phone = open_phone("a")
-    wait_for_others_to_idle(swarm, phone)
+    start_training(phone)
     first_round_index = phone.trainer.swarm_round_index
     phone.take_steps(10)
     assert phone.trainer.swarm_round_index - first_round_index in (10, 11)
@@ -45,7 +44,7 @@ def test_one_update_a_round_moves_the_estimate_in_full_although_five_peers_do_no
 @pytest.mark.parametrize("duration_rounds", [0.6, 1.0, 2.5])
 def test_long_intervals_overlap_with_mixing_and_lose_nothing(swarm, open_phone, duration_rounds):
     phone = open_phone("a")
-    wait_for_others_to_idle(swarm, phone)
+    start_training(phone)
     start_time = swarm.scheduler.now
     phone.take_steps(10, duration_rounds=duration_rounds)
     assert (swarm.scheduler.now - start_time) / swarm.period_s == pytest.approx(10 * max(1, duration_rounds), abs=1.5)
@@ -100,7 +99,7 @@ def test_a_short_absence_counts_as_the_mean_of_its_intervals_once(swarm, open_ph
 def test_a_peer_back_from_a_long_absence_hardly_pulls_the_average_back(swarm, open_phone, rebase, min_value, max_value):
     swarm.devices["f"].stop()
     other_phone = open_phone("a")
-    wait_for_others_to_idle(swarm, other_phone)
+    start_training(other_phone)
     other_phone.take_steps(60)
     swarm.devices["f"].start()
     phone = open_phone("f", rebase=rebase)
@@ -111,7 +110,7 @@ def test_a_peer_back_from_a_long_absence_hardly_pulls_the_average_back(swarm, op
 
 def test_the_next_update_is_weighted_by_the_new_amount_of_data(swarm, open_phone):
     first, second = open_phone("a"), open_phone("b")
-    wait_for_others_to_idle(swarm, first, second)
+    start_training(first, second)
     second.trainer.weight = 3
     second.take_steps(1, 8.0)
     first.take_steps(1, 4.0)
@@ -127,7 +126,7 @@ def test_an_interrupt_before_the_publish_defers_nothing(swarm, open_phone):
     phone.model["w"] += 6
     assert phone.trainer.synchronize()
     assert phone.trainer.counters == {"updates": 3}
-    assert_converges_to(swarm, 3)
+    assert_converges_to(swarm, 13)
 
 
 def test_a_late_joiner_reads_the_swarms_round_count(swarm, open_phone):

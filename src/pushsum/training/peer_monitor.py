@@ -61,7 +61,14 @@ class PeerMonitor:
 
     @property
     def is_mixing(self) -> bool:
-        return self.status.is_current and not self.status.is_waiting_for_weight
+        return self.status.is_current and not self.status.is_waiting_for_weight and not self.status.is_throttled
+
+    @property
+    def must_wait_for_budget(self) -> bool:
+        """Deferred progress is worth at most one update, so a peer that cannot mix spends no budget on it either."""
+        status = self.status
+        is_saving_credit = bool(status.budget_remaining_s) and not self.is_mixing
+        return (status.is_throttled or is_saving_credit) and not status.is_budget_spent
 
     @property
     def can_submit(self) -> bool:
@@ -97,6 +104,9 @@ class PeerMonitor:
         )
         if estimate or has_changed or must_read_estimate:
             self._record_estimate(estimate or self._waiter.run_call(self._peer.get_estimate))
+        if self.status.is_throttled:
+            # It can submit no rebase now, and a later one must not count weight that has mixed or moved meanwhile.
+            self.stale_holding = (self.estimate, self.status.weight) if self.is_stale else None
         if self.can_submit and not self.unpublished:
             self._has_timed_out = False
 
@@ -106,10 +116,20 @@ class PeerMonitor:
     def wait_until_published(self, timeout_rounds: float) -> None:
         self._wait(lambda: not self.unpublished, timeout_rounds, _LONG_POLL_ROUNDS)
 
+    def wait_for_budget(self) -> None:
+        """This ends with the budget's duration at the latest."""
+        waiter = self._waiter
+        while self.must_wait_for_budget and not waiter.interrupt_event.is_set():
+            waiter.sleep_until(waiter.read_clock() + POLL_INTERVAL_ROUNDS * self.status.round_period_s)
+            self.refresh_state()
+        self._has_timed_out = False
+
     def _wait(self, predicate: Callable[[], bool], timeout_rounds: float, poll_interval_rounds: float) -> None:
         """After one timeout, no call waits until the peer mixes again."""
         waiter, period_s, start_time = self._waiter, self.status.round_period_s, self._waiter.read_clock()
         while not (predicate() or self._has_timed_out or self.is_isolated or waiter.interrupt_event.is_set()):
+            if self.status.phase == "dormant":
+                return
             # A slow peer uploads many times less often than once a round.
             limit_rounds = max(timeout_rounds, self.status.is_leaf * self.status.staleness_limit_rounds / 2)
             timeout_s = min(start_time + limit_rounds * period_s - waiter.read_clock(), poll_interval_rounds * period_s)

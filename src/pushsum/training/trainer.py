@@ -14,7 +14,7 @@ from collections.abc import Collection, Iterator, MutableMapping, Sequence
 from typing import Any, Generic, Self, TypeVar
 
 from pushsum.arrays import Array, Tensors
-from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError
+from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError
 from pushsum.ledger.weights import to_units
 from pushsum.peer.config import check_path, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, PeerInterface
@@ -60,7 +60,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._process_id = os.getpid()
         self.peer = peer
         self.settings = settings or TrainerSettings()
-        # Event totals: updates, deferred_updates, stale_updates, rebases, mix_timeouts and peer_unavailable.
+        # Event totals. docs/training.md lists them.
         self.counters: Counter[str] = Counter()
         self._owns_peer = self._is_suspended = False
         self._waiter = Waiter(interrupt_event or threading.Event())
@@ -118,7 +118,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
     @property
     def is_interrupted(self) -> bool:
-        return self._waiter.interrupt_event.is_set()
+        """Whether the loop should end: `interrupt` was called, or the peer's budget is spent."""
+        return self._waiter.interrupt_event.is_set() or self._monitor.status.is_budget_spent
 
     @staticmethod
     @abc.abstractmethod
@@ -223,8 +224,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._is_suspended = True
         with contextlib.closing(self), waiter.finish_calls_if_interrupted(), self._tolerate_unavailable_peer():
             timeout_rounds = min(self.settings.mix_timeout_rounds, timeout_s / 2 / monitor.status.round_period_s)
-            self._saver.save_progress(0.0, timeout_rounds if monitor.status.connection_count else 0.0, is_last=True)
-            is_offline = not monitor.status.connection_count and not monitor.is_alone
+            with contextlib.suppress(BudgetError):
+                self._saver.save_progress(0.0, timeout_rounds if monitor.status.connection_count else 0.0, is_last=True)
+            is_offline = not (monitor.status.connection_count or monitor.is_alone or monitor.status.phase == "dormant")
             remaining_s = 0.0 if is_offline else max(0.0, deadline - waiter.read_clock())
             try:
                 waiter.run_call(lambda: self.peer.suspend(remaining_s))
@@ -281,9 +283,19 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             if not (self._saver.is_deferring or monitor.is_alone):
                 self._wait_for_base(duration_s / period_s)
             self._saver.follow_peer()
-        if (self._saver.is_deferring or self._saver.has_unsaved_update) and not monitor.is_isolated:
+        if monitor.must_wait_for_budget:
+            self._wait_for_budget()
+        elif (self._saver.is_deferring or self._saver.has_unsaved_update) and not monitor.is_isolated:
             self._waiter.sleep_until(self._next_update_time - duration_s)
         self._start_interval()
+
+    def _wait_for_budget(self) -> None:
+        self.counters["budget_waits"] += 1
+        with self._tolerate_unavailable_peer():
+            self._monitor.wait_for_budget()
+            self._saver.refresh_state()
+            self._monitor.wait_until_published(self.settings.mix_timeout_rounds)
+            self._saver.follow_peer()
 
     def _wait_for_base(self, duration_rounds: float) -> None:
         """Wait for the estimate from which the next interval starts."""
@@ -312,7 +324,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         """Let training continue without the peer, and try it again in a round."""
         try:
             yield
-        except CallInterruptedError:
+        except (CallInterruptedError, BudgetError):
             pass
         except PeerUnavailableError as error:
             if self._saver.has_unsaved_update or self._local_model.measure_progress():

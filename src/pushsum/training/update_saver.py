@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 
 from pushsum.arrays import Tensors
-from pushsum.errors import InvalidInputError, PeerUnavailableError, StaleUpdateError
+from pushsum.errors import BudgetError, InvalidInputError, PeerUnavailableError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
 from pushsum.results import Estimate, Receipt
 from pushsum.training.checkpoint import Checkpoint, Deferral, encode_checkpoint
@@ -111,8 +111,10 @@ class UpdateSaver:
         self._local_model.check_model()
         try:
             self.refresh_state()
-            monitor.wait_until(lambda: monitor.can_submit, timeout_rounds)
-        except PeerUnavailableError:
+            monitor.wait_until(lambda: monitor.can_submit or monitor.status.is_throttled, timeout_rounds)
+            if monitor.status.is_throttled:
+                raise BudgetError("the peer is throttled")
+        except (PeerUnavailableError, BudgetError):
             self.defer_interval()
             raise
         self._rebase_stale_mass()
@@ -169,7 +171,7 @@ class UpdateSaver:
         return encode_checkpoint(checkpoint)
 
     def _save_update(self, update: _Update) -> bool:
-        """Return False if the peer refused `update` as stale. After PeerUnavailableError it stays unsaved."""
+        """Return False if the peer refused `update` as stale. After other errors it is kept for a retry."""
         self._unsaved_update = update
         try:
             receipt = self._waiter.run_call(
@@ -182,11 +184,16 @@ class UpdateSaver:
                     step_weight=update.step_weight,
                 )
             )
+        except BudgetError:
+            self._monitor.refresh_state()
+            raise
         except (InvalidInputError, StaleUpdateError) as error:
             self._unsaved_update = None
             if isinstance(error, InvalidInputError):
                 raise
-            logger.warning("discarded the local progress: %s", error)
+            # With a budget, this is the usual end of an interval that a dormant period has interrupted.
+            level = logging.WARNING if self._monitor.status.budget_remaining_s is None else logging.INFO
+            logger.log(level, "discarded the local progress: %s", error)
             self._counters["stale_updates"] += 1
             self._load_estimate(keep_progress=False)
             return False

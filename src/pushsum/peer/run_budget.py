@@ -1,0 +1,184 @@
+"""The budget of one run of a peer, and the schedule that spreads it over time. No I/O and no clock.
+
+Bytes are released at a constant rate, and a peer's credit is what has been released and not spent. A peer whose credit
+is used up hands over as for `suspend`, and is dormant until it has the credit for a whole burst. A member of a group
+pays for every round, whoever trains, so only absence bounds its cost. journal/budget.md has the alternatives.
+
+The schedule only keeps a peer away from its limits. The transport and the store enforce them.
+"""
+
+import math
+import numbers
+from collections.abc import Callable
+from dataclasses import dataclass, fields, replace
+
+import numpy as np
+
+from pushsum.errors import InvalidInputError
+from pushsum.protocol.handover import Throttle
+from pushsum.results import Status
+from pushsum.settings import SwarmSettings
+from pushsum.tensors.schema import TensorSchema
+
+# Handshakes, control messages and ledger records do not shrink with the model.
+_OVERHEAD_PARAMETER_COUNT = 100_000
+_FLOAT32_ENCODING_FACTOR = 4
+# Everything is released by this fraction of the duration, so that the last burst ends in time.
+_RELEASE_FRACTION = 0.9
+# With less than this fraction of a burst, catching up and handing over would leave little for updates.
+_MIN_BURST_FRACTION = 0.25
+_MAX_VALUE = 1e18
+
+
+@dataclass(frozen=True, slots=True)
+class _Costs:
+    """In bytes per parameter."""
+
+    # Each burst pays once for catching up and handing over, so smaller ones fit fewer updates into a budget.
+    burst: float
+    # Never released. It pays for the last handover.
+    reserve: float
+    # What one more batch may need. With less than this left, the peer disconnects even if it holds weight.
+    margin: float
+    minimum: float
+
+
+_COSTS = {
+    "network_bytes": _Costs(burst=8, reserve=4, margin=0.25, minimum=8),
+    # The minimum also covers opening and one snapshot, without which the log would grow from run to run.
+    "disk_bytes": _Costs(burst=16, reserve=12, margin=4, minimum=36),
+}
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Budget:
+    """Limits on one run of a peer, from opening to closing. None is unlimited."""
+
+    # The time over which the bytes are spread, sleep included. The limits also hold after it.
+    duration_s: float
+    # Limits the counter `bytes_sent`.
+    network_bytes: float | None = None
+    # Limits the counter `disk_bytes_written`.
+    disk_bytes: float | None = None
+
+    def __post_init__(self) -> None:
+        for field in fields(self):
+            value = getattr(self, field.name)
+            if value is None and field.default is None:
+                continue
+            if isinstance(value, bool) or not isinstance(value, numbers.Real) or value <= 0 or not value <= _MAX_VALUE:
+                raise InvalidInputError(
+                    f"budget {field.name} must be a positive number of at most {_MAX_VALUE:g}, got {value!r:.100}"
+                )
+            object.__setattr__(self, field.name, float(value))
+        if self.network_bytes is None and self.disk_bytes is None:
+            raise InvalidInputError("a budget needs network_bytes, disk_bytes or both")
+
+    def check_minimums(self, schema: TensorSchema, settings: SwarmSettings) -> None:
+        for name, costs in _COSTS.items():
+            limit_bytes, min_bytes = getattr(self, name), costs.minimum * _compute_cost_scale(schema, settings)
+            if limit_bytes is not None and limit_bytes < min_bytes:
+                raise InvalidInputError(
+                    f"budget {name}={limit_bytes:.0f} is too small: with {schema.size} parameters, a peer needs at "
+                    f"least {min_bytes:.0f} bytes to catch up, take part and suspend"
+                )
+
+
+class _Account:
+    """The schedule of one resource. `progress` is the released fraction, from 0 to 1."""
+
+    def __init__(self, limit_bytes: float, costs: _Costs, scale: int, read_spent_bytes: Callable[[], int]) -> None:
+        self._limit_bytes = int(limit_bytes)
+        self._read_spent_bytes = read_spent_bytes
+        self._burst_bytes = costs.burst * scale
+        self._margin_bytes = costs.margin * scale
+        self._max_overdraft_bytes = (costs.burst + costs.reserve) * scale
+        self.releasable_bytes = self._limit_bytes - costs.reserve * scale
+        # What opening has cost is not part of the first burst.
+        self._initial_bytes = min(self.releasable_bytes, read_spent_bytes() + self._burst_bytes)
+
+    @property
+    def remaining_bytes(self) -> int:
+        return self._limit_bytes - self._read_spent_bytes()
+
+    @property
+    def is_at_limit(self) -> bool:
+        return self.remaining_bytes <= self._margin_bytes
+
+    def compute_credit(self, progress: float) -> float:
+        return self._initial_bytes + progress * (self.releasable_bytes - self._initial_bytes) - self._read_spent_bytes()
+
+    def is_overdrawn(self, progress: float) -> bool:
+        return self.is_at_limit or self.compute_credit(progress) <= -self._max_overdraft_bytes
+
+    def compute_resume_progress(self) -> float:
+        """Return the progress at which the credit suffices for a burst, or infinity if it never will."""
+        first_credit, last_credit = self.compute_credit(0), self.compute_credit(1)
+        if last_credit < _MIN_BURST_FRACTION * self._burst_bytes:
+            return math.inf
+        missing_bytes = min(self._burst_bytes, last_credit) - first_credit
+        return missing_bytes / (last_credit - first_credit) if missing_bytes > 0 else 0.0
+
+
+class BudgetSchedule:
+    def __init__(
+        self,
+        budget: Budget,
+        schema: TensorSchema,
+        settings: SwarmSettings,
+        read_sent_bytes: Callable[[], int],
+        read_written_bytes: Callable[[], int],
+        now: float,
+    ) -> None:
+        scale = _compute_cost_scale(schema, settings)
+        self._accounts = {
+            name: _Account(limit_bytes, _COSTS[name], scale, read_spent_bytes)
+            for name, read_spent_bytes in (("network_bytes", read_sent_bytes), ("disk_bytes", read_written_bytes))
+            if (limit_bytes := getattr(budget, name)) is not None
+        }
+        self._start_time = now
+        self._duration_s = budget.duration_s
+        self._is_throttled = False
+
+    @property
+    def is_at_limit(self) -> bool:
+        """Whether even the reserve is used up."""
+        return any(account.is_at_limit for account in self._accounts.values())
+
+    @property
+    def releasable_disk_bytes(self) -> float:
+        return self._accounts["disk_bytes"].releasable_bytes if "disk_bytes" in self._accounts else math.inf
+
+    def update_throttle(self, now: float) -> Throttle:
+        accounts = self._accounts.values()
+        progress = min(1.0, (now - self._start_time) / (_RELEASE_FRACTION * self._duration_s))
+        self._is_throttled |= any(account.compute_credit(progress) <= 0 for account in accounts)
+        self._is_throttled &= now < self.compute_resume_time()
+        if not self._is_throttled:
+            return Throttle.NONE
+        return Throttle.DISCONNECT if any(each.is_overdrawn(progress) for each in accounts) else Throttle.HAND_OVER
+
+    def compute_resume_time(self) -> float:
+        """Return when the throttle ends, or infinity if there is none or it is final."""
+        if not self._is_throttled:
+            return math.inf
+        progress = max(account.compute_resume_progress() for account in self._accounts.values())
+        return self._start_time + progress * _RELEASE_FRACTION * self._duration_s
+
+    def complete_status(self, status: Status, now: float) -> Status:
+        remaining_bytes = {name: account.remaining_bytes for name, account in self._accounts.items()}
+        return replace(
+            status,
+            is_throttled=self._is_throttled,
+            is_budget_spent=self._is_throttled and self.compute_resume_time() == math.inf,
+            budget_remaining_s=max(0.0, self._start_time + self._duration_s - now),
+            budget_remaining_network_bytes=remaining_bytes.get("network_bytes"),
+            budget_remaining_disk_bytes=remaining_bytes.get("disk_bytes"),
+        )
+
+
+def _compute_cost_scale(schema: TensorSchema, settings: SwarmSettings) -> int:
+    """Return the factor that converts `_Costs` to bytes."""
+    is_uncompressed = settings.share_encoding == "float32"
+    factor = _FLOAT32_ENCODING_FACTOR if is_uncompressed else np.dtype(schema.estimate_dtype).itemsize // 4
+    return factor * (schema.size + _OVERHEAD_PARAMETER_COUNT)

@@ -1,0 +1,157 @@
+"""The budget's arguments and schedule, and its limits on running peers."""
+
+import contextlib
+import itertools
+import math
+
+import numpy as np
+import pytest
+
+from pushsum import Budget, BudgetError, InvalidInputError, PeerTimeoutError, StorageError, read_holdings
+from pushsum.peer.run_budget import BudgetSchedule
+from pushsum.protocol.handover import Throttle
+from pushsum.settings import SwarmSettings
+from pushsum.storage.store import STATE_NAME
+from pushsum.tensors.schema import TensorSchema
+from tests.peer.support import TIMEOUT_S, wait_until
+
+PARAMETER_COUNT = 25_000
+MIN_NETWORK_BYTES, MIN_DISK_BYTES = 1_000_000, 4_500_000
+NIGHT_S = 8 * 3600
+
+
+def create_tensors(seed):
+    return {"w": np.random.default_rng(seed).standard_normal(PARAMETER_COUNT, np.float32)}
+
+
+def submit_updates_until(peer, condition):
+    """Submit one update after each publish, and return the sum of the saved ones."""
+    total = np.zeros(PARAMETER_COUNT)
+    for index in itertools.count(peer.get_status().update_count + 1):
+        if condition():
+            break
+        with contextlib.suppress(BudgetError, PeerTimeoutError):
+            receipt = peer.submit_update(create_tensors(index), update_id=str(index))
+            total += create_tensors(index)["w"]
+            peer.wait_for_estimate(mixed_after=receipt, timeout_s=0.2)
+    return total
+
+
+def has_converged(peer, expected):
+    estimate = peer.get_estimate()
+    return estimate.is_current and np.linalg.norm(estimate.tensors["w"] - expected) <= 1e-3 * np.linalg.norm(expected)
+
+
+@pytest.fixture
+def open_pair(open_peer):
+    """Return a function that opens a swarm of three, and returns a peer with no budget and the one with one."""
+
+    def open_peers(**limits):
+        host = open_peer("host", model=create_tensors(0))
+        open_peer("second-host", model=create_tensors(0), seeds=[host.address])
+        phone = open_peer("phone", model=create_tensors(0), seeds=[host.address], budget=Budget(**limits))
+        phone.wait_for_estimate()
+        return host, phone
+
+    return open_peers
+
+
+@pytest.mark.parametrize("name", ["duration_s", "network_bytes", "disk_bytes"])
+@pytest.mark.parametrize("value", [0, -1, math.nan, math.inf, 10**400, True, "200 MB"])
+def test_a_limit_must_be_a_positive_number(name, value):
+    with pytest.raises(InvalidInputError, match=f"budget {name} must be a positive number"):
+        Budget(**{"duration_s": 1, "network_bytes": 1e9} | {name: value})
+
+
+def test_a_budget_needs_a_limit(open_peer):
+    with pytest.raises(InvalidInputError, match="needs network_bytes, disk_bytes or both"):
+        Budget(duration_s=1)
+    with pytest.raises(InvalidInputError, match="budget must be of type Budget"):
+        open_peer(budget=200e6)
+
+
+@pytest.mark.parametrize(("name", "min_bytes"), [("network_bytes", MIN_NETWORK_BYTES), ("disk_bytes", MIN_DISK_BYTES)])
+def test_a_budget_that_is_too_small_is_refused_with_the_minimum(open_peer, tmp_path, name, min_bytes):
+    budget, message = Budget(duration_s=60, **{name: min_bytes - 1}), f"{name}={min_bytes - 1} .* at least {min_bytes} "
+    with pytest.raises(InvalidInputError, match=message):
+        open_peer("phone", model=create_tensors(0), budget=budget)
+    assert not (tmp_path / "phone" / STATE_NAME).exists()
+    open_peer("phone", model=create_tensors(0), budget=Budget(duration_s=60, **{name: min_bytes})).close()
+    with pytest.raises(InvalidInputError, match=message):
+        open_peer("phone", model=None, budget=budget)
+
+
+@pytest.mark.parametrize(("limit_bytes", "burst_count"), [(45e6, 1), (200e6, 4), (1e9, 17)])
+def test_the_schedule_spreads_bursts_over_a_night_and_keeps_the_reserve(limit_bytes, burst_count):
+    schema = TensorSchema.from_tensors({"w": np.broadcast_to(np.float32(0), 5_000_000)})
+    sent_bytes, end_times_s, is_active = 0, [], True
+    budget = Budget(duration_s=NIGHT_S, network_bytes=limit_bytes)
+    schedule = BudgetSchedule(budget, schema, SwarmSettings(), lambda: sent_bytes, lambda: 0, now=0.0)
+    for now in range(0, 2 * NIGHT_S, 10):
+        was_active, is_active = is_active, schedule.update_throttle(now) is Throttle.NONE
+        if is_active:
+            sent_bytes += 1_700_000
+        elif was_active:
+            sent_bytes += 5_000_000
+            end_times_s.append(now)
+        assert sent_bytes <= 50e6 + limit_bytes * now / (0.9 * NIGHT_S)
+    assert len(end_times_s) == burst_count and end_times_s[-1] < NIGHT_S
+    assert limit_bytes - 31e6 <= sent_bytes <= limit_bytes - 13e6
+
+
+@pytest.mark.parametrize("trainer_name", ["host", "phone"])
+@pytest.mark.parametrize(
+    ("name", "counter_name", "limit_bytes"),
+    [("network_bytes", "bytes_sent", MIN_NETWORK_BYTES), ("disk_bytes", "disk_bytes_written", MIN_DISK_BYTES)],
+)
+def test_a_peer_hands_over_within_its_budget_whoever_trains(open_pair, trainer_name, name, counter_name, limit_bytes):
+    host, phone = open_pair(duration_s=NIGHT_S, **{name: limit_bytes})
+    trainer = host if trainer_name == "host" else phone
+    total = submit_updates_until(trainer, lambda: phone.get_status().phase == "dormant")
+    status = phone.get_status()
+    assert status.is_throttled and not status.is_current and status.weight == 0
+    assert 0 < getattr(status, f"budget_remaining_{name}") < limit_bytes
+    with pytest.raises(BudgetError, match="is_throttled"):
+        phone.submit_update(create_tensors(0), update_id="refused")
+    assert trainer.submit_update(create_tensors(1), update_id="1").update_index == 1
+    wait_until(lambda: has_converged(host, create_tensors(0)["w"] + total / 3))
+    assert phone.get_status().counters[counter_name] <= limit_bytes
+    phone.suspend(timeout_s=0)
+
+
+def test_a_dormant_peer_resumes_takes_its_weight_back_and_converges(open_pair, monkeypatch):
+    host, phone = open_pair(duration_s=NIGHT_S, network_bytes=20e6)
+    total = submit_updates_until(phone, lambda: phone.get_status().phase == "dormant")
+    total += submit_updates_until(host, lambda: host.get_status().update_count == 1)
+    update_throttle = BudgetSchedule.update_throttle
+    monkeypatch.setattr(BudgetSchedule, "update_throttle", lambda self, now: update_throttle(self, now + NIGHT_S))
+    wait_until(lambda: has_converged(phone, create_tensors(0)["w"] + total / 3) and phone.get_status().weight == 1)
+
+
+def test_a_peer_that_has_spent_its_budget_can_leave(open_pair, tmp_path):
+    _, phone = open_pair(duration_s=1, network_bytes=MIN_NETWORK_BYTES)
+    submit_updates_until(phone, lambda: phone.get_status().phase == "dormant")
+    assert phone.get_status().is_budget_spent
+    phone.leave(TIMEOUT_S)
+    assert not read_holdings(tmp_path / "phone").mass["w"].any()
+
+
+def test_requests_from_other_peers_cannot_exceed_the_network_limit(open_peer, monkeypatch):
+    monkeypatch.setattr(BudgetSchedule, "update_throttle", lambda *_: Throttle.NONE)
+    budget = Budget(duration_s=NIGHT_S, network_bytes=MIN_NETWORK_BYTES)
+    phone = open_peer("phone", model=create_tensors(0), budget=budget)
+    other = open_peer("other", model=create_tensors(0), seeds=[phone.address])
+    while phone.get_status().budget_remaining_network_bytes > 4 * PARAMETER_COUNT:
+        other.fetch_partner_estimate()
+    with pytest.raises(PeerTimeoutError):
+        for _ in range(3):
+            other.fetch_partner_estimate(timeout_s=1)
+    assert phone.get_status().counters["bytes_sent"] <= MIN_NETWORK_BYTES
+
+
+def test_a_write_above_the_disk_limit_stops_the_peer_and_loses_nothing_saved(open_peer):
+    peer = open_peer("phone", model=create_tensors(0), budget=Budget(duration_s=60, disk_bytes=MIN_DISK_BYTES))
+    peer.submit_update(create_tensors(1), update_id="saved")
+    with pytest.raises(StorageError, match=f"would exceed budget disk_bytes={MIN_DISK_BYTES}"):
+        peer.submit_update(create_tensors(2), update_id="large", checkpoint=b"x" * MIN_DISK_BYTES)
+    assert open_peer("phone", model=None).get_status().update_count == 1

@@ -1,0 +1,78 @@
+"""Trainers whose peers have a budget."""
+
+import logging
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from pushsum import Budget, Client, Trainer, TrainerSettings
+from pushsum.cluster import Cluster
+from tests.peer.support import TIMEOUT_S, wait_until
+
+PARAMETER_COUNT = 50_000
+SETTINGS = TrainerSettings(steps_per_update=1)
+
+
+def create_model():
+    return {"w": np.random.default_rng(0).standard_normal(PARAMETER_COUNT, np.float32)}
+
+
+def train_until_interrupted(trainer, model, seed):
+    rng = np.random.default_rng(seed)
+    while not trainer.is_interrupted:
+        model["w"] += 0.02 * rng.standard_normal(PARAMETER_COUNT, np.float32)
+        trainer.step()
+
+
+def test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that(join_trainer, caplog):
+    host, model = join_trainer(create_model(), trainer_class=Trainer), create_model()
+    budget = Budget(duration_s=1e6, network_bytes=1e7)
+    trainer = join_trainer(model, trainer_class=Trainer, seed=host, settings=SETTINGS, budget=budget)
+    thread = threading.Thread(target=train_until_interrupted, args=(trainer, model, 1), daemon=True)
+    thread.start()
+    wait_until(lambda: trainer.peer.get_status().phase == "dormant" and not trainer.mixed_estimate.is_current)
+    step_count, round_index = trainer.step_count, host.peer.get_status().round_index
+    wait_until(lambda: host.peer.get_status().round_index > round_index + 10)
+    assert trainer.step_count <= step_count + 1
+    trainer.interrupt()
+    thread.join()
+    assert trainer.suspend()
+    assert [record for record in caplog.records if record.levelno >= logging.WARNING] == []
+
+
+def test_peers_with_different_budgets_spend_them_and_every_update_counts(tmp_path):
+    budgets = {
+        2: Budget(duration_s=15, network_bytes=3e6),
+        3: Budget(duration_s=15, disk_bytes=7e6),
+        4: Budget(duration_s=5, network_bytes=1.2e6, disk_bytes=2e7),
+    }
+    scaled_deltas = []
+
+    def run_phone(index):
+        model, budget = create_model(), budgets[index]
+        with Client(cluster.get_client(index).socket_path) as client:
+            trainer = Trainer(
+                client,
+                model,
+                SETTINGS,
+                on_update=lambda delta, receipt: scaled_deltas.append(receipt.scale * delta["w"]),
+            )
+            train_until_interrupted(trainer, model, index)
+            wait_until(lambda: client.get_status().phase == "dormant")
+            counters = client.get_status().counters
+            assert counters["bytes_sent"] <= (budget.network_bytes or np.inf)
+            assert counters["disk_bytes_written"] <= (budget.disk_bytes or np.inf)
+            assert trainer.suspend(TIMEOUT_S)
+
+    with Cluster(tmp_path, round_period_s=0.1) as cluster, ThreadPoolExecutor() as executor:
+        for index in range(5):
+            cluster.start_peer(index, model=create_model(), budget=budgets.get(index))
+        list(executor.map(run_phone, budgets))
+        assert len(scaled_deltas) >= len(budgets)
+        expected, host = create_model()["w"] + sum(scaled_deltas) / 5, cluster.get_client(0)
+        wait_until(
+            lambda: np.linalg.norm(host.get_estimate().tensors["w"] - expected) <= 1e-3 * np.linalg.norm(expected)
+        )
+        report = cluster.audit()
+        assert report.is_balanced and report.live_weight == 5
