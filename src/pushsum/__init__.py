@@ -4,6 +4,7 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 from pushsum.errors import (
+    BudgetError,
     CorruptDataError,
     CredentialsError,
     DirectoryInUseError,
@@ -30,6 +31,7 @@ if TYPE_CHECKING:
     from pushsum.peer.holdings import read_holdings as read_holdings
     from pushsum.peer.interface import PeerInterface as PeerInterface
     from pushsum.peer.peer import Peer as Peer
+    from pushsum.peer.run_budget import Budget as Budget
     from pushsum.results import AuditReport as AuditReport
     from pushsum.results import Estimate as Estimate
     from pushsum.results import Holdings as Holdings
@@ -53,6 +55,7 @@ _OPTIONAL_MODULES = {
 
 # Imported on first use, so that `pushsum --help` loads no NumPy and a peer loads no HTTP client.
 _LAZY_MODULES = {
+    "Budget": "pushsum.peer.run_budget",
     "Client": "pushsum.peer.client",
     "Peer": "pushsum.peer.peer",
     "PeerInterface": "pushsum.peer.interface",
@@ -69,6 +72,7 @@ _LAZY_MODULES = {
 }
 
 __all__ = [
+    "BudgetError",
     "CorruptDataError",
     "CredentialsError",
     "DirectoryInUseError",

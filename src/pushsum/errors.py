@@ -39,6 +39,10 @@ class PeerStateError(PushsumError):
     """The peer's state forbids the call, for example an update after `leave`."""
 
 
+class BudgetError(PeerStateError):
+    """The peer takes no updates until its budget has released more bytes. Nothing was saved."""
+
+
 class PeerTimeoutError(PushsumError, TimeoutError):
     """The call did not finish within `timeout_s`. The peer and its disk are intact."""
 

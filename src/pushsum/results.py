@@ -58,7 +58,7 @@ class Status:
 
     peer_id: str
     address: str | None
-    # One of "joining", "frozen", "active", "suspending", "suspended", "leaving" and "left".
+    # One of "joining", "frozen", "active", "suspending", "suspended", "dormant", "leaving" and "left".
     phase: str
     round_index: int
     round_period_s: float
@@ -106,6 +106,13 @@ class Status:
     pending_generation: int | None = None
     # 0 stands for the unsigned settings in credentials from version 0.1.
     settings_version: int = 0
+    # The budget allows no updates for now, or for the rest of this run. The phase is "suspending", then "dormant".
+    is_throttled: bool = False
+    is_budget_spent: bool = False
+    # None where there is no such limit.
+    budget_remaining_s: float | None = None
+    budget_remaining_network_bytes: int | None = None
+    budget_remaining_disk_bytes: int | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -20,6 +20,7 @@ from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
 from pushsum.peer.process import serve_driver
+from pushsum.peer.run_budget import Budget
 from pushsum.peer.unix_socket import check_socket_path
 from pushsum.tensors.safetensors_io import read_safetensors
 
@@ -35,6 +36,9 @@ from pushsum.tensors.safetensors_io import read_safetensors
 @click.option("--listen", default=DEFAULT_LISTEN_ADDRESS, metavar="HOST:PORT", help="Port 0 picks a free one.")
 @click.option("--advertise", metavar="HOST:PORT", help="The address that other peers dial, if it is not --listen.")
 @click.option("--dial-only", is_flag=True, help="Accept no unsolicited connections. Overrides --listen.")
+@click.option("--budget-network-bytes", type=float, help="The most that this run sends, such as 200e6.")
+@click.option("--budget-disk-bytes", type=float, help="The most that this run writes to DATA_DIRECTORY.")
+@click.option("--budget-duration-s", type=float, help="The time over which those bytes are spread.")
 @click.option("--socket", "socket_path", type=PATH_TYPE, help="The local API.  [default: DATA_DIRECTORY.sock]")
 @click.option("--metrics-listen", metavar="HOST:PORT", help="Also serve /metrics over unauthenticated TCP.")
 @click.option("--log-level", type=click.Choice(["debug", "info", "warning", "error"]), default="info")
@@ -51,6 +55,9 @@ def command(
     slowdown: float,
     bandwidth_bits_per_s: float | None,
     delay_s: float,
+    budget_network_bytes: float | None,
+    budget_disk_bytes: float | None,
+    budget_duration_s: float | None,
     **arguments: Any,
 ) -> None:
     """Run a peer on DATA_DIRECTORY until SIGTERM, Ctrl-C, `pushsum suspend` or `pushsum leave`.
@@ -61,6 +68,12 @@ def command(
     configure_logging(log_level, is_json=is_json_mode())
     socket_path = socket_path or Path(os.path.abspath(arguments["data_directory"]) + ".sock")
     arguments["shaping"] = Shaping(slowdown, bandwidth_bits_per_s, delay_s)
+    if budget_duration_s is not None:
+        arguments["budget"] = Budget(
+            duration_s=budget_duration_s, network_bytes=budget_network_bytes, disk_bytes=budget_disk_bytes
+        )
+    elif budget_network_bytes is not None or budget_disk_bytes is not None:
+        raise InvalidInputError("--budget-network-bytes and --budget-disk-bytes need --budget-duration-s")
     if dial_only:
         arguments["listen"] = None
     # A signal cancels the task, and that is a normal exit.

@@ -26,6 +26,8 @@ _FIELDS_HIDDEN_IN_LIVE_VIEW = {
     *("address", "is_current", "is_stale", "rounds_since_mix", "is_waiting_for_weight"),
     *("group_id", "group_size", "owned_stripe_count", "reachability", "relayed_connection_count"),
     *("generation", "pending_generation"),
+    *("is_throttled", "is_budget_spent", "budget_remaining_s"),
+    *("budget_remaining_network_bytes", "budget_remaining_disk_bytes"),
 }
 
 
@@ -75,7 +77,10 @@ def summarize_health(status: Status) -> str:
         estimate += f"; generation {status.generation}"
     if status.pending_generation:
         estimate += f", downloading {status.pending_generation}"
-    return format_fields({"Estimate:": estimate, "Network:": network, "Group:": group, "Last publish:": publish})
+    summary = {"Estimate:": estimate, "Network:": network, "Group:": group, "Last publish:": publish}
+    if status.budget_remaining_s is not None:
+        summary["Budget:"] = _describe_budget(status)
+    return format_fields(summary)
 
 
 def build_live_view(status: Status | PeerUnavailableError) -> Group:
@@ -99,6 +104,8 @@ def _describe_estimate(status: Status) -> str:
         return "current"
     if status.phase == "joining":
         return "not current: waiting for an estimate to adopt"
+    if status.phase == "dormant":
+        return "not current: dormant to stay within the budget"
     if status.connection_count == 0:
         return "not current: no other peer is reachable"
     if status.pending_generation:
@@ -108,6 +115,13 @@ def _describe_estimate(status: Status) -> str:
     if status.is_stale:
         return f"not current: no publish within {status.staleness_limit_rounds} rounds"
     return "not current: waiting for its group to publish"
+
+
+def _describe_budget(status: Status) -> str:
+    remaining_bytes = {"send": status.budget_remaining_network_bytes, "write": status.budget_remaining_disk_bytes}
+    parts = [f"{count / 1e6:.1f} MB to {verb}" for verb, count in remaining_bytes.items() if count is not None]
+    state = "spent; " if status.is_budget_spent else "throttled; " if status.is_throttled else ""
+    return f"{state}{', '.join(parts)} and {status.budget_remaining_s:.0f} s remain"
 
 
 def _format_count(count: int, noun: str) -> str:

@@ -30,6 +30,7 @@ from pushsum.peer.client import Client
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
 from pushsum.peer.holdings import count_replay_threads
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
+from pushsum.peer.run_budget import Budget
 from pushsum.results import AuditReport
 from pushsum.tensors.schema import convert_to_arrays
 from pushsum.threads import map_in_threads
@@ -135,10 +136,12 @@ class Cluster:
         delay_s: float = 0.0,
         piece_duration_s: float = DEFAULT_PIECE_DURATION_S,
         punch_failure_fraction: float = 0.0,
+        budget: Budget | None = None,
     ) -> None:
         """Start a peer and return once its join is saved. An existing data directory is resumed.
 
         A `dial_only` peer needs an earlier peer that listens. `Shaping` describes the link and `slowdown`.
+        `budget` applies anew after each restart.
         """
         _check_integer("index", index, 0)
         shaping = Shaping(slowdown, bandwidth_bits_per_s, delay_s, piece_duration_s, punch_failure_fraction)
@@ -148,6 +151,7 @@ class Cluster:
             if peer.is_running():
                 raise PeerStateError(f"peer {index} is already running")
             self._configure_peer(peer, None if shaping == Shaping() else shaping, is_dial_only=dial_only)
+            peer.budget = budget
             try:
                 self._launch_peer(peer, model=model, weight=weight, adopt=adopt)
             except PushsumError:
@@ -372,6 +376,7 @@ class Cluster:
             advertise=None if self._network else peer.address,
             seeds=(*self._choose_seeds(peer, isolated_indexes), *self._external_seeds),
             shaping=peer.shaping,
+            budget=peer.budget,
             blocked_peers=BlockedPeers(name, _format_peer_names(isolated_indexes)),
         )
 

@@ -15,6 +15,7 @@ from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.holdings import read_ledger_report
+from pushsum.peer.run_budget import Budget
 from pushsum.storage.store import MARKER_NAME, STATE_NAME
 
 _START_POLL_PERIOD_S = 0.01
@@ -30,6 +31,7 @@ class ManagedPeer:
     address: str | None = None
     is_dial_only: bool = False
     shaping: Shaping | None = None
+    budget: Budget | None = None
     # The process that the peer was last started in. It may have exited since.
     process: HostProcess | None = None
     is_starting: bool = False

@@ -1,5 +1,6 @@
 """Wires formation, upload, gossip and publish together, and decides where each received share goes."""
 
+import math
 import random
 from collections import Counter
 from collections.abc import Callable
@@ -67,7 +68,7 @@ class Mixer:
         self._is_synced = self._is_merged = True
         # Disk format 1 had no publishes, so its late mass is in the estimate itself.
         self._is_estimate_unverified = state.has_late_mass
-        self._stepped_at, self._step_weight = clock.now, state.joined_weight
+        self._stepped_at, self._step_weight = -math.inf, state.joined_weight
         self.heavy_shares = HeavyShares(clock, connections, rng, settings.departure_timeout_s)
         self._stale_since: float | None = None
         self._gossip_at = clock.now

@@ -1,6 +1,7 @@
 """State that all connections of one peer share: limits, the emulated link, counters and the event queue."""
 
 import asyncio
+import math
 from collections.abc import Callable, Container
 
 import numpy as np
@@ -78,6 +79,7 @@ class Link:
         self.blocked_names: Container[str] = frozenset()
         self.documents = documents
         self.counters = {"bytes_sent": 0, "bytes_received": 0, "handshakes": 0, "relay_bytes_sent": 0}
+        self.max_bytes_sent = math.inf
         self._events: list[NetworkEvent] = []
         self._on_event = on_event
         self.direct_budget = FrameBudget(self.buffer_limit_bytes, self.loop)

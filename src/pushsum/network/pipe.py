@@ -103,6 +103,10 @@ class Pipe:
     def _send_piece(self) -> None:
         due_time, piece = self._in_flight.popleft()
         try:
+            if self._link.counters["bytes_sent"] + len(piece) > self._link.max_bytes_sent:
+                # The stream would have a gap, so it ends here, and the send fails.
+                self._socket.shutdown(socket.SHUT_RDWR)
+                raise BrokenPipeError
             sent_bytes = self._socket.send(piece)
             self._link.counters["bytes_sent"] += sent_bytes
         except BlockingIOError:

@@ -42,7 +42,7 @@ class Transport:
     """Carries frames over mutual TLS. Used only on its event loop; no method but `close` blocks.
 
     `on_event` is called whenever `take_events` has something new to return. `relay_bytes_per_s` limits the sum
-    of all relayed traffic; None is unlimited.
+    of all relayed traffic; None is unlimited. A connection that would take `bytes_sent` above `max_bytes_sent` is cut.
     """
 
     def __init__(
@@ -57,6 +57,7 @@ class Transport:
         documents: DocumentStore | None = None,
         handshake_timeout_s: float = HANDSHAKE_TIMEOUT_S,
         relay_bytes_per_s: float | None = None,
+        max_bytes_sent: float | None = None,
     ) -> None:
         if relay_bytes_per_s is not None and not 0 < relay_bytes_per_s < math.inf:
             raise InvalidInputError(f"relay_bytes_per_s must be a positive finite number, got {relay_bytes_per_s!r}")
@@ -71,6 +72,9 @@ class Transport:
             documents,
             on_event,
         )
+        self._link.max_bytes_sent = math.inf if max_bytes_sent is None else max_bytes_sent
+        # While set, inbound connections are closed before their handshake, which would cost bytes.
+        self.is_refusing = False
         self._client_context = credentials.client_context
         self._server_context = credentials.server_context
         self._handshake_timeout_s = handshake_timeout_s
@@ -239,6 +243,9 @@ class Transport:
             # The listener stays readable, so retrying at once would spin.
             _logger.debug("cannot accept a connection: %s", error)
             self._pause_accepting(listener)
+            return
+        if self.is_refusing:
+            tcp_socket.close()
             return
         try:
             configure_socket(tcp_socket)

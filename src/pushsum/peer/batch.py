@@ -14,6 +14,7 @@ from typing import Any
 from pushsum.arrays import Buffer
 from pushsum.errors import PushsumError, StorageError
 from pushsum.network.events import Connected, Disconnected, FrameReceived, NetworkEvent
+from pushsum.peer.run_budget import BudgetSchedule
 from pushsum.protocol.core import PeerCore
 from pushsum.protocol.effects import Opening
 from pushsum.protocol.messages import MESSAGE_SERIALIZER
@@ -61,10 +62,18 @@ class BatchOutput:
 class BatchProcessor:
     """Owns the core and the store. Not thread-safe: one batch runs at a time."""
 
-    def __init__(self, core: PeerCore, store: Store, slowdown: float, now: float) -> None:
+    def __init__(
+        self,
+        core: PeerCore,
+        store: Store,
+        slowdown: float,
+        now: float,
+        budget: BudgetSchedule | None = None,
+    ) -> None:
         self.core = core
         self._store = store
         self._slowdown = slowdown
+        self._budget = budget
         self._earliest_round_time = (
             now + random.Random().uniform(0, self._slow_round_period_s) if slowdown > 1 else -math.inf
         )
@@ -74,7 +83,8 @@ class BatchProcessor:
         return self._slowdown * self.core.settings.round_period_s
 
     def get_deadline(self) -> float:
-        return min(self.core.get_deadline(), self._get_round_deadline())
+        resume_time = self._budget.compute_resume_time() if self._budget else math.inf
+        return min(self.core.get_deadline(), self._get_round_deadline(), resume_time)
 
     def process_batch(self, events: list[NetworkEvent], calls: list[Call], now: float) -> BatchOutput:
         """Run and save one batch, and empty `events`. Any exception means that the peer must stop.
@@ -87,6 +97,8 @@ class BatchProcessor:
         while events:
             # Popping frees each frame as soon as the core is done with it.
             self._handle_event(events.pop(), output.closes, now)
+        if self._budget:
+            self.core.apply_throttle(self._budget.update_throttle(now), now)
         if now >= self._get_round_deadline():
             self.core.start_round(now)
             if self._slowdown > 1:

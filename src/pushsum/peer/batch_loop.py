@@ -113,6 +113,9 @@ class BatchLoop:
             _logger.info("handover finished: %s", phase)
             self._stop_reason = f"{_CLOSED_REASON}, in phase {phase!r}"
             self._stop()
+        if self._transport.is_refusing != (phase == "dormant"):
+            self._transport.is_refusing = phase == "dormant"
+            _logger.info("dormant to stay within the budget" if phase == "dormant" else "no longer dormant")
         self._schedule_wakeup(processor.get_deadline())
         for call in self._calls:
             self._schedule_wakeup(call.deadline)

@@ -13,6 +13,7 @@ from pushsum.ledger.weights import MAX_JOINED_WEIGHT, MIN_JOINED_WEIGHT
 from pushsum.network.addresses import parse_address
 from pushsum.network.shaping import Shaping
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
+from pushsum.peer.run_budget import Budget
 from pushsum.results import Estimate
 
 DEFAULT_LISTEN_ADDRESS = "0.0.0.0:0"
@@ -33,6 +34,7 @@ class PeerConfig:
     join_timeout_s: float = DEFAULT_TIMEOUT_S
     shaping: Shaping | None = None
     constants: Mapping[str, str] | None = None
+    budget: Budget | None = None
     # For fault injection: certificate names that are refused from the first dial on.
     blocked_peers: Container[str] = frozenset()
 
@@ -57,6 +59,7 @@ class PeerConfig:
             raise InvalidInputError("advertise needs listen: a dial-only peer has no address")
         if not isinstance(self.shaping, Shaping | None):
             raise InvalidInputError(f"shaping must be a Shaping or None, got {self.shaping!r:.100}")
+        check_type("budget", self.budget, Budget, is_optional=True)
         check_type("constants", self.constants, Mapping, is_optional=True)
         for name, digest in (self.constants or {}).items():
             check_type("each key of constants", name, str)

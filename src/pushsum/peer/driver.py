@@ -26,6 +26,7 @@ from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.config import PeerConfig, check_step_weight, check_timeout, check_type, resolve_generation
 from pushsum.peer.document_applier import DocumentApplier
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
+from pushsum.peer.run_budget import BudgetSchedule
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
 from pushsum.protocol.core import FINAL_PHASES, PeerCore
@@ -64,6 +65,7 @@ class PeerDriver:
         self._worker = Worker()
         self._resources = contextlib.ExitStack()
         self._partner_estimate_count = 0
+        self._budget: BudgetSchedule | None = None
         self._is_handing_over = False
         # True until opening returns, if no earlier opening of the data directory has returned.
         self._is_new = False
@@ -187,7 +189,10 @@ class PeerDriver:
         )
 
     async def get_status(self) -> Status:
-        status = await self._batches.submit_call(PeerCore.get_status)
+        def poll(core: PeerCore, now: float) -> Status:
+            return self._budget.complete_status(core.get_status(now), now) if self._budget else core.get_status(now)
+
+        status = await self._batches.submit_call(poll)
         counters = status.counters | self._transport.counters | self._store.counters
         return dataclasses.replace(status, counters=counters)
 
@@ -259,7 +264,6 @@ class PeerDriver:
         self._resources.callback(self._discard_refused_join, core, data_directory)
         if inspect_core is not None:
             await run(inspect_core, core, now)
-        processor = BatchProcessor(core, store, shaping.slowdown, now)
         wakeup = asyncio.Event()
         self._transport = Transport(
             credentials,
@@ -267,7 +271,19 @@ class PeerDriver:
             on_event=wakeup.set,
             shaping=shaping,
             documents=self.documents,
+            max_bytes_sent=config.budget.network_bytes if config.budget else None,
         )
+        if config.budget:
+            self._budget = BudgetSchedule(
+                config.budget,
+                self.schema,
+                self.settings,
+                lambda: self._transport.counters["bytes_sent"],
+                lambda: store.counters["disk_bytes_written"],
+                now,
+            )
+            store.snapshot_limit_bytes = self._budget.releasable_disk_bytes
+        processor = BatchProcessor(core, store, shaping.slowdown, now, self._budget)
         self._transport.set_blocked_peers(config.blocked_peers)
         if listener:
             startup.save_port(listener, data_directory)
@@ -332,6 +348,8 @@ class PeerDriver:
                     raise PeerStateError("another call to suspend or leave is in progress")
                 core.begin_handover(now, is_permanent=is_permanent)
                 has_begun = self._is_handing_over = True
+            if core.phase not in FINAL_PHASES and self._budget and self._budget.is_at_limit:
+                raise PeerTimeoutError(f"the budget and its reserve are spent: {cancel(core, now)}")
             return None if core.phase in FINAL_PHASES else PENDING
 
         def cancel(core: PeerCore, now: float) -> str:

@@ -10,6 +10,9 @@ CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _DURATION_SUFFIX = "_us"
 # The HELP text of any other field or counter is made from its name.
 _DESCRIPTIONS = {
+    "budget_remaining_disk_bytes": "Bytes that this run may still write, its reserve included.",
+    "budget_remaining_network_bytes": "Bytes that this run may still send, its reserve included.",
+    "budget_remaining_s": "What remains of the time over which the budget is spread.",
     "bytes_received": "TCP payload received, TLS included.",
     "bytes_sent": "TCP payload sent, TLS included.",
     "certificate_expiry_timestamp_s": "Unix time at which the peer's certificate expires.",
@@ -32,9 +35,11 @@ _DESCRIPTIONS = {
     "groups_joined": "Times that the peer entered another group.",
     "handover_bytes_sent": "Payload sent with weight, or to return pending mass.",
     "handshakes": "Completed TLS handshakes.",
+    "is_budget_spent": "1 if the budget allows no more updates in this run, else 0.",
     "is_current": "1 if the estimate is fit to use, else 0.",
     "is_leaf": "1 if the peer is slow, and so takes part less often, else 0.",
     "is_stale": "1 if the last publish is older than the staleness limit, else 0.",
+    "is_throttled": "1 if the budget allows no updates for now, else 0.",
     "is_waiting_for_weight": "1 if updates stay pending because the group has too little weight, else 0.",
     "join_copy_count": "Other peers that have recorded this peer's join.",
     "joined_weight": "The weight that the peer joined with.",

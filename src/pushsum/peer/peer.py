@@ -19,6 +19,7 @@ from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig, check_type
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
 from pushsum.peer.model_check import check_schema
+from pushsum.peer.run_budget import Budget
 from pushsum.protocol.core import PeerCore
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
@@ -47,6 +48,7 @@ class Peer(PeerInterface):
         shaping: Emulates a slow device or link.
         constants: A digest for each tensor that is left out of `model`. Peers whose digests differ refuse each other.
         interrupt_event: Once it is set, a constructor that is still waiting raises `PeerTimeoutError`.
+        budget: Limits the bytes that this run sends and writes. The peer is dormant for part of the time to meet it.
     """
 
     def __init__(
@@ -64,6 +66,7 @@ class Peer(PeerInterface):
         shaping: Shaping | None = None,
         constants: Mapping[str, str] | None = None,
         interrupt_event: threading.Event | None = None,
+        budget: Budget | None = None,
     ) -> None:
         check_type("interrupt_event", interrupt_event, threading.Event, is_optional=True)
         config = PeerConfig(
@@ -78,6 +81,7 @@ class Peer(PeerInterface):
             join_timeout_s,
             shaping,
             constants,
+            budget,
         )
         escape_library_logs()
         self._stale_holdings: list[tuple[Estimate, float]] = []

@@ -51,7 +51,10 @@ def open_store(config: PeerConfig, resources: contextlib.ExitStack) -> Store:
             f"data directory {config.data_directory} is a swarm directory: it contains {AUTHORITY_FILE_NAME}; "
             "pass a new directory for this peer's state"
         )
-    return resources.enter_context(contextlib.closing(Store(LocalDirectory(config.data_directory))))
+    store = Store(
+        LocalDirectory(config.data_directory), max_bytes_written=config.budget.disk_bytes if config.budget else None
+    )
+    return resources.enter_context(contextlib.closing(store))
 
 
 def load_state(config: PeerConfig, credentials: Credentials, schema: TensorSchema | None, store: Store) -> PeerState:
@@ -62,6 +65,8 @@ def load_state(config: PeerConfig, credentials: Credentials, schema: TensorSchem
         return state
     if config.model is None or schema is None:
         raise _create_missing_model_error(config)
+    if config.budget:
+        config.budget.check_minimums(schema, credentials.settings)
     weight = _DEFAULT_WEIGHT if config.weight is None else config.weight
     state = create_state(credentials.swarm_id, schema, schema.flatten(config.model), weight, config.adopt)
     store.create(state)
@@ -137,6 +142,8 @@ def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSc
         check_saved_schema(config, state, schema)
     if state.has_left:
         raise PeerStateError(f"the peer in {directory} has left its swarm; join again with a new data directory")
+    if config.budget:
+        config.budget.check_minimums(state.schema, credentials.settings)
     if config.weight is not None and to_units(config.weight) != state.joined_weight:
         _logger.warning(
             "ignoring weight=%g: the peer in %s joined with weight %g",

@@ -20,6 +20,7 @@ from pushsum.protocol import tuning, updates
 from pushsum.protocol.audit_routing import route_audit_message
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.effects import Archive, Effects
+from pushsum.protocol.handover import Throttle
 from pushsum.protocol.hosts import join_address
 from pushsum.protocol.messages import AuditReply, AuditRequest, Message
 from pushsum.protocol.router import Router
@@ -121,7 +122,9 @@ class PeerCore:
         """Report a finished handshake. The driver numbers inbound connections -1, -2, and so on."""
         connections = self._set_time(now).connections
         connection = connections.accept(connection_id) if connection_id < 0 else connections.get(connection_id)
-        if connection is not None:
+        if connection is not None and self.phase == "dormant":
+            connections.close(connection)
+        elif connection is not None:
             connection.remote_host = remote_host
             connection.local_address = local_address if connection.is_from_punch_port else None
             if connection_id < 0:
@@ -130,7 +133,7 @@ class PeerCore:
     def handle_message(self, connection_id: int, message: Message, now: float) -> None:
         router = self._set_time(now)
         connection = router.connections.get(connection_id)
-        if connection is None or router.handover.phase in FINAL_PHASES:
+        if connection is None or router.handover.is_finished:
             return
         if isinstance(message, AuditRequest | AuditReply):
             route_audit_message(router.connections, connection, message, lambda: self.get_ledger_report(now))
@@ -173,7 +176,7 @@ class PeerCore:
     def start_round(self, now: float) -> None:
         router = self._set_time(now)
         self._started_round = max(self._started_round + 1, self._clock.swarm_round)
-        if self.phase not in FINAL_PHASES:
+        if not router.handover.is_finished:
             router.start_round()
 
     def submit_update(
@@ -235,6 +238,11 @@ class PeerCore:
         router = self._set_time(now)
         router.handover.cancel(router.mixer)
         self._clock.schedule(now)
+
+    def apply_throttle(self, throttle: Throttle, now: float) -> None:
+        """Call it before each `advance` of a peer that has a budget."""
+        router = self._set_time(now)
+        router.handover.apply_throttle(throttle, router.mixer)
 
     def describe_handover_blocker(self) -> str:
         return self._router.handover.blocker

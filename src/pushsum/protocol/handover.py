@@ -2,6 +2,8 @@
 
 `suspend` keeps the rounding remainders and any share in doubt on the disk. `leave` passes those on too, with its
 records, to a successor. Neither waits for a peer that has failed.
+
+A throttled peer suspends in the same way, and is then dormant: it stays open, and resumes once the throttle ends.
 """
 
 import enum
@@ -30,6 +32,23 @@ from pushsum.protocol.writer import StateWriter
 JOIN_BATCH_SIZE = 4096
 
 
+class Throttle(enum.Enum):
+    """What a peer's budget requires of it."""
+
+    NONE = enum.auto()
+    HAND_OVER = enum.auto()
+    # The peer becomes dormant at once with whatever it holds, like a device that sleeps.
+    DISCONNECT = enum.auto()
+
+
+class _Goal(enum.Enum):
+    """The values are the phases during the handover and after it."""
+
+    DORMANCY = "suspending", "dormant"
+    SUSPEND = "suspending", "suspended"
+    LEAVE = "leaving", "left"
+
+
 class _Stage(enum.Enum):
     IDLE = enum.auto()
     DRAINING = enum.auto()
@@ -48,6 +67,7 @@ class Handover:
         transfers: Transfers,
         rng: random.Random,
         renew_incarnation: Callable[[], None],
+        stop_mixing: Callable[[], None],
     ) -> None:
         self._writer = writer
         self._state = writer.state
@@ -57,8 +77,9 @@ class Handover:
         self._transfers = transfers
         self._rng = rng
         self._renew_incarnation = renew_incarnation
+        self._stop_mixing = stop_mixing
         self._stage = _Stage.IDLE
-        self._is_permanent = False
+        self._goal = _Goal.SUSPEND
         # The updates that an earlier run saved, or that any incarnation of this run has seen published.
         self._settled_update_count = writer.state.receipts.count
         self._successors: list[Contact] = []
@@ -67,16 +88,40 @@ class Handover:
 
     @property
     def phase(self) -> str | None:
-        if self._stage is _Stage.FINISHED:
-            return "left" if self._is_permanent else "suspended"
-        return None if self._stage is _Stage.IDLE else "leaving" if self._is_permanent else "suspending"
+        return None if self._stage is _Stage.IDLE else self._goal.value[self.is_finished]
+
+    @property
+    def is_finished(self) -> bool:
+        return self._stage is _Stage.FINISHED
+
+    @property
+    def is_throttled(self) -> bool:
+        return self._stage is not _Stage.IDLE and self._goal is _Goal.DORMANCY
 
     def begin(self, *, is_permanent: bool) -> None:
-        if self._stage is not _Stage.IDLE or self._state.is_joining:
+        if not self._can_begin:
             raise PeerStateError(f"the peer cannot hand over while it is {self.phase or 'joining'}")
         if is_permanent and self._membership.is_alone:
             raise PeerStateError("the last peer cannot leave: there is no other peer to take its mass")
-        self._stage, self._is_permanent = _Stage.DRAINING, is_permanent
+        was_dormant = self.is_finished
+        self._stage = _Stage.CLOSING if self._stage is _Stage.CLOSING else _Stage.DRAINING
+        self._goal = _Goal.LEAVE if is_permanent else _Goal.SUSPEND
+        if was_dormant:
+            self.advance(None)
+
+    def apply_throttle(self, throttle: Throttle, mixer: Mixer | None) -> None:
+        """A `suspend` or `leave` takes precedence."""
+        if not self._can_begin:
+            return
+        if throttle is not Throttle.NONE:
+            if self._stage is _Stage.IDLE:
+                self._stage, self._goal = _Stage.DRAINING, _Goal.DORMANCY
+            if throttle is Throttle.DISCONNECT and not self.is_finished:
+                self._finish()
+        elif self._stage is _Stage.DRAINING:
+            self.cancel(mixer)
+        elif self.is_finished:
+            self._stage = _Stage.IDLE
 
     def cancel(self, mixer: Mixer | None) -> None:
         if self._stage is _Stage.CLOSING:
@@ -101,6 +146,14 @@ class Handover:
                 self._withdraw(mixer)
         if self._stage is _Stage.CLOSING and not self._transfers.is_delivering:
             self._close()
+
+    @property
+    def _can_begin(self) -> bool:
+        return (self._stage is _Stage.IDLE or self.is_throttled) and not self._state.is_joining
+
+    @property
+    def _is_permanent(self) -> bool:
+        return self._goal is _Goal.LEAVE
 
     def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:
         has_group = mixer is not None and len(mixer.configuration.members) > 1
@@ -156,7 +209,10 @@ class Handover:
         """Called whenever every share is acknowledged or in doubt."""
         state = self._state
         has_open_shares = any(outbox.count_open_shares() for outbox in state.outboxes.values())
-        if state.holding.weight or (has_open_shares and not state.ledger.inboxes):
+        if state.holding.weight and not self._is_permanent:
+            # Weight has arrived late. A new incarnation would write the whole holding to disk.
+            self._stop_mixing()
+        elif state.holding.weight or (has_open_shares and not state.ledger.inboxes):
             # Weight has arrived late, or the successor has failed.
             self._renew_incarnation()
         elif self._is_permanent and state.ledger.inboxes:
@@ -208,6 +264,8 @@ class Handover:
         self._connections.broadcast(
             Goodbye(self._successors[-1] if self._is_permanent else None, self._writer.sequence)
         )
+        if self._goal is _Goal.DORMANCY:
+            self._stop_mixing()
 
 
 def _drop_confirmed_mass(entry: Incarnation) -> Incarnation:

@@ -89,8 +89,10 @@ class Router:
             writer, clock, connections, self.counters, rng, settings.departure_timeout_s, self._receiver
         )
         self.adoption = Adoption(writer, clock, connections, membership, rng)
-        self.handover = Handover(writer, clock, connections, membership, transfers, rng, self.renew_incarnation)
         self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng, self._handle_switch)
+        self.handover = Handover(
+            writer, clock, connections, membership, transfers, rng, self.renew_incarnation, self.stop_mixing
+        )
         # None while the peer is joining or fenced.
         self.mixer: Mixer | None = None
         self._group_handlers: _Handlers = {}
@@ -164,6 +166,8 @@ class Router:
 
     def advance(self) -> None:
         self.clock.deadline = math.inf
+        if self.handover.is_finished:
+            return
         self.models.advance()
         self.connections.advance()
         self.reachability.advance()
@@ -213,9 +217,14 @@ class Router:
         """Start an incarnation in a running peer, which knows that it has not resumed an old disk."""
         self._start_incarnation(self._state.ledger.head.started_at)
         self.writer.write(records.RestartConfirmed())
+        self.forks.is_fenced = True
+        self.stop_mixing()
+
+    def stop_mixing(self) -> None:
+        """Drop the group and all connections. The next `advance` starts over as a group of one."""
         self.connections.close_all()
         self.handover.restart()
-        self.mixer, self._group_handlers, self.forks.is_fenced = None, {}, True
+        self.mixer, self._group_handlers = None, {}
         self.clock.schedule(self.clock.now)
 
     def _handle_switch(self) -> None:
@@ -241,7 +250,7 @@ class Router:
         writer.write(self.clock.build_record())
 
     def _activate_if_possible(self) -> None:
-        has_adopted = self._state.has_adopted and len(self._state.ledger.chain) == 1
+        has_adopted = self._state.has_adopted and len(self._state.ledger.chain) == 1 and self.forks.is_fenced
         if has_adopted:
             # The Hello on each open connection said that this peer had no weight.
             self.connections.close_all()

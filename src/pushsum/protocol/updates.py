@@ -7,7 +7,7 @@ import xxhash
 
 from pushsum.arrays import Array
 from pushsum.codec.updates import encode_update
-from pushsum.errors import InvalidInputError, PeerStateError, StaleUpdateError, UpdateConflictError
+from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, StaleUpdateError, UpdateConflictError
 from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.records import UpdateSaved
 from pushsum.protocol.router import Router
@@ -34,6 +34,8 @@ def save_update(
         if receipt.digest != digest:
             raise UpdateConflictError(f"update_id {update_id!r} was already used for different data")
         return receipt
+    if router.handover.is_throttled:
+        raise BudgetError("the peer has spent what its budget allows so far; retry once Status.is_throttled is false")
     if router.handover.phase is not None or state.is_joining:
         raise PeerStateError("the peer takes no updates while it is joining or handing over its mass")
     if reason := _describe_staleness(router, base_round_index, generation):

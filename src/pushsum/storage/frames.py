@@ -38,6 +38,9 @@ _CHUNK_SIZE = 1 << 18
 # 60% more syncs a second, and writes those frames' bytes twice (journal/storage.md).
 _MAX_PREALLOCATED_FRAME_SIZE = 1 << 13
 _MAX_PREALLOCATION_SIZE = 1 << 16
+FILE_HEADER_SIZE = _HEADER_SIZE
+# The most that a frame adds to its payload, with the file headers of its sync and of closing.
+MAX_FRAME_OVERHEAD = _MAX_PREALLOCATION_SIZE + 5 * _HEADER_SIZE
 
 
 @dataclass(frozen=True, slots=True)

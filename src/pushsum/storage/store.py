@@ -6,6 +6,7 @@ The same rename commits the migration of an older format.
 """
 
 import contextlib
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -19,7 +20,7 @@ from pushsum.ledger.transitions import apply_record, estimate_replay_cost
 from pushsum.protocol.effects import Effects
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.storage.files import FileSystem, OpenMode
-from pushsum.storage.frames import FORMAT_VERSION, Frame, FrameFile
+from pushsum.storage.frames import FILE_HEADER_SIZE, FORMAT_VERSION, MAX_FRAME_OVERHEAD, Frame, FrameFile
 from pushsum.storage.migrations import format1_records, format1_state
 from pushsum.storage.migrations.format1_conversion import BlobEncoders, convert_state
 
@@ -62,10 +63,16 @@ class Store:
     """Saves and recovers one peer's state, and implements `Archive`. Not thread-safe.
 
     The outcome of a failed write or sync is unknown, so after one `StorageError` every call but `close` raises.
+    A write that would take `disk_bytes_written` above `max_bytes_written` fails as on a full disk.
     """
 
-    def __init__(self, files: FileSystem, policy: SnapshotPolicy | None = None) -> None:
+    def __init__(
+        self, files: FileSystem, policy: SnapshotPolicy | None = None, max_bytes_written: float | None = None
+    ) -> None:
         self.counters = {"disk_bytes_written": 0, "syncs": 0, "snapshots": 0}
+        # A snapshot that would take `disk_bytes_written` above this is left to the next run.
+        self.snapshot_limit_bytes = math.inf
+        self._max_bytes_written = math.inf if max_bytes_written is None else max_bytes_written
         self._files = files
         self._policy = policy or SnapshotPolicy()
         self._log: FrameFile | None = None
@@ -93,6 +100,7 @@ class Store:
             if _TEMPORARY_NAME in names:
                 self._files.delete_file(_TEMPORARY_NAME)
             if self._log.version == FORMAT_VERSION:
+                self.counters["disk_bytes_written"] += self._log.size - self._log.synced_size + FILE_HEADER_SIZE
                 self._log.repair_tail()
             else:
                 # The old blobs stay until `retain_blobs`, like any others that the state no longer names.
@@ -123,13 +131,14 @@ class Store:
                 parts = _BATCH_SERIALIZER.encode(effects.records)
                 self._replay_cost += sum(estimate_replay_cost(state, record) for record in effects.records)
                 log_bytes = log.size - self._snapshot_bytes + sum(map(len, parts))
-                if self._policy.is_due(self._snapshot_bytes, log_bytes, self._replay_cost):
+                if self._policy.is_due(self._snapshot_bytes, log_bytes, self._replay_cost) and self._can_afford(state):
                     log = self._write_snapshot(state)
                 else:
                     self._append_frame(log, parts)
             if effects.must_sync and log.synced_size < log.size:
                 log.sync()
                 self.counters["syncs"] += 1
+                self.counters["disk_bytes_written"] += FILE_HEADER_SIZE
             while self._obsolete_blob_names and log.synced_size == log.size:
                 name = min(self._obsolete_blob_names)
                 self._files.delete_file(_BLOB_PREFIX + name)
@@ -162,6 +171,13 @@ class Store:
                     log.trim_file()
                     log.sync()
 
+    def _can_afford(self, state: PeerState) -> bool:
+        """Return whether a snapshot is within `snapshot_limit_bytes`. After one refusal, none is measured again."""
+        room_bytes = self.snapshot_limit_bytes - self.counters["disk_bytes_written"]
+        if 0 < room_bytes < math.inf and sum(map(len, STATE_SERIALIZER.encode(state))) > room_bytes:
+            self.snapshot_limit_bytes = room_bytes = 0
+        return room_bytes > 0
+
     def _write_snapshot(self, state: PeerState) -> FrameFile:
         # A snapshot deletes the only other copy of the state, so it must not be damaged.
         state.verify()
@@ -178,6 +194,7 @@ class Store:
         try:
             self._append_frame(frames, parts)
             frames.write_file_header()
+            self.counters["disk_bytes_written"] += FILE_HEADER_SIZE
             frames.file.sync()
             self.counters["syncs"] += 1
             self._files.rename_file(_TEMPORARY_NAME, name)
@@ -188,6 +205,12 @@ class Store:
         return frames
 
     def _append_frame(self, frames: FrameFile, parts: Sequence[Buffer]) -> None:
+        size_bytes, written_bytes = sum(map(len, parts)), self.counters["disk_bytes_written"]
+        if written_bytes + size_bytes + MAX_FRAME_OVERHEAD > self._max_bytes_written:
+            raise StorageError(
+                f"writing {size_bytes} bytes after {written_bytes} to {self._files.location} would exceed "
+                f"budget disk_bytes={self._max_bytes_written:.0f}"
+            )
         self.counters["disk_bytes_written"] += frames.append_frame(parts)
 
     def _create_marker(self) -> None:

@@ -14,7 +14,14 @@ from collections.abc import Collection, Iterator, MutableMapping, Sequence
 from typing import Any, Generic, Self, TypeVar
 
 from pushsum.arrays import Array, Tensors
-from pushsum.errors import BudgetError, GenerationMismatchError, InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError
+from pushsum.errors import (
+    BudgetError,
+    GenerationMismatchError,
+    InvalidInputError,
+    PeerStateError,
+    PeerTimeoutError,
+    PeerUnavailableError,
+)
 from pushsum.ledger.weights import to_units
 from pushsum.peer.config import check_path, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, PeerInterface

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from pushsum.protocol.handover import Throttle
 from pushsum.protocol.messages import CoordinatorReport, Message
 from pushsum.testing.simulator.device import CRASH_KINDS, Device
 from pushsum.testing.simulator.network import MessageFaults
@@ -46,6 +47,7 @@ class FaultSchedule:
             device.arm_crash("kill", 0)
             self._restart(device)
             if device.node is not None:
+                device.node.throttle = Throttle.NONE
                 device.node.resume()
 
     def inject_update(self, device: Device) -> None:
@@ -108,6 +110,21 @@ class FaultSchedule:
 
         for device in self._rng.sample(devices, len(devices) * 9 // 10):
             self._call_later(2 * self._rng.random(), run_session, device)
+
+    def inject_dormancy(self, device: Device) -> None:
+        """The peer's budget runs out after an update, and sometimes its reserve does before it has handed over."""
+        node, round_count = device.node, self._draw_absence_rounds()
+
+        def set_throttle(throttle: Throttle) -> None:
+            if node is not None:
+                node.throttle = throttle
+                node.run_batch()
+
+        self._submit_if_live(device, False)
+        set_throttle(Throttle.HAND_OVER)
+        if self._rng.random() < 0.3:
+            self._call_later(min(2, round_count) * self._rng.random(), set_throttle, Throttle.DISCONNECT)
+        self._call_later(round_count, set_throttle, Throttle.NONE)
 
     def inject_leave(self, device: Device) -> None:
         device.hand_over(6 * self._swarm.period_s, is_permanent=True)
@@ -217,13 +234,17 @@ class FaultSchedule:
     def _draw_rounds(self) -> float:
         return self._rng.random() * self._rng.choice((0.1, 1, 3, 3, 15))
 
+    def _draw_absence_rounds(self) -> float:
+        """A third of the absences outlast the staleness limit."""
+        is_long = self._rng.random() < 1 / 3
+        return self._draw_rounds() + is_long * (self._swarm.config.settings.staleness_limit_rounds + 4)
+
     def _choose_vacant_host(self) -> str | None:
         return self._rng.choice([name for name in self._swarm.hosts if name not in self._swarm.devices] or [None])
 
     def _isolate(self, device: Device) -> float:
-        """Take the host offline, and return for how many rounds. A third of the outages outlast the staleness limit."""
-        is_long = self._rng.random() < 1 / 3
-        round_count = self._draw_rounds() + is_long * (self._swarm.config.settings.staleness_limit_rounds + 4)
+        """Take the host offline, and return for how many rounds."""
+        round_count = self._draw_absence_rounds()
         self._network.set_offline(device.name, True)
         self._call_later(round_count, self._network.set_offline, device.name, False)
         return round_count

@@ -10,6 +10,7 @@ from pushsum.fleet.generations import Generation
 from pushsum.ledger.state import PeerState
 from pushsum.protocol.core import PeerCore
 from pushsum.protocol.effects import Archive, Dial, Effects
+from pushsum.protocol.handover import Throttle
 from pushsum.protocol.messages import Message
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.history import require
@@ -73,6 +74,7 @@ class Node:
     ) -> None:
         self.sockets: dict[int, Socket] = {}
         self.is_running, self.is_paused = True, False
+        self.throttle = Throttle.NONE
         self._world, self._scheduler, self._host, self._supervisor = world, world.scheduler, config.host, supervisor
         self._monotonic_offset_s = world.rng.uniform(0, 360_000)
         self._events: list[tuple[Socket, Callable[..., None], tuple[object, ...]]] = []
@@ -169,6 +171,7 @@ class Node:
             if socket.connection_id in self.sockets:
                 self._scheduler.log_event(self._host.name, handler.__name__, socket, *details)
                 handler(socket.connection_id, *details, now)
+        core.apply_throttle(self.throttle, now)
         if now >= self._get_round_time():
             self._scheduler.log_event(self._host.name, "start_round", core.phase)
             self._earliest_round_time, self._wake_count = now + self._slow_period_s, 0
