@@ -4,9 +4,11 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 from pushsum.errors import (
+    BudgetError,
     CorruptDataError,
     CredentialsError,
     DirectoryInUseError,
+    GenerationMismatchError,
     InvalidInputError,
     PeerStateError,
     PeerTimeoutError,
@@ -18,7 +20,10 @@ from pushsum.errors import (
 )
 
 if TYPE_CHECKING:
+    from pushsum.fleet.signed_settings import SignedSettings as SignedSettings
     from pushsum.identity.authority import sign_certificate_request as sign_certificate_request
+    from pushsum.identity.authority import sign_generation as sign_generation
+    from pushsum.identity.authority import sign_settings as sign_settings
     from pushsum.identity.certificate_requests import create_certificate_request as create_certificate_request
     from pushsum.identity.installation import install_certificate as install_certificate
     from pushsum.network.shaping import Shaping as Shaping
@@ -26,6 +31,7 @@ if TYPE_CHECKING:
     from pushsum.peer.holdings import read_holdings as read_holdings
     from pushsum.peer.interface import PeerInterface as PeerInterface
     from pushsum.peer.peer import Peer as Peer
+    from pushsum.peer.run_budget import Budget as Budget
     from pushsum.results import AuditReport as AuditReport
     from pushsum.results import Estimate as Estimate
     from pushsum.results import Holdings as Holdings
@@ -49,24 +55,28 @@ _OPTIONAL_MODULES = {
 
 # Imported on first use, so that `pushsum --help` loads no NumPy and a peer loads no HTTP client.
 _LAZY_MODULES = {
+    "Budget": "pushsum.peer.run_budget",
     "Client": "pushsum.peer.client",
     "Peer": "pushsum.peer.peer",
     "PeerInterface": "pushsum.peer.interface",
     "Shaping": "pushsum.network.shaping",
+    "SignedSettings": "pushsum.fleet.signed_settings",
     "Trainer": "pushsum.training.trainer",
     "TrainerSettings": "pushsum.training.settings",
     "create_certificate_request": "pushsum.identity.certificate_requests",
     "install_certificate": "pushsum.identity.installation",
     "read_holdings": "pushsum.peer.holdings",
-    "sign_certificate_request": "pushsum.identity.authority",
+    **dict.fromkeys(("sign_certificate_request", "sign_generation", "sign_settings"), "pushsum.identity.authority"),
     **dict.fromkeys(("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Receipt", "Status"), "pushsum.results"),
     **_OPTIONAL_MODULES,
 }
 
 __all__ = [
+    "BudgetError",
     "CorruptDataError",
     "CredentialsError",
     "DirectoryInUseError",
+    "GenerationMismatchError",
     "InvalidInputError",
     "PeerStateError",
     "PeerTimeoutError",

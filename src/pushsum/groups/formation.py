@@ -63,9 +63,11 @@ class Formation:
         """Become a group of one."""
         self._coordinate([], [None] * self._writer.state.stripe_count)
 
-    def observe_group(self, connection: Connection, summary: GroupSummary) -> None:
+    def observe_group(self, connection: Connection, summary: GroupSummary, *, is_direct: bool = False) -> None:
         """Remember the best group to merge into: the one that gives a size nearest two thirds of the maximum."""
         if not self.configuration.should_merge_into(summary, self._max_size):
+            if isinstance(self._leader, Coordinator) and is_direct:
+                self._leader.shed_members(replace(summary, coordinator=connection.resolve(summary.coordinator)))
             return
         # An unreachable coordinator is a fallback for connected peers that have found no reachable one.
         has_searched = self._clock.now > self._coordinated_at + self._connections.min_timeout_s
@@ -251,9 +253,21 @@ class Formation:
         else:
             self._follow(successor)
 
+    def _confirm_alive(self, coordinator: Contact) -> bool:
+        """A group that is mixing must not break up for a coordinator that has failed since it was heard of."""
+        if len(self.configuration.members) == 1:
+            return True
+        connection = self._connections.connect(coordinator)
+        return connection is not None and self._connections.confirm_alive(connection)
+
     def _seek_merge(self) -> None:
         clock, configuration, candidate = self._clock, self.configuration, self._merge_candidate
-        if candidate is not None and (not self._membership.is_sampling or clock.is_due(self._merge_at)):
+        if candidate is not None and self._connections.has_failed(
+            candidate.coordinator, self._merge_at - 2 * clock.retry_s
+        ):
+            candidate = self._merge_candidate = None
+        is_due = candidate is not None and (not self._membership.is_sampling or clock.is_due(self._merge_at))
+        if candidate is not None and is_due and self._confirm_alive(candidate.coordinator):
             self._merge_candidate = None
             if configuration.should_merge_into(candidate, self._max_size):
                 for member in configuration.members:

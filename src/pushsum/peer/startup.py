@@ -13,6 +13,7 @@ from pushsum.ledger.state import PeerState, create_state
 from pushsum.ledger.weights import to_float, to_units
 from pushsum.network.addresses import format_address, open_listener, parse_address
 from pushsum.peer.config import PeerConfig
+from pushsum.peer.model_check import check_saved_schema
 from pushsum.private_files import sync_path
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import MARKER_NAME, STATE_NAME, Store
@@ -50,7 +51,10 @@ def open_store(config: PeerConfig, resources: contextlib.ExitStack) -> Store:
             f"data directory {config.data_directory} is a swarm directory: it contains {AUTHORITY_FILE_NAME}; "
             "pass a new directory for this peer's state"
         )
-    return resources.enter_context(contextlib.closing(Store(LocalDirectory(config.data_directory))))
+    store = Store(
+        LocalDirectory(config.data_directory), max_bytes_written=config.budget.disk_bytes if config.budget else None
+    )
+    return resources.enter_context(contextlib.closing(store))
 
 
 def load_state(config: PeerConfig, credentials: Credentials, schema: TensorSchema | None, store: Store) -> PeerState:
@@ -61,6 +65,8 @@ def load_state(config: PeerConfig, credentials: Credentials, schema: TensorSchem
         return state
     if config.model is None or schema is None:
         raise _create_missing_model_error(config)
+    if config.budget:
+        config.budget.check_minimums(schema, credentials.settings)
     weight = _DEFAULT_WEIGHT if config.weight is None else config.weight
     state = create_state(credentials.swarm_id, schema, schema.flatten(config.model), weight, config.adopt)
     store.create(state)
@@ -131,10 +137,13 @@ def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSc
             f"data directory {directory} belongs to swarm {state.swarm_id}, "
             f"but the credentials are for another swarm, {credentials.swarm_id}"
         )
-    if schema is not None and (difference := state.schema.describe_difference(schema)):
-        raise InvalidInputError(f"model has another schema than the one saved in {directory}: {difference}")
+    # Otherwise the check waits for the first contact, which may bring a generation with that schema.
+    if not (config.seeds or state.ledger.observations):
+        check_saved_schema(config, state, schema)
     if state.has_left:
         raise PeerStateError(f"the peer in {directory} has left its swarm; join again with a new data directory")
+    if config.budget:
+        config.budget.check_minimums(state.schema, credentials.settings)
     if config.weight is not None and to_units(config.weight) != state.joined_weight:
         _logger.warning(
             "ignoring weight=%g: the peer in %s joined with weight %g",

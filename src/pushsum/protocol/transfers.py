@@ -76,7 +76,7 @@ class Transfers:
         self._connections = connections
         self._counters = counters
         self._rng = rng
-        self._departure_timeout_s = departure_timeout_s
+        self.departure_timeout_s = departure_timeout_s
         self._receiver = receiver
         self.forwarder = PublishForwarder(writer.state, connections, counters)
         self._attempts: dict[Channel, _Attempts] = {}
@@ -85,6 +85,7 @@ class Transfers:
         # Seconds from the sending to the acknowledgment of recent deliveries.
         self.durations_s: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._fastest_upload_s: float | None = None
+        self._reviewed_round = clock.swarm_round
 
     @property
     def is_delivering(self) -> bool:
@@ -112,6 +113,11 @@ class Transfers:
         self._active.update(dict.fromkeys(channels))
         self._clock.schedule(self._clock.now)
 
+    def restart_deliveries(self) -> None:
+        """Forget all attempts, whose shares and stripes a switch of generation has replaced."""
+        self._attempts.clear()
+        self.schedule_delivery(self._state.outboxes)
+
     def restore_outbox(self, channel: Channel) -> None:
         if (outbox := self._state.outboxes.get(channel)) is not None and outbox.archived:
             self._writer.write(records.OutboxRestored(channel, load_shares(outbox, self._writer.archive.load_blob)))
@@ -127,6 +133,10 @@ class Transfers:
         return outbox is not None and (attempts is None or attempts.sent_number < outbox.last_number)
 
     def advance(self) -> None:
+        # A slow device starts its rounds too rarely to find a leaver's successor in time.
+        if self._clock.swarm_round != self._reviewed_round:
+            self._reviewed_round = self._clock.swarm_round
+            self._review_outboxes()
         # A relay must get a publish before it is asked to forward it.
         for channel in sorted(self._active, key=self._is_relayed):
             outbox = self._state.outboxes.get(channel)
@@ -137,7 +147,7 @@ class Transfers:
             if outbox is None or outbox.archived:
                 del self._active[channel]
 
-    def start_round(self) -> None:
+    def _review_outboxes(self) -> None:
         clock = self._clock
         for channel, outbox in list(self._state.outboxes.items()):
             idle_s = clock.local_time - outbox.committed_at
@@ -250,7 +260,7 @@ class Transfers:
         if attempts.failing_since is None:
             attempts.failing_since = clock.now
         age_s = clock.now - attempts.failing_since
-        max_interval_s = max(max_rounds * clock.period_s, (age_s - self._departure_timeout_s) / 16)
+        max_interval_s = max(max_rounds * clock.period_s, (age_s - self.departure_timeout_s) / 16)
         attempts.retry_at = clock.now + min(max(4 * clock.retry_s, age_s / 2), max_interval_s)
         clock.schedule(attempts.retry_at)
 
@@ -271,6 +281,9 @@ class Transfers:
             since, partners = attempts.failing_since, self._state.recent_partners
             if partners and since is not None and self._clock.now - since > 2 * self._connections.timeout_s:
                 self._connections.connect(self._rng.choice(partners))
+            self._postpone(attempts)
+            return
+        if connection is not None and not (is_local or connection.can_mix):
             self._postpone(attempts)
             return
         self.restore_outbox(channel)

@@ -50,8 +50,19 @@ RELAY_LOAD = 8
 # Relaying this many pairs costs about as much as owning two stripes, so such a peer owns none if others can.
 BUSY_RELAY_COUNT = 40
 MAX_RELAY_COUNT = 512
+# Connections to and through a relay get one more timeout for each multiple of this many pairs that it relays.
+RELAYS_PER_TIMEOUT = 100
 # Punches and tunnels that a peer starts at one time.
 MAX_TRAVERSAL_COUNT = 32
+
+# Generations
+
+# The pieces of a model that a peer sends at one time. Few, so that each arrives early and can be passed on.
+MAX_PIECE_UPLOAD_COUNT = 3
+# The pieces that it fetches at one time. Several, so that a slow holder does not leave its link idle.
+MAX_PIECE_DOWNLOAD_COUNT = 4
+# After this long without a new piece, a peer connects to one more contact.
+PIECE_SEARCH_ROUNDS = 1
 
 # Groups
 
@@ -63,8 +74,14 @@ SYNC_FANOUT = 2
 ROTATION_ROUNDS = 64
 # How long an owner that a member could not reach owns nothing.
 DEMOTION_ROUNDS = 64
+# With this many members for each possible owner, a publish can fill the owners' links for rounds. Each such round is
+# then followed by the second number without a publish, up to an eighth of K, so that uploads and gossip get through.
+OVERLOAD_MEMBER_COUNT = 6
+PUBLISH_PAUSE_ROUNDS = 3
 # Weight is spread again once a member holds this multiple of its fair part.
 MAX_WEIGHT_RATIO = 1.5
+# The wait for missing weight starts again if a group is left with less than this fraction of its weight.
+MIN_REMAINING_WEIGHT_FRACTION = 0.9
 
 # The phases of a round, which starts with the publish. Uploads after the first would miss that round's gossip.
 UPLOAD_END_PHASE = 0.45
