@@ -57,6 +57,8 @@ class _Exchange:
 @dataclass(slots=True)
 class _OwnedStripe:
     partners: dict[int, Contact] = field(default_factory=dict)
+    # The last partner whose group had at least the heaviest peer's weight.
+    heavy_partner_id: int = 0
     exchange: _Exchange | None = None
     swarm_round: int = -1
     start_at: float = 0.0
@@ -163,7 +165,7 @@ class Gossip:
             and connection.contact.peer_id not in configuration.by_peer_id
         )
         if is_possible:
-            self._observe(offer)
+            self._observe(connection, offer)
             self.add_partner(index, connection.contact, may_replace=False)
         # A mean must not overtake the share of the previous exchange.
         is_ready = self._budget.has_room and not self._transfers.count_unacknowledged(connection.contact)
@@ -184,7 +186,7 @@ class Gossip:
                 self.add_partner(decline.stripe_index, connection.resolve(decline.owner), may_replace=False)
 
     def handle_mean(self, connection: Connection, message: GossipMean) -> None:
-        self._observe(message)
+        self._observe(connection, message)
         owned, stripe = self._find_exchange(connection, message), self._state.stripes[message.stripe_index]
         if owned is None or owned.exchange is None:
             return
@@ -236,7 +238,7 @@ class Gossip:
             return
         if clock.is_due(owned.start_at) and not self._is_occupied(owned, counts_dial=True) and self._budget.has_room:
             self._drop_relayed_partners(owned)
-            owned.exchange = _Exchange(self._rng.choice(list(owned.partners.values())), clock.now)
+            owned.exchange = _Exchange(self._choose_partner(stripe.index), clock.now)
         exchange = owned.exchange
         if exchange is None or exchange.exchange_id:
             return
@@ -255,6 +257,13 @@ class Gossip:
             connection = self._connections.find(peer_id)
             if connection is not None and connection.is_relayed and len(owned.partners) >= tuning.SAMPLE_COUNT:
                 del owned.partners[peer_id]
+
+    def _choose_partner(self, index: int) -> Contact:
+        owned = self._owned[index]
+        partner = self._rng.choice(list(owned.partners.values()))
+        if self._late_mass.summarize_mean(index).needs_heavy_partner:
+            partner, owned.heavy_partner_id = owned.partners.get(owned.heavy_partner_id, partner), 0
+        return partner
 
     def _draw_pause(self) -> float:
         """Owners that all started exchanges back to back would find each other occupied."""
@@ -314,7 +323,7 @@ class Gossip:
         distances = sketch.estimate_rms(own_sketch.astype(np.float64) - offer.sketch, stripe.bounds)
         summaries = self._late_mass.summarize_mean(stripe.index), offer.summary
         # A coarse threshold would leave part of the late mass where it is.
-        needs_precision = any(each.late_weight and each.weight < each.heaviest.weight for each in summaries)
+        needs_precision = any(each.needs_heavy_partner for each in summaries)
         thresholds = self._precision.compute_tolerances(stripe) if needs_precision else offer.thresholds
         distances[distances <= thresholds] = 0
         is_exact = self._precision.find_exact_segments(stripe)
@@ -374,10 +383,12 @@ class Gossip:
         owned.unconfirmed_count = 2 if disagrees else owned.unconfirmed_count - (owned.exchange is not None)
         return disagrees
 
-    def _observe(self, message: GossipOffer | GossipMean) -> None:
+    def _observe(self, connection: Connection, message: GossipOffer | GossipMean) -> None:
         self._busy_until = max(self._busy_until, message.busy_until)
         self._census.merge_table(message.census)
         self._late_mass.observe_heaviest(message.summary.heaviest)
+        if message.stripe_index in self._owned and message.summary.weight >= message.summary.heaviest.weight:
+            self._owned[message.stripe_index].heavy_partner_id = connection.contact.peer_id
 
     def _compute_mean(self, stripe: Stripe) -> Float64Array:
         holding = self._state.holding

@@ -6,7 +6,7 @@ come by both paths, and count twice. Late mass is credited and gossiped like any
 
 - The swarm has `weight * update` of each update in all, so a mean over more weight than any peer has is always safe.
   A lighter group waits until it has averaged with such weight, or until the heaviest peer is taken to be gone.
-- Any group waits while much of its mean is late mass that gossip has yet to spread.
+- Any group waits while much of its mean is stale mass that gossip has yet to spread.
 """
 
 import math
@@ -26,7 +26,7 @@ from pushsum.protocol.writer import StateWriter
 class _StripeAccount:
     # The corrections in the peer's own pending mass.
     pending: Correction
-    # The late weight in the sum, and how much of that is expected to exceed the other groups' part.
+    # The late weight in the sum, and the stale weight by which it is expected to exceed other groups' sums.
     late_weight: float
     unspread_weight: float
     # The weight for which the sum is kept.
@@ -59,7 +59,7 @@ class LateMass:
             _StripeAccount(
                 Correction(weight, weight * state.has_late_mass),
                 late_weight,
-                late_weight,
+                0.0,
                 sum_weight,
             )
             for _ in state.stripes
@@ -67,6 +67,8 @@ class LateMass:
         # By incarnation, since when each member has been counted with at least its present weight.
         self._counted_at = {state.ledger.head.incarnation: clock.now}
         self._heaviest = HeaviestPeer(0.0, clock.swarm_time)
+        # In a large swarm few exchanges reach the heaviest peer, but its updates are a small part of the average.
+        self._is_diluting = False
         self.is_estimate_unverified = state.has_late_mass
         observations = state.ledger.observations.values() if state.has_late_mass else ()
         offset_s = clock.swarm_time - max((each.seen_at for each in observations), default=0.0)
@@ -129,7 +131,7 @@ class LateMass:
         """Return what an upload of `fraction` of the pending mass carries."""
         account = self._accounts[index]
         correction, account.pending = account.pending * fraction, account.pending * (1 - fraction)
-        return correction if fraction == 1 else correction.mark_late()
+        return correction if fraction == 1 else correction.mark_late(is_stale=True)
 
     def record_install(self, index: int) -> None:
         """A correction that is still pending no longer starts from the estimate."""
@@ -147,14 +149,14 @@ class LateMass:
         late_weight = correction.late_weight + max(0.0, correction.weight - room)
         account.corrected_weight += correction.weight
         account.late_weight += late_weight
-        account.unspread_weight += late_weight
+        account.unspread_weight += correction.stale_weight
         self._save_flag(account.late_weight)
 
     def take_from_sum(self, index: int, weight: float = math.inf) -> Correction:
         """Return what the sum's part for `weight` carries."""
         account = self._accounts[index]
         fraction = 1.0 if weight >= account.sum_weight else weight / account.sum_weight
-        correction = Correction(account.sum_weight, account.late_weight) * fraction
+        correction = Correction(account.sum_weight, account.late_weight, account.unspread_weight) * fraction
         account.sum_weight -= correction.weight
         account.late_weight -= correction.late_weight
         account.unspread_weight *= 1 - fraction
@@ -172,24 +174,28 @@ class LateMass:
         """Note that the two means, as they were summarized, have become equal."""
         account, weight = self._accounts[index], own.weight + partner.weight
         fraction, heaviest_weight = own.weight / weight, self.find_heaviest().weight
-        late_weight = fraction * (own.late_weight + partner.late_weight) * (weight < heaviest_weight)
-        # Deviations of different groups are independent, so they add in squares.
-        unspread_weight = 0.0 if was_equal else fraction * math.hypot(own.unspread_weight, partner.unspread_weight)
+        # Different groups' deviations from the swarm's average are independent, so they add in squares.
+        deviation = 0.0 if was_equal else fraction
+        unspread_weight = deviation * math.hypot(own.unspread_weight, partner.unspread_weight)
+        if weight >= heaviest_weight:
+            late_weight = 0.0
+        elif self._is_diluting:
+            late_weight = deviation * math.hypot(own.late_weight, partner.late_weight)
+        else:
+            late_weight = fraction * (own.late_weight + partner.late_weight)
         account.late_weight = max(0.0, account.late_weight - own.late_weight) + late_weight
         account.unspread_weight = max(0.0, account.unspread_weight - own.unspread_weight) + unspread_weight
 
     def confirm_publishable(self, index: int, swarm_weight: float, *, has_partners: bool) -> bool:
         """Return whether the stripe's mean is safe to publish, and forget late mass that can no longer magnify."""
         account, weight = self._accounts[index], to_float(self._configuration.weight)
-        if not has_partners:
-            account.unspread_weight = 0.0
         heaviest_weight = self.find_heaviest().weight
+        self._is_diluting = has_partners and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
+        account.unspread_weight *= has_partners
+        account.late_weight *= weight < heaviest_weight
+        max_late_fraction = tuning.MAX_UNSPREAD_FRACTION if self._is_diluting else tuning.MAX_LATE_FRACTION
         is_spread = account.unspread_weight <= tuning.MAX_UNSPREAD_FRACTION * weight
-        # In a large swarm few exchanges reach the heaviest peer, but its updates are a small part of a spread mean.
-        is_diluted = has_partners and is_spread and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
-        if weight >= heaviest_weight or is_diluted:
-            account.late_weight = 0.0
-        return (is_spread and account.late_weight <= tuning.MAX_LATE_FRACTION * weight) or not self._may_withhold
+        return (is_spread and account.late_weight <= max_late_fraction * weight) or not self._may_withhold
 
     def clear_sum(self, index: int) -> None:
         """Note that the mean equals the published estimate."""

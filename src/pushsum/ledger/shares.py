@@ -76,18 +76,22 @@ class Correction:
 
     weight: float = 0.0
     late_weight: float = 0.0
+    # The part of `late_weight` that is over K rounds old.
+    stale_weight: float = 0.0
     # Of the estimate that a member's part of a sum starts from.
     base_digest: int | None = None
 
     def __add__(self, other: "Correction") -> "Correction":
         """Corrections that are in time continue each other."""
-        return Correction(max(self.weight, other.weight), self.late_weight + other.late_weight)
+        late_weight, stale_weight = self.late_weight + other.late_weight, self.stale_weight + other.stale_weight
+        return Correction(max(self.weight, other.weight), late_weight, stale_weight)
 
     def __mul__(self, factor: float) -> "Correction":
-        return Correction(self.weight * factor, self.late_weight * factor)
+        return Correction(self.weight * factor, self.late_weight * factor, self.stale_weight * factor)
 
-    def mark_late(self) -> "Correction":
-        return Correction(0.0, self.weight + self.late_weight)
+    def mark_late(self, *, is_stale: bool = False) -> "Correction":
+        late_weight = self.weight + self.late_weight
+        return Correction(0.0, late_weight, late_weight if is_stale else self.stale_weight)
 
 
 @dataclass(frozen=True, slots=True)

@@ -213,6 +213,10 @@ class MeanSummary:
     unspread_weight: float
     heaviest: HeaviestPeer
 
+    @property
+    def needs_heavy_partner(self) -> bool:
+        return self.late_weight > 0 and self.weight < self.heaviest.weight
+
 
 @dataclass(frozen=True, slots=True)
 class StripeStatus:

@@ -96,7 +96,7 @@ PARTNER_REPLACEMENT_PROBABILITY = 1 / 4
 STALE_WEIGHT_FRACTION = 1 / 8
 MAX_STALE_ROUNDS = 8
 # A publish waits while late mass could magnify an update by more than the first fraction, or while the second fraction
-# of the mean is late mass that gossip has not spread.
+# of the mean is stale mass that gossip has not spread.
 MAX_LATE_FRACTION = 1 / 128
 MAX_UNSPREAD_FRACTION = 1 / 4
 # A swarm with this multiple of its heaviest peer's weight dilutes that peer's updates without an exchange with it.

@@ -92,7 +92,7 @@ def _check_share(share: Share, stripe_count: int) -> None:
         _check_stripes([share.publish.stripe_index], stripe_count)
         _check_range("counted_weight", share.counted_weight, -_MAX_MEMBER_UNITS, _MAX_MEMBER_UNITS)
     elif isinstance(share, MassShare):
-        for weight in (share.correction.weight, share.correction.late_weight):
+        for weight in (share.correction.weight, share.correction.late_weight, share.correction.stale_weight):
             _check_range("a correction's weight", weight, 0, _MAX_WEIGHT)
     elif isinstance(share, WeightShare):
         _check_range("the number of digests", len(share.digests), stripe_count, stripe_count)

@@ -99,7 +99,8 @@ def complete_handover(swarm: Swarm, name: str, *, is_permanent: bool) -> None:
     device = swarm.devices[name]
     node, slowdown = device.node, max(each.config.slowdown for each in swarm.devices.values())
     round_count = MAX_HANDOVER_ROUNDS * slowdown + _FAILOVER_S // swarm.period_s
-    device.hand_over((round_count + 1) * swarm.period_s, is_permanent=is_permanent)
+    max_rounds = round_count + _MAX_BROADCAST_COUNT * compute_broadcast_rounds(swarm)
+    device.hand_over((max_rounds + 2) * swarm.period_s, is_permanent=is_permanent)
     rounds = _RoundCounter(swarm)
     while node is not None and node.is_running and not rounds.run_round(lambda: not node.is_running):
         details = f"{name} is {node.core.phase} after {round_count:g} rounds: {node.core.describe_handover_blocker()}"
