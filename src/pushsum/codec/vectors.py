@@ -8,8 +8,10 @@ import enum
 import math
 import struct
 import zlib
+from collections.abc import Sequence
 from functools import cache
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,6 +21,7 @@ from pushsum.codec.integers import MAX_INTEGER, decode_integers, encode_integers
 from pushsum.codec.packing import Reader, compress_bytes, pack_digits, unpack_digits
 from pushsum.codec.random_bits import generate_random_words
 from pushsum.codec.rice import decode_rice, encode_rice
+from pushsum.codec.rotation import compute_rotated_size, invert_rotation
 from pushsum.errors import ProtocolError
 from pushsum.tensors.arithmetic import compute_max_magnitude, round_to_float32
 
@@ -53,10 +56,19 @@ class _Coding(enum.IntEnum):
     FLOAT64_PLANES = 6
     SPARSE_INTEGERS = 7
     NORMAL_INTEGERS = 8
+    ROTATED = 9
+
+
+class IndexedSegment(NamedTuple):
+    """The values `indexes * step`, or those whose rotation they are."""
+
+    indexes: Array
+    step: float
+    is_rotated: bool
 
 
 class _EncodedVector(bytes):
-    """A result of `encode_rounded`, which spares its sender the entropy decoding in `read_vector`."""
+    """A freshly coded vector, which spares its sender the entropy decoding in `read_vector`."""
 
     # For each segment: its indexes and step, or its encoding if it is not rounded. Empty after the first read.
     segments: list[tuple[Array, float] | bytes]
@@ -83,6 +95,22 @@ def encode_rounded(
     data = _EncodedVector(b"".join(parts))
     data.segments = segments
     return data if len(data) > _CODING.size * len(steps) else b""
+
+
+def encode_indexed(segments: Sequence[IndexedSegment], bounds: Bounds) -> bytes:
+    """Encode segments that are already rounded. The indexes of a rotated one are int32, up to MAX_INTEGER."""
+    parts: list[bytes] = []
+    decoded: list[tuple[Array, float] | bytes] = []
+    for (start, end), (indexes, step, is_rotated) in zip(pairwise(bounds), segments, strict=True):
+        if is_rotated and indexes.any():
+            parts += [_CODING.pack(_Coding.ROTATED), _STEP.pack(_check_step(step)), *_encode_indexes(indexes, 1.0)]
+            decoded.append((invert_rotation(indexes, step, end - start), 1.0))
+        else:
+            parts.append(_encode_unrounded(indexes, STEP_EXACT if indexes.any() else STEP_OMITTED, step))
+            decoded.append(parts[-1])
+    data = _EncodedVector(b"".join(parts))
+    data.segments = decoded
+    return data
 
 
 def encode_exact(values: Array, bounds: Bounds, reference_samples: Array | None = None) -> bytes:
@@ -134,23 +162,11 @@ def decode_vector(data: Buffer, bounds: Bounds, reference: Array | None = None) 
     """Return the finite values in `data`, or raise ProtocolError."""
     reader, values = Reader(data), np.empty(bounds[-1])
     for start, end in pairwise(bounds):
-        segment = values[start:end]
         (coding,) = reader.read_struct(_CODING)
-        if coding == _Coding.ZEROS:
-            segment[:] = 0
-        elif coding == _Coding.INTEGERS:
-            step = _read_step(reader)
-            for low, high in split_frames(len(segment)):
-                np.multiply(decode_integers(reader, high - low), step, out=segment[low:high])
-        elif coding == _Coding.NORMAL_INTEGERS:
-            step = _read_step(reader)
-            np.multiply(decode_rice(reader, len(segment)), step, out=segment, dtype=np.float64)
-        elif coding == _Coding.SPARSE_INTEGERS:
-            _decode_sparse(reader, segment)
-        elif coding == _Coding.RESIDUES and reference is not None:
-            _decode_residues(reader, reference[start:end], segment)
+        if coding == _Coding.ROTATED:
+            values[start:end] = _decode_rotated(reader, end - start)
         else:
-            _decode_floats(reader, coding, segment)
+            _decode_segment(reader, coding, values[start:end], None if reference is None else reference[start:end])
     reader.check_exhausted()
     return values
 
@@ -218,6 +234,32 @@ def _encode_frames(integers: Array) -> list[bytes]:
 
 def _decode_frames(reader: Reader, count: int) -> Array:
     return np.concatenate([decode_integers(reader, high - low) for low, high in split_frames(count)])
+
+
+def _decode_segment(reader: Reader, coding: int, segment: Float64Array, reference: Array | None) -> None:
+    if coding == _Coding.ZEROS:
+        segment[:] = 0
+    elif coding == _Coding.INTEGERS:
+        step = _read_step(reader)
+        for low, high in split_frames(len(segment)):
+            np.multiply(decode_integers(reader, high - low), step, out=segment[low:high])
+    elif coding == _Coding.NORMAL_INTEGERS:
+        step = _read_step(reader)
+        np.multiply(decode_rice(reader, len(segment)), step, out=segment, dtype=np.float64)
+    elif coding == _Coding.SPARSE_INTEGERS:
+        _decode_sparse(reader, segment)
+    elif coding == _Coding.RESIDUES and reference is not None:
+        _decode_residues(reader, reference, segment)
+    else:
+        _decode_floats(reader, coding, segment)
+
+
+def _decode_rotated(reader: Reader, size: int) -> Float64Array:
+    step, (coding,), indexes = _read_step(reader), reader.read_struct(_CODING), np.empty(compute_rotated_size(size))
+    _decode_segment(reader, coding, indexes, None)
+    if compute_max_magnitude(indexes) > MAX_INTEGER:
+        raise ProtocolError(f"the indexes of a rotated segment exceed {MAX_INTEGER}")
+    return invert_rotation(indexes, step, size)
 
 
 def _decode_sparse(reader: Reader, segment: Float64Array) -> None:

@@ -1,0 +1,108 @@
+"""The step and the modulus that all uploads of a masked batch share.
+
+Each member gets a limit for the magnitude of its integers, and the modulus exceeds twice the sum of the limits, so no
+sum can wrap. What a member clips stays pending, like any remainder.
+"""
+
+import enum
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from pushsum.arrays import Array, Bounds, Float64Array
+from pushsum.errors import ProtocolError
+
+MIN_STEP, MAX_STEP, MAX_PEAK = 1e-290, 1e78, 1e80
+# The integers of a rotated segment must fit `codec/integers.py`, and the others int64.
+_MAX_ROTATED_BIT_COUNT, _MAX_BIT_COUNT = 30, 63
+# The least mean limit in a coarse batch. It gives 7 bits a value for 22 to 42 members (journal/masking.md).
+_MIN_COARSE_LIMIT = 1.5
+_STEP_SEARCH_FACTOR = 1.05
+
+
+class Rounding(enum.Enum):
+    # Rotated, and rounded to the declared step, or to a larger one if that saves bits.
+    COARSE = 0
+    # Rotated, and rounded to at most the declared step.
+    FINE = 1
+    # Fixed-point, so that a zero stays zero and a small value gets no error from a large one's rounding.
+    UNROTATED = 2
+
+
+@dataclass(frozen=True, slots=True)
+class SegmentDeclaration:
+    """All that a member reveals about one segment of its upload."""
+
+    rounding: Rounding
+    # An upper bound for the magnitude of the values to send, from `round_up_peaks`.
+    peak: float
+    step: float
+
+
+@dataclass(frozen=True, slots=True)
+class SegmentFormat:
+    is_rotated: bool
+    step: float
+    # The modulus is 2 ** bit_count. Zero omits the segment.
+    bit_count: int
+
+
+def round_up_peaks(peaks: Float64Array) -> Float64Array:
+    """Return the next powers of the square root of 2, or 0 for 0."""
+    rounded: Float64Array = np.exp2(np.ceil(2 * np.log2(peaks.clip(MIN_STEP, MAX_PEAK / 2))) / 2) * (peaks > 0)
+    return rounded
+
+
+def plan_batch(
+    declarations: Sequence[Sequence[SegmentDeclaration]],
+) -> tuple[tuple[SegmentFormat, ...], list[tuple[int, ...]]]:
+    """Return the format of each segment, and each member's limits, given each member's `declarations`."""
+    formats, limits = zip(*map(_plan_segment, zip(*declarations, strict=True)), strict=True)
+    return formats, list(zip(*limits, strict=True))
+
+
+def check_declarations(declarations: Sequence[SegmentDeclaration], bounds: Bounds) -> None:
+    is_valid = all(
+        (each.peak == 0 or MIN_STEP <= each.peak <= MAX_PEAK) and MIN_STEP <= each.step <= MAX_STEP
+        for each in declarations
+    )
+    if len(declarations) != len(bounds) - 1 or not is_valid:
+        raise ProtocolError(f"expected {len(bounds) - 1} segment declarations whose peak and step are in range")
+
+
+def check_plan(formats: Sequence[SegmentFormat], limits: Sequence[int], bounds: Bounds) -> None:
+    if not len(formats) == len(limits) == len(bounds) - 1:
+        raise ProtocolError(f"expected {len(bounds) - 1} formats and limits, got {len(formats)} and {len(limits)}")
+    for each, limit in zip(formats, limits, strict=True):
+        is_valid = 0 <= each.bit_count <= _get_max_bit_count(each.is_rotated) and MIN_STEP <= each.step <= MAX_STEP
+        if not (is_valid and 0 <= 2 * limit < 1 << each.bit_count):
+            raise ProtocolError(f"a segment's step, bit_count or limit is out of range: {each!r:.100}")
+
+
+def _get_max_bit_count(is_rotated: bool) -> int:
+    return _MAX_ROTATED_BIT_COUNT if is_rotated else _MAX_BIT_COUNT
+
+
+def _plan_segment(declarations: Sequence[SegmentDeclaration]) -> tuple[SegmentFormat, list[int]]:
+    peaks = np.array([each.peak for each in declarations])
+    roundings = {each.rounding for each in declarations if each.peak}
+    is_rotated = Rounding.UNROTATED not in roundings
+    step = min((each.step for each in declarations if each.peak), default=MIN_STEP)
+    # Half of the largest modulus is left for rounding the limits up.
+    step = max(step, float(peaks.sum()) / 2 ** (_get_max_bit_count(is_rotated) - 2))
+    limits = np.ceil(peaks / step).astype(np.int64)
+    bit_count = (2 * int(limits.sum())).bit_length()
+    coarse_bit_count = int(2 * _MIN_COARSE_LIMIT * np.count_nonzero(peaks)).bit_length()
+    if roundings == {Rounding.COARSE} and bit_count > coarse_bit_count:
+        bit_count = coarse_bit_count
+        step, limits = _fit_limits(peaks, (1 << bit_count - 1) - 1)
+    return SegmentFormat(is_rotated, step, bit_count), limits.tolist()
+
+
+def _fit_limits(peaks: Float64Array, max_sum: int) -> tuple[float, Array]:
+    """Return about the smallest step whose limits add up to at most `max_sum`, and those limits."""
+    step = max(MIN_STEP, float(peaks.sum()) / (max_sum + int(np.count_nonzero(peaks))))
+    while (limits := np.maximum(peaks // step, peaks > 0)).sum() > max_sum:
+        step *= _STEP_SEARCH_FACTOR
+    return min(step, MAX_STEP), limits.astype(np.int64)
