@@ -11,6 +11,7 @@ from pushsum.arrays import Array, Buffer
 from pushsum.codec.vectors import decode_vector
 from pushsum.ledger import records
 from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.masked_uploads import build_upload_channel, reverse_channel
 from pushsum.ledger.shares import EstateShare, MassShare, RawBlock, Share, WeightShare
 from pushsum.ledger.state import PeerState
 from pushsum.testing.simulator.history import (
@@ -59,6 +60,12 @@ class BatchAccountant:
                     share = self._find_next_share(receiver.incarnation) or share
                 estate = self._remove_estate(share) if isinstance(share, EstateShare) and share.data else None
                 self._debit_share(receiver.incarnation, self._measure_share(share), estate)
+            case records.UploadCommitted(receiver=receiver, share=share):
+                self._debit_share(receiver.incarnation, self._measure_share(share), None, share.block.stripe_index)
+            case records.BatchSummed():
+                self._credit_batch(record)
+            case records.UploadRefunded():
+                self._refund_upload(record)
             case records.StripePublished(publish=publish):
                 change = self._decode_stripe(publish.stripe_index, publish.data, 1.0)
                 for incarnation, weight in version.counted:
@@ -127,8 +134,10 @@ class BatchAccountant:
         self._oracle.joined_weights[peer_id] = self._client.units
         self._obligations.join_ids |= {peer_id}
 
-    def _get_next_id(self, receiver: int) -> ShareId:
+    def _get_next_id(self, receiver: int, masked_stripe_index: int | None = None) -> ShareId:
         channel = self._version.chain[-1].incarnation, receiver
+        if masked_stripe_index is not None:
+            channel = build_upload_channel(*channel, masked_stripe_index)
         return channel, self._version.committed_counts.get(channel, 0) + 1
 
     def _find_next_share(self, receiver: int) -> Share | None:
@@ -154,9 +163,11 @@ class BatchAccountant:
             return Amount(share.weight, values, scale=share.weight / UNITS_PER_WEIGHT)
         return _NOTHING
 
-    def _debit_share(self, receiver: int, amount: Amount, estate: Obligations | None = None) -> None:
-        channel, number = share_id = self._get_next_id(receiver)
-        self._oracle.shares[share_id] = CommittedShare(amount, self._oracle.scheduler.now, estate)
+    def _debit_share(
+        self, receiver: int, amount: Amount, estate: Obligations | None = None, masked_stripe_index: int | None = None
+    ) -> None:
+        channel, number = share_id = self._get_next_id(receiver, masked_stripe_index)
+        self._oracle.shares[share_id] = CommittedShare(amount, self._oracle.scheduler.now, estate, set())
         self._version.committed_counts[channel] = number
         self._version.change_count += 1
         self._version.held.add(amount, -1)
@@ -177,6 +188,39 @@ class BatchAccountant:
             self.oldest_mass_share_age_s = max(self.oldest_mass_share_age_s, age_s)
         if share.estate is not None:
             self._add_estate(share.estate, channel[0], holders[None])
+
+    def _credit_batch(self, record: records.BatchSummed) -> None:
+        """The amounts are those that the members debited, so a sum that has wrapped fails the check of the mass."""
+        self._version.change_count += 1
+        for sender, number in record.numbers.items():
+            channel = sender, self._version.chain[-1].incarnation
+            is_due = (channel, number) in self._oracle.shares and number > self._obligations.cursors.get(channel, 0)
+            require(is_due, "exactly-once", f"{self._name} summed upload {number} of {channel}, which was not due")
+            share, self._obligations.cursors[channel] = self._take_upload((channel, number), "summed"), number
+            self._version.held.add(share.amount)
+
+    def _refund_upload(self, record: records.UploadRefunded) -> None:
+        obligations, channel, number = self._obligations, reverse_channel(record.channel), record.number
+        cursor, sign = obligations.cursors.get(channel, 0), -1 if record.is_reversal else 1
+        is_due = channel[1] in obligations.inboxes and (cursor == number if record.is_reversal else cursor < number)
+        details = f"{self._name} logged {record}, which was not due"
+        require(is_due and (record.channel, number) in self._oracle.shares, "exactly-once", details)
+        share = self._take_upload((record.channel, number), "refunded")
+        require(not record.is_reversal or "summed" in share.outcomes, "exactly-once", details)
+        obligations.cursors[channel] = number - record.is_reversal
+        self._version.change_count += 1
+        self._version.held.add(share.amount, sign)
+        self._add_owed(obligations.inboxes[channel[1]], share.amount, sign)
+
+    def _take_upload(self, share_id: ShareId, outcome: str) -> CommittedShare:
+        share = self._oracle.take_share(share_id)
+        share.outcomes.add(outcome)
+        # Only a copy of the owner's disk can refuse an upload that the original sums.
+        is_consistent = len(share.outcomes) == 1 or self._oracle.copy_count
+        require(is_consistent, "exactly-once", f"the upload {share_id} was both summed and refunded")
+        age_s = self._oracle.scheduler.now - share.committed_at
+        self.oldest_mass_share_age_s = max(self.oldest_mass_share_age_s, age_s)
+        return share
 
     def _add_estate(self, estate: Obligations, leaver: int, holder: int) -> None:
         own = self._obligations

@@ -5,6 +5,7 @@ from fractions import Fraction
 from typing import NamedTuple
 
 from pushsum.arrays import Array, Float64Array
+from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel
 from pushsum.ledger.shares import Channel
 from pushsum.results import Receipt
 
@@ -101,6 +102,13 @@ class CommittedShare(NamedTuple):
     amount: Amount
     committed_at: float
     estate: Obligations | None
+    # For a masked upload: whether any disk has "summed" it, and whether any has "refunded" it.
+    outcomes: set[str]
+
+
+def list_crediting_channels(channel: Channel) -> tuple[Channel, ...]:
+    """Return the channels whose cursors end the flight of a share on `channel`. A refund has its own."""
+    return (channel, reverse_channel(channel)) if is_upload_channel(channel) else (channel,)
 
 
 @dataclass(slots=True)

@@ -1,0 +1,202 @@
+import numpy as np
+import pytest
+
+from pushsum.codec.rotation import rotate_segment
+from pushsum.errors import InvalidInputError
+from pushsum.ledger.masked_uploads import is_upload_channel
+from pushsum.ledger.shares import MassShare, Purpose, RawBlock
+from pushsum.ledger.totals import DiskTotals
+from pushsum.protocol.messages import Delivery, MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
+from pushsum.settings import SwarmSettings
+from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from tests.protocol.support import (
+    FixedWorkload,
+    assert_converges_to,
+    create_swarm,
+    list_owners,
+    restart_peer,
+    submit_update,
+    sum_counter,
+    wait_until,
+)
+
+NAMES = list("abcde")
+
+
+def create_masked_swarm(**options):
+    """Return a swarm of five with one stripe, the name of its owner, and those of the other members."""
+    swarm = create_swarm(NAMES, **{"size": 300, "stripe_count": 1, "min_aggregation_count": 3, **options}, upload_mode="masked")
+    (owner,) = list_owners(swarm)
+    return swarm, owner, [name for name in NAMES if name != owner]
+
+
+def record_messages(swarm, lost_type=()):
+    """Return a growing list of (sender, receiver, message). Messages of `lost_type` are lost."""
+    sent = []
+
+    def record_message(sender, receiver, message):
+        sent.append((sender, receiver, message))
+        return None if isinstance(message, lost_type) else message
+
+    swarm.network.intercept = record_message
+    return sent
+
+
+def list_mass_shares(sent):
+    deliveries = [message for _, _, message in sent if isinstance(message, Delivery)]
+    return [share for each in deliveries for share in each.shares if isinstance(share, MassShare)]
+
+
+def update_until(swarm, message_type, *, is_lost=False):
+    """Add 5 on every peer, and run until a message of `message_type` is sent. Return the list of all messages."""
+    sent = record_messages(swarm, message_type if is_lost else ())
+    for name in NAMES:
+        submit_update(swarm, name, 5.0)
+    wait_until(swarm, lambda: any(isinstance(message, message_type) for _, _, message in sent))
+    return sent
+
+
+def list_upload_outboxes(swarm):
+    outboxes = [item for device in swarm.devices.values() for item in device.state.outboxes.items()]
+    return [outbox for channel, outbox in outboxes if is_upload_channel(channel)]
+
+
+def test_simultaneous_updates_go_up_in_one_batch():
+    swarm, _, _ = create_masked_swarm()
+    sent = update_until(swarm, UploadOutcome)
+    assert_converges_to(swarm, 6.0)
+    assert not any(share.purpose.has_update for share in list_mass_shares(sent))
+    assert (sum_counter(swarm, "aggregated_uploads"), sum_counter(swarm, "exposed_uploads")) == (5, 0)
+    assert all(device.get_status().mixed_update_index == 1 for device in swarm.devices.values())
+
+
+@pytest.mark.parametrize("fault", ["restart", "pause", "offline"])
+@pytest.mark.parametrize("role", ["owner", "member"])
+@pytest.mark.parametrize("message_type", [UploadOffer, UploadInvitation, MaskedUpload, UploadOutcome])
+def test_fault_at_any_step_loses_no_update(message_type, role, fault):
+    swarm, owner, members = create_masked_swarm()
+    update_until(swarm, message_type)
+    name = owner if role == "owner" else members[-1]
+    if fault == "restart":
+        restart_peer(swarm, name)
+    node = swarm.devices[name].node
+    node.is_paused = fault == "pause"
+    swarm.network.set_offline(name, fault == "offline")
+    wait_for_convergence(swarm, [each for each in NAMES if each != name or fault == "restart"])
+    swarm.network.set_offline(name, False)
+    node.resume()
+    assert_converges_to(swarm, 6.0)
+
+
+def test_uninstalled_member_loses_only_its_own_update():
+    swarm, _, members = create_masked_swarm()
+    update_until(swarm, UploadInvitation)
+    swarm.destroy_disk(members[0])
+    assert_converges_to(swarm, 6.0)
+    assert (sum_counter(swarm, "uploads_refunded"), sum_counter(swarm, "exposed_uploads")) == (3, 0)
+
+
+def test_aborting_a_batch_closes_the_connection_of_a_missing_upload():
+    swarm, owner, _ = create_masked_swarm()
+    update_until(swarm, MaskedUpload, is_lost=True)
+    connection_ids = set(swarm.devices[owner].node.sockets)
+    wait_until(swarm, lambda: swarm.oracle.record_counts["UploadRefunded"])
+    assert connection_ids - set(swarm.devices[owner].node.sockets)
+
+
+def test_lone_update_waits_and_is_then_counted_as_exposed():
+    swarm, _, members = create_masked_swarm()
+    submit_update(swarm, members[0], 5.0)
+    swarm.run_rounds(2.9)
+    assert sum_counter(swarm, "exposed_uploads") == 0
+    assert assert_converges_to(swarm, 2.0) <= 4
+    assert swarm.devices[members[0]].get_status().counters["exposed_uploads"] == 1
+
+
+def test_hold_policy_keeps_updates_pending_through_a_restart_until_enough_members_update():
+    swarm, owner, members = create_masked_swarm(small_batch_policy="hold")
+    sent = record_messages(swarm)
+    for name in (owner, members[0]):
+        submit_update(swarm, name, 5.0)
+    restart_peer(swarm, members[0])
+    swarm.run_rounds(20)
+    assert not list_mass_shares(sent)
+    assert all((device.get_estimate().tensors["w"] == 1).all() for device in swarm.devices.values())
+    submit_update(swarm, members[1], 5.0)
+    assert_converges_to(swarm, 4.0)
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_small_tensor_stays_exact():
+    workload = FixedWorkload({"variance": np.array([50.0, 1e-12, 0.0])})
+    swarm, _, _ = create_masked_swarm(workload=workload)
+    for name in NAMES:
+        swarm.submit_update(name, {"variance": np.array([-10.0, -0.5e-12, 0.0])})
+    wait_for_convergence(swarm)
+    assert swarm.oracle.record_counts["BatchSummed"]
+    np.testing.assert_allclose(swarm.devices["a"].get_estimate().tensors["variance"], [40, 0.5e-12, 0], rtol=1e-3)
+
+
+def test_refund_by_a_clone_of_the_owner_is_reversed():
+    swarm, owner, members = create_masked_swarm()
+    backup = swarm.take_backup(owner)
+    update_until(swarm, UploadOutcome, is_lost=True)
+    swarm.devices[owner].stop()
+    swarm.network.intercept = None
+    swarm.add_host("clone", members)
+    swarm.restore_backup(backup, "clone").start()
+    wait_until(swarm, lambda: swarm.oracle.record_counts["UploadRefunded"] == len(members))
+    swarm.devices[owner].start()
+    assert_converges_to(swarm, 6.0)
+
+
+@pytest.mark.parametrize("lost_type", [MaskedUpload, UploadOutcome])
+def test_successor_cannot_read_an_upload_in_doubt_and_still_settles_it(lost_type):
+    swarm, owner, members = create_masked_swarm()
+    sent = update_until(swarm, lost_type, is_lost=True)
+    swarm.devices[owner].stop()
+    swarm.network.intercept = None
+    leaver = next(sender for sender, _, message in sent if isinstance(message, MaskedUpload))
+    (outbox,) = (each for key, each in swarm.devices[leaver].state.outboxes.items() if is_upload_channel(key))
+    data, sealing_key = bytes(outbox.shares[0].block.data), outbox.sealing_key
+    wait_for_convergence(swarm, members)
+    complete_handover(swarm, leaver, is_permanent=True)
+    for name in set(members) - {leaver}:
+        assert not any(data in each or sealing_key in each for each in swarm.devices[name].disk.get_contents().values())
+    totals = DiskTotals(swarm.devices[owner].state)
+    for device in swarm.devices.values():
+        totals.add_disk(device.state, None)
+    np.testing.assert_allclose(swarm.schema.split(totals.compute_totals()[0])["w"], 30.0, rtol=1e-12)
+    swarm.devices[owner].start()
+    assert_converges_to(swarm, 6.0)
+    assert swarm.oracle.record_counts["UploadUnsealed"] == (lost_type is MaskedUpload)
+
+
+def test_remainder_that_a_successor_gets_does_not_reveal_the_update_modulo_the_step():
+    swarm, _, members = create_masked_swarm(size=1024)
+    sent, rng = record_messages(swarm), np.random.default_rng(0)
+    updates = {name: rng.standard_normal(1024) * 1e-3 for name in NAMES}
+    for name in NAMES:
+        submit_update(swarm, name, updates[name])
+    complete_handover(swarm, members[0], is_permanent=True)
+    step = next(message.formats[1].step for _, _, message in sent if isinstance(message, UploadInvitation))
+    shares = [each for each in list_mass_shares(sent) if each.purpose is Purpose.RETURN]
+    (values,) = (each.block.values for each in shares if isinstance(each.block, RawBlock))
+    phases = 2 * np.pi * rotate_segment(swarm.schema.split(values)["w"] - updates[members[0]]) / step
+    print(np.cos(phases).mean())
+    assert abs(np.cos(phases).mean()) < 0.07
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"min_aggregation_count": 2},
+        {"upload_mode": "off"},
+        {"small_batch_policy": "hold", "upload_mode": "plain"},
+        {"small_batch_policy": "hold", "upload_mode": "masked", "mixing": "pairs"},
+        {"small_batch_policy": "hold", "upload_mode": "masked", "group_size": 7},
+    ],
+)
+def test_invalid_settings_are_refused(settings):
+    with pytest.raises(InvalidInputError, match=next(iter(settings))):
+        SwarmSettings(**settings)
