@@ -64,7 +64,7 @@ def test_rotation_spreads_one_row_over_the_segment():
 @pytest.mark.parametrize("bit_count", range(64))
 def test_masks_cancel_for_the_extreme_sums_of_every_modulus(bit_count):
     limit = max(0, 2**bit_count // 2 - 1)
-    codec = BatchCodec((0, 21), [SegmentFormat(False, 1.0, bit_count)])
+    codec = BatchCodec((0, 21), [SegmentFormat(Rounding.UNROTATED, 1.0, bit_count)])
     signs = np.resize(np.array([1, -1, 0]), 21)
     uploads = mask_uploads(codec, [[signs * part] for part in (limit // 2, limit - limit // 2, 0)])
     assert len(uploads[0]) <= 24 * bit_count / 8
@@ -86,7 +86,10 @@ def test_no_sum_can_wrap(rounding, member_count):
 
 def test_sum_equals_what_members_debit_even_if_they_exceed_their_declarations():
     bounds, rng = (0, 2000, 2300, 2310, 2400), np.random.default_rng(0)
-    declarations = [*(SegmentDeclaration(each, 4.0, 1e-3) for each in Rounding), SegmentDeclaration(Rounding.FINE, 0, 1)]
+    declarations = [
+        *(SegmentDeclaration(each, 4.0, 1e-3) for each in Rounding),
+        SegmentDeclaration(Rounding.FINE, 0, 1),
+    ]
     formats, limits = plan_batch([declarations] * 5)
     codec = BatchCodec(bounds, formats)
     indexes = [codec.round_values(10.0**power * rng.standard_normal(2400), limits[0], rng) for power in range(5)]
@@ -98,7 +101,7 @@ def test_sum_equals_what_members_debit_even_if_they_exceed_their_declarations():
 
 
 def test_every_incomplete_sum_is_uniform():
-    codec = BatchCodec((0, 65_536), [SegmentFormat(False, 1.0, 4)])
+    codec = BatchCodec((0, 65_536), [SegmentFormat(Rounding.UNROTATED, 1.0, 4)])
     zeros, keys = [[np.zeros(65_536, np.int64)]] * 4, [MaskKeys() for _ in range(4)]
     uploads, repeated = (mask_uploads(codec, zeros, batch_id, keys) for batch_id in (1, 2))
     subsets = [each for count in (1, 2, 3) for each in itertools.combinations(uploads, count)]
@@ -117,7 +120,7 @@ def test_keystream_depends_on_key_and_nonce():
 @pytest.mark.parametrize("changes", [{"bit_count": 31}, {"bit_count": -1}, {"bit_count": 3}, {"step": 0.0}])
 def test_invalid_plan_is_refused(changes):
     with pytest.raises(ProtocolError, match="out of range"):
-        check_plan([replace(SegmentFormat(True, 1.0, 8), **changes)], [4], (0, 100))
+        check_plan([replace(SegmentFormat(Rounding.FINE, 1.0, 8), **changes)], [4], (0, 100))
 
 
 @pytest.mark.parametrize(("peak", "step", "count"), [(-1.0, 1.0, 1), (1e99, 1.0, 1), (1.0, 0.0, 1), (1.0, 1.0, 2)])
@@ -129,4 +132,4 @@ def test_invalid_declarations_are_refused(peak, step, count):
 @pytest.mark.parametrize("size_bytes", [0, 99, 101])
 def test_upload_of_the_wrong_size_is_refused(size_bytes):
     with pytest.raises(ProtocolError, match="payload"):
-        BatchCodec((0, 100), [SegmentFormat(False, 1.0, 8)]).decode_residues(bytes(size_bytes))
+        BatchCodec((0, 100), [SegmentFormat(Rounding.UNROTATED, 1.0, 8)]).decode_residues(bytes(size_bytes))

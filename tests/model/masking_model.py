@@ -80,10 +80,16 @@ class MaskingModel:
             # Members and owners are symmetric, so the first batch needs only one choice of each size.
             is_canonical = state.batches or (owner == 0 and max(roster) < len(roster))
             if len(state.batches) < self._batch_count and is_canonical and not is_busy:
-                yield f"owner {owner} invites {set(roster)}", State(state.members, (*state.batches, Batch(owner, roster)))
+                yield (
+                    f"owner {owner} invites {set(roster)}",
+                    State(state.members, (*state.batches, Batch(owner, roster))),
+                )
         for batch_id, batch in enumerate(state.batches):
             for label, changes in self._list_owner_steps(batch):
-                yield f"batch {batch_id}: {label}", State(state.members, replace_item(state.batches, batch_id, **changes))
+                yield (
+                    f"batch {batch_id}: {label}",
+                    State(state.members, replace_item(state.batches, batch_id, **changes)),
+                )
             for index in sorted(batch.roster):
                 for label, successor in self._list_member_steps(state, batch_id, index):
                     yield f"batch {batch_id}: member {index} {label}", successor

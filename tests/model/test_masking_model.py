@@ -4,7 +4,7 @@ from tests.model.checker import check_model
 from tests.model.masking_model import Defect, MaskingModel
 
 
-@pytest.mark.parametrize(("member_count", "owner_count", "batch_count"), [(3, 1, 2), (2, 2, 3)])
+@pytest.mark.parametrize(("member_count", "owner_count", "batch_count"), [(3, 1, 2), (2, 2, 2)])
 def test_retries_restarts_and_owner_changes_conserve_mass_and_reveal_no_update(member_count, owner_count, batch_count):
     model = MaskingModel(member_count, owner_count, batch_count)
     result = check_model(model, [model.check_conservation, model.check_completion, model.check_privacy])

@@ -11,6 +11,7 @@ from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
 from tests.protocol.support import (
     FixedWorkload,
+    add_peer,
     assert_converges_to,
     create_swarm,
     list_owners,
@@ -23,9 +24,12 @@ from tests.protocol.support import (
 NAMES = list("abcde")
 
 
-def create_masked_swarm(**options):
-    """Return a swarm of five with one stripe, the name of its owner, and those of the other members."""
-    swarm = create_swarm(NAMES, **{"size": 300, "stripe_count": 1, "min_aggregation_count": 3, **options}, upload_mode="masked")
+def create_masked_swarm(size=300, value=-1.0, **options):
+    """Return a swarm of five with one stripe, its owner and the other members. A non-negative w would be exact."""
+    swarm = create_swarm([], size=size, stripe_count=1, upload_mode="masked", min_aggregation_count=3, **options)
+    for name in NAMES:
+        add_peer(swarm, name, value)
+    wait_for_convergence(swarm)
     (owner,) = list_owners(swarm)
     return swarm, owner, [name for name in NAMES if name != owner]
 
@@ -64,7 +68,7 @@ def list_upload_outboxes(swarm):
 def test_simultaneous_updates_go_up_in_one_batch():
     swarm, _, _ = create_masked_swarm()
     sent = update_until(swarm, UploadOutcome)
-    assert_converges_to(swarm, 6.0)
+    assert_converges_to(swarm, 4.0)
     assert not any(share.purpose.has_update for share in list_mass_shares(sent))
     assert (sum_counter(swarm, "aggregated_uploads"), sum_counter(swarm, "exposed_uploads")) == (5, 0)
     assert all(device.get_status().mixed_update_index == 1 for device in swarm.devices.values())
@@ -85,14 +89,14 @@ def test_fault_at_any_step_loses_no_update(message_type, role, fault):
     wait_for_convergence(swarm, [each for each in NAMES if each != name or fault == "restart"])
     swarm.network.set_offline(name, False)
     node.resume()
-    assert_converges_to(swarm, 6.0)
+    assert_converges_to(swarm, 4.0)
 
 
 def test_uninstalled_member_loses_only_its_own_update():
     swarm, _, members = create_masked_swarm()
     update_until(swarm, UploadInvitation)
     swarm.destroy_disk(members[0])
-    assert_converges_to(swarm, 6.0)
+    assert_converges_to(swarm, 4.0)
     assert (sum_counter(swarm, "uploads_refunded"), sum_counter(swarm, "exposed_uploads")) == (3, 0)
 
 
@@ -106,10 +110,10 @@ def test_aborting_a_batch_closes_the_connection_of_a_missing_upload():
 
 def test_lone_update_waits_and_is_then_counted_as_exposed():
     swarm, _, members = create_masked_swarm()
-    submit_update(swarm, members[0], 5.0)
+    submit_update(swarm, members[0], -5.0)
     swarm.run_rounds(2.9)
     assert sum_counter(swarm, "exposed_uploads") == 0
-    assert assert_converges_to(swarm, 2.0) <= 4
+    assert assert_converges_to(swarm, -2.0) <= 4
     assert swarm.devices[members[0]].get_status().counters["exposed_uploads"] == 1
 
 
@@ -121,15 +125,15 @@ def test_hold_policy_keeps_updates_pending_through_a_restart_until_enough_member
     restart_peer(swarm, members[0])
     swarm.run_rounds(20)
     assert not list_mass_shares(sent)
-    assert all((device.get_estimate().tensors["w"] == 1).all() for device in swarm.devices.values())
+    assert all((device.get_estimate().tensors["w"] == -1).all() for device in swarm.devices.values())
     submit_update(swarm, members[1], 5.0)
-    assert_converges_to(swarm, 4.0)
+    assert_converges_to(swarm, 2.0)
     assert sum_counter(swarm, "exposed_uploads") == 0
 
 
 def test_small_tensor_stays_exact():
     workload = FixedWorkload({"variance": np.array([50.0, 1e-12, 0.0])})
-    swarm, _, _ = create_masked_swarm(workload=workload)
+    swarm, _, _ = create_masked_swarm(value=None, workload=workload)
     for name in NAMES:
         swarm.submit_update(name, {"variance": np.array([-10.0, -0.5e-12, 0.0])})
     wait_for_convergence(swarm)
@@ -147,7 +151,7 @@ def test_refund_by_a_clone_of_the_owner_is_reversed():
     swarm.restore_backup(backup, "clone").start()
     wait_until(swarm, lambda: swarm.oracle.record_counts["UploadRefunded"] == len(members))
     swarm.devices[owner].start()
-    assert_converges_to(swarm, 6.0)
+    assert_converges_to(swarm, 4.0)
 
 
 @pytest.mark.parametrize("lost_type", [MaskedUpload, UploadOutcome])
@@ -166,9 +170,9 @@ def test_successor_cannot_read_an_upload_in_doubt_and_still_settles_it(lost_type
     totals = DiskTotals(swarm.devices[owner].state)
     for device in swarm.devices.values():
         totals.add_disk(device.state, None)
-    np.testing.assert_allclose(swarm.schema.split(totals.compute_totals()[0])["w"], 30.0, rtol=1e-12)
+    np.testing.assert_allclose(swarm.schema.split(totals.compute_totals()[0])["w"], 20.0, rtol=1e-12)
     swarm.devices[owner].start()
-    assert_converges_to(swarm, 6.0)
+    assert_converges_to(swarm, 4.0)
     assert swarm.oracle.record_counts["UploadUnsealed"] == (lost_type is MaskedUpload)
 
 

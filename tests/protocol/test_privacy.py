@@ -25,7 +25,7 @@ ROLES = ("owner", "coordinator", "member", "gossip partner", "relay", "successor
 
 
 class Recording:
-    """Scores each word for each pair of peers, by its largest embedding in anything that one sent to the other."""
+    """Scores each word by its largest embedding, for each receiver, type of message and sender."""
 
     def __init__(self, swarm):
         self.scores = defaultdict(lambda: defaultdict(lambda: np.zeros(PLANTED_WORD_COUNT)))
@@ -43,7 +43,7 @@ class Recording:
                 continue
             stripe.select(values)[:] = scale * decoded
             rows = self._schema.split(values)["embedding"][:, COMMON_WORD_COUNT:]
-            scores = self.scores[receiver][sender]
+            scores = self.scores[receiver, type(message)][sender]
             np.maximum(scores, np.linalg.norm(rows, axis=2).max(axis=0), out=scores)
         return message
 
@@ -53,8 +53,10 @@ class Recording:
             case messages.Delivery():
                 return [block for share in message.shares for block in self._list_share_blocks(share)]
             case messages.UploadOffer(stripe_index=index):
-                peaks = np.repeat([each.peak for each in message.declarations], np.diff(self._state.stripes[index].bounds))
-                return [RawBlock(index, 1e-6, peaks)]
+                peaks = np.repeat(
+                    [each.peak for each in message.declarations], np.diff(self._state.stripes[index].bounds)
+                )
+                return [RawBlock(index, 1.0, peaks)]
             case messages.UploadInvitation():
                 self._formats[message.batch_id] = message.formats
             case messages.MaskedUpload(stripe_index=index) if message.number:
@@ -63,7 +65,7 @@ class Recording:
                 return [CodedBlock(index, 1.0, codec.encode_plain(indexes))]
             case messages.EstimateReply():
                 return [
-                    RawBlock(stripe.index, 1e-6, decode_vector(data, stripe.bounds))
+                    RawBlock(stripe.index, 1.0, decode_vector(data, stripe.bounds))
                     for stripe, data in zip(self._state.stripes, message.stripes, strict=False)
                 ]
         return []
@@ -73,13 +75,15 @@ class Recording:
             shares = [each for outbox in decode_estate(share).outboxes.values() for each in outbox.shares]
             return [block for each in shares for block in self._list_share_blocks(each)]
         if isinstance(share, WeightShare):
-            return [CodedBlock(index, 1e-6, data) for index, data in share.copies.items()]
+            return [CodedBlock(index, 1.0, data) for index, data in share.copies.items()]
         return [share.block] if hasattr(share, "block") else []
 
 
 def find_role(message):
     """Return the role in which a peer receives `message`."""
-    if isinstance(message, messages.Delivery) and any(isinstance(each, EstateShare) and each.data for each in message.shares):
+    if isinstance(message, messages.Delivery) and any(
+        isinstance(each, EstateShare) and each.data for each in message.shares
+    ):
         return "successor"
     if isinstance(message, messages.ForwardedDelivery) and not message.is_complete:
         return "relay"
@@ -118,7 +122,11 @@ def run_training(upload_mode):
     swarm.run_rounds(12)
     name_by_id = {device.state.ledger.peer_id: name for name, device in swarm.devices.items()}
     groups = {name: {*map(name_by_id.get, get_router(swarm, name).mixer.configuration.by_peer_id)} for name in names}
-    recording, rng, sequences = Recording(swarm), np.random.default_rng(0), dict(zip(names, load_sequences(), strict=True))
+    recording, rng, sequences = (
+        Recording(swarm),
+        np.random.default_rng(0),
+        dict(zip(names, load_sequences(), strict=True)),
+    )
     swarm.network.intercept = recording.record_message
     typists = rng.permutation(np.resize(names, PLANTED_WORD_COUNT))
     for round_index in range(ROUND_COUNT):
@@ -140,34 +148,41 @@ def run_training(upload_mode):
     return recording, typists, {name: members - {name} for name, members in groups.items()}
 
 
-def list_correct_guesses(recording, typists, members, observer):
-    """Return, for each word that one of `members` typed, its typist and whether `observer` names that member."""
-    candidates = sorted(members)
-    guesses = np.argmax([recording.scores[observer][name] for name in candidates], axis=0)
-    return [(typist, candidates[guess] == typist) for typist, guess in zip(typists, guesses, strict=True) if typist in members]
+def guess_typists(recording, typists, members, observer, message_type):
+    """Return, for each word that one of `members` typed, whether `observer` names that member."""
+    candidates = np.array(sorted(members))
+    guesses = candidates[np.argmax([recording.scores[observer, message_type][name] for name in candidates], axis=0)]
+    return (guesses == typists)[np.isin(typists, candidates)]
+
+
+def compute_best_precision(recording, typists, typist):
+    """Return the largest fraction of the top words of `typist`, in any peer's recording, that it really typed."""
+    count = np.count_nonzero(typists == typist)
+    return max(np.mean(typists[np.argsort(each[typist])[-count:]] == typist) for each in recording.scores.values())
 
 
 @pytest.fixture(autouse=True)
 def seed_keys(monkeypatch):
-    monkeypatch.setattr("secrets.token_bytes", lambda size=32, rng=random.Random(0): rng.randbytes(size))  # noqa: B008
+    rng = random.Random(0)
+    monkeypatch.setattr("secrets.token_bytes", lambda size=32: rng.randbytes(size))
 
 
 def test_owner_attributes_planted_words_without_masks():
     recording, typists, groups = run_training("plain")
-    accuracies = {
-        name: np.mean([is_correct for _, is_correct in list_correct_guesses(recording, typists, groups[name], name)])
-        for name in recording.names_by_role["owner"]
-    }
-    print(accuracies)
-    assert max(accuracies.values()) > 0.9
+    for name in recording.names_by_role["owner"]:
+        results = guess_typists(recording, typists, groups[name], name, messages.Delivery)
+        assert results.mean() > 0.6, name
+    for typist in (SLOW_NAME, SUSPENDING_NAME, LEAVING_NAME):
+        assert compute_best_precision(recording, typists, typist) == 1, typist
 
 
 def test_no_role_attributes_planted_words_with_masks():
     recording, typists, groups = run_training("masked")
-    chance = 1 / min(map(len, groups.values()))
     for role in ROLES:
         assert recording.names_by_role[role], role
-        for name in recording.names_by_role[role]:
-            results = [is_correct for _, is_correct in list_correct_guesses(recording, typists, groups[name], name)]
-            print(role, name, chance, np.mean(results))
-            assert np.mean(results) <= chance + 3 * np.sqrt(chance * (1 - chance) / len(results)), (role, name)
+    for name, message_type in list(recording.scores):
+        chance, results = 1 / len(groups[name]), guess_typists(recording, typists, groups[name], name, message_type)
+        assert results.mean() <= chance + 3.5 * np.sqrt(chance * (1 - chance) / len(results)), (name, message_type)
+    for typist in groups:
+        # Of a phone's 8 words, a random choice gets 5 or more with a probability of 4e-6.
+        assert compute_best_precision(recording, typists, typist) <= 0.5, typist

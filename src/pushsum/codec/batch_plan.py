@@ -24,7 +24,7 @@ _STEP_SEARCH_FACTOR = 1.05
 class Rounding(enum.Enum):
     # Rotated, and rounded to the declared step, or to a larger one if that saves bits.
     COARSE = 0
-    # Rotated, and rounded to at most the declared step.
+    # Rotated, and rounded at random to at most the declared step.
     FINE = 1
     # Fixed-point, so that a zero stays zero and a small value gets no error from a large one's rounding.
     UNROTATED = 2
@@ -42,10 +42,14 @@ class SegmentDeclaration:
 
 @dataclass(frozen=True, slots=True)
 class SegmentFormat:
-    is_rotated: bool
+    rounding: Rounding
     step: float
     # The modulus is 2 ** bit_count. Zero omits the segment.
     bit_count: int
+
+    @property
+    def is_rotated(self) -> bool:
+        return self.rounding is not Rounding.UNROTATED
 
 
 def round_up_peaks(peaks: Float64Array) -> Float64Array:
@@ -88,6 +92,7 @@ def _plan_segment(declarations: Sequence[SegmentDeclaration]) -> tuple[SegmentFo
     peaks = np.array([each.peak for each in declarations])
     roundings = {each.rounding for each in declarations if each.peak}
     is_rotated = Rounding.UNROTATED not in roundings
+    rounding = Rounding.FINE if is_rotated else Rounding.UNROTATED
     step = min((each.step for each in declarations if each.peak), default=MIN_STEP)
     # Half of the largest modulus is left for rounding the limits up.
     step = max(step, float(peaks.sum()) / 2 ** (_get_max_bit_count(is_rotated) - 2))
@@ -95,9 +100,9 @@ def _plan_segment(declarations: Sequence[SegmentDeclaration]) -> tuple[SegmentFo
     bit_count = (2 * int(limits.sum())).bit_length()
     coarse_bit_count = int(2 * _MIN_COARSE_LIMIT * np.count_nonzero(peaks)).bit_length()
     if roundings == {Rounding.COARSE} and bit_count > coarse_bit_count:
-        bit_count = coarse_bit_count
+        rounding, bit_count = Rounding.COARSE, coarse_bit_count
         step, limits = _fit_limits(peaks, (1 << bit_count - 1) - 1)
-    return SegmentFormat(is_rotated, step, bit_count), limits.tolist()
+    return SegmentFormat(rounding, step, bit_count), limits.tolist()
 
 
 def _fit_limits(peaks: Float64Array, max_sum: int) -> tuple[float, Array]:

@@ -14,7 +14,7 @@ from itertools import pairwise
 import numpy as np
 
 from pushsum.arrays import Array, Bounds, Buffer, Float64Array
-from pushsum.codec.batch_plan import SegmentFormat
+from pushsum.codec.batch_plan import Rounding, SegmentFormat
 from pushsum.codec.key_agreement import KEY_SIZE_BYTES, compute_public_key, compute_shared_secret
 from pushsum.codec.packing import Reader
 from pushsum.codec.rotation import compute_rotated_size, rotate_segment
@@ -51,14 +51,14 @@ class BatchCodec:
             for (start, end), each in zip(pairwise(bounds), formats, strict=True)
         ]
 
-    def round_values(self, values: Float64Array, limits: Sequence[int], rng: np.random.Generator | None) -> list[Array]:
-        """Return the indexes of `values`, clipped to `limits`. With `rng`, rotated segments are rounded at random."""
+    def round_values(self, values: Float64Array, limits: Sequence[int], rng: np.random.Generator) -> list[Array]:
+        """Return the indexes of `values`, clipped to `limits`."""
         segments = []
         for (start, end), each, limit in zip(pairwise(self._bounds), self._formats, limits, strict=True):
             coordinates = rotate_segment(values[start:end]) if each.is_rotated else values[start:end].copy()
             coordinates.clip(-limit * each.step, limit * each.step, out=coordinates)
             coordinates *= 1 / each.step
-            if each.is_rotated and rng is not None:
+            if each.rounding is Rounding.FINE:
                 coordinates += rng.random(len(coordinates), np.float32) - 0.5
             indexes = np.rint(coordinates, out=coordinates).astype(np.int32 if each.is_rotated else np.int64)
             # A limit above 2 ** 53 is not exact as a float.

@@ -12,15 +12,17 @@ missing one is never read. So an owner learns only the sums that it saves, and n
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from pushsum.arrays import Array
 from pushsum.codec.batch_plan import check_declarations, plan_batch
 from pushsum.codec.masking import BatchCodec, derive_sealing_key
 from pushsum.groups.configuration import GroupConfiguration
+from pushsum.groups.late_mass import LateMass
 from pushsum.groups.publish import Publisher
 from pushsum.ledger.masked_uploads import build_upload_channel, get_cursor
 from pushsum.ledger.records import BatchSummed
-from pushsum.ledger.shares import Channel, CodedBlock, Purpose
+from pushsum.ledger.shares import Channel, CodedBlock, Correction, Purpose
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
@@ -32,6 +34,12 @@ _BATCH_ID_BIT_COUNT = 96
 _Offers = dict[Connection, UploadOffer]
 
 
+class _Arrival(NamedTuple):
+    number: int
+    correction: Correction
+    duration_s: float
+
+
 @dataclass(eq=False, slots=True)
 class _Batch:
     batch_id: int
@@ -40,8 +48,8 @@ class _Batch:
     opened_at: float
     is_exposed: bool
     purposes: list[Purpose]
-    # For each member: the number of its upload, and how long that took to arrive. None until then.
-    arrivals: dict[Connection, tuple[int, float] | None]
+    # None for a member whose upload is missing.
+    arrivals: dict[Connection, _Arrival | None]
     residues: list[Array] = field(default_factory=list)
 
     def list_missing(self) -> list[Connection]:
@@ -65,6 +73,7 @@ class BatchCollector:
         clock: Clock,
         connections: Connections,
         publisher: Publisher,
+        late_mass: LateMass,
         settings: SwarmSettings,
         rng: random.Random,
         on_own_invitation: Callable[[None, UploadInvitation], None],
@@ -74,6 +83,7 @@ class BatchCollector:
         self._clock = clock
         self._connections = connections
         self._publisher = publisher
+        self._late_mass = late_mass
         self._min_count = settings.min_aggregation_count
         self._may_expose = settings.small_batch_policy == "upload"
         self._rng = rng
@@ -109,7 +119,10 @@ class BatchCollector:
             residues = batch.codec.decode_residues(upload.data) if upload.number else []
             for total, addend in zip(residues, batch.residues, strict=False):
                 total += addend
-            batch.residues, batch.arrivals[connection] = residues, (upload.number, duration_s)
+            batch.residues, batch.arrivals[connection] = (
+                residues,
+                _Arrival(upload.number, upload.correction, duration_s),
+            )
             if not upload.number:
                 self._end_batch(batch)
             elif None not in batch.arrivals.values():
@@ -213,14 +226,12 @@ class BatchCollector:
 
     def _sum_batch(self, batch: _Batch) -> None:
         index, codec = batch.stripe_index, batch.codec
-        numbers = {
-            self._get_channel(connection, index)[0]: arrival[0]
-            for connection, arrival in batch.arrivals.items()
-            if arrival is not None
-        }
+        arrivals = {connection: arrival for connection, arrival in batch.arrivals.items() if arrival is not None}
+        numbers = {self._get_channel(connection, index)[0]: each.number for connection, each in arrivals.items()}
         block = CodedBlock(index, 1.0, codec.encode_plain(codec.convert_to_indexes(batch.residues)))
         self._writer.write(BatchSummed(numbers, block), sync=True)
-        for connection, purpose in zip(batch.arrivals, batch.purposes, strict=True):
+        for (connection, arrival), purpose in zip(arrivals.items(), batch.purposes, strict=True):
+            self._late_mass.add_to_sum(index, arrival.correction, connection.contact.incarnation)
             self._publisher.record_masked_upload(connection.contact, purpose)
         self._end_batch(batch)
         self._invite_self(index, batch.is_exposed)
@@ -237,7 +248,7 @@ class BatchCollector:
         for connection, arrival in batch.arrivals.items():
             self._open_channels.remove(self._get_channel(connection, batch.stripe_index))
             if arrival is not None:
-                self._send_outcome(connection, batch.stripe_index, *arrival)
+                self._send_outcome(connection, batch.stripe_index, arrival.number, arrival.duration_s)
 
     def _invite_self(self, index: int, is_exposed: bool) -> None:
         if (queue := self._queues.get(index)) is not None and queue.own_offer is not None:

@@ -23,7 +23,7 @@ from pushsum.groups.pace import Pace
 from pushsum.groups.precision import MIN_COARSE_SIZE, Precision, choose_steps
 from pushsum.ledger.masked_uploads import build_upload_channel
 from pushsum.ledger.records import StripeDeclassified, UploadCommitted
-from pushsum.ledger.shares import Channel, CodedBlock, Contact, MassShare, Purpose
+from pushsum.ledger.shares import Channel, CodedBlock, Contact, Correction, MassShare, Purpose
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.messages import Acknowledgment, MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
@@ -145,33 +145,41 @@ class MaskedSender:
         invitation: UploadInvitation,
         fraction: float,
         scale: float,
-        is_coarse: bool,
+        correction: Correction,
     ) -> bool:
-        """Commit and send `fraction` of the stripe. Return False if it had outgrown its offer, and was clipped."""
+        """Commit and send `fraction` of the stripe. Return False if its limits have clipped it."""
         stripe, batch_id = self._state.stripes[invitation.stripe_index], invitation.batch_id or 0
         pending, codec = self._state.holding.pending[stripe.index], BatchCodec(stripe.bounds, invitation.formats)
         # Whoever knew the dither could tell from a remainder what was rounded.
-        rng = None if is_coarse else self._create_generator()
+        rng = self._create_generator()
         indexes = codec.round_values(pending if fraction == 1 else fraction * pending, invitation.limits, rng)
         block = CodedBlock(stripe.index, scale, codec.encode_plain(indexes, 1 / scale))
-        share = MassShare(Purpose.UPDATE, block)
+        share = MassShare(Purpose.UPDATE, block, correction)
         self._writer.write(UploadCommitted(connection.contact, share, invitation.sealing_key), sync=True)
         seeds = self._keys.derive_seeds(batch_id, invitation.previous_key, invitation.next_key)
         data = codec.encode_masked(indexes, seeds)
         number = self._state.outboxes[self.get_channel(stripe.index, connection.contact)].last_number
-        self._connections.send(connection, MaskedUpload(stripe.index, batch_id, number, data, self._writer.sequence))
+        self._connections.send(
+            connection, MaskedUpload(stripe.index, batch_id, number, data, correction, self._writer.sequence)
+        )
         self._budget.spend(len(data))
         self._counters.update(upload_bytes_sent=len(data), payload_bytes_sent=len(data), shares_sent=1)
         # Rounding to float64 can leave more than a fixed-point step.
         max_remainders = [each.step * (1 + 2.0 ** (each.bit_count - 48)) for each in invitation.formats]
         return bool((compute_rms(pending, stripe.bounds) <= max_remainders).all())
 
-    def record_upload(self, stripe: Stripe, is_exposed: bool, fine_steps: Float64Array | None) -> None:
-        """Count an upload of a private stripe. `fine_steps` is None if more than random remainders may be left."""
-        self._counters["exposed_uploads" if is_exposed else "aggregated_uploads"] += 1
-        if fine_steps is not None and self.is_private(stripe.index):
+    def count_upload(self, invitation: UploadInvitation) -> None:
+        if self.is_private(invitation.stripe_index):
+            self._counters["exposed_uploads" if invitation.is_exposed else "aggregated_uploads"] += 1
+
+    def declassify_stripe(
+        self, invitation: UploadInvitation, compute_fine_steps: Callable[[Stripe], Float64Array]
+    ) -> None:
+        """End the stripe's privacy, if the upload for `invitation` has left only fine remainders."""
+        stripe = self._state.stripes[invitation.stripe_index]
+        if self.is_private(stripe.index) and all(each.rounding is not Rounding.COARSE for each in invitation.formats):
             magnitudes = compute_rms(self._state.holding.pending[stripe.index], stripe.bounds)
-            if ((magnitudes <= fine_steps) | self._precision.find_exact_segments(stripe)).all():
+            if ((magnitudes <= compute_fine_steps(stripe)) | self._precision.find_exact_segments(stripe)).all():
                 self._writer.write(StripeDeclassified(stripe.index))
 
     def handle_outcome(self, connection: Connection, outcome: UploadOutcome) -> None:

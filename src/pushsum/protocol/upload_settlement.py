@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.ledger import records
 from pushsum.ledger.masked_uploads import get_cursor, reverse_channel
-from pushsum.ledger.shares import Block, Channel, MassShare
+from pushsum.ledger.shares import Channel, MassShare, Purpose
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.messages import Acknowledgment
 from pushsum.protocol.writer import StateWriter
@@ -22,7 +22,7 @@ class Settlement:
     channel: Channel
     stripe_index: int
     # The mass that has become pending, or None if the upload was summed.
-    refund: Block | None = None
+    refund: MassShare | None = None
     is_stale: bool = False
     # Whether a leaver had committed the upload.
     is_inherited: bool = False
@@ -62,7 +62,7 @@ class UploadSettlement:
             # A copy of the owner's disk refuses what the original has summed.
             is_reversal = summed_number == refunded_number == number
             if is_reversal or max(summed_number, refunded_number) < number:
-                self._refund_upload(records.UploadRefunded(channel, number, is_reversal), share.block)
+                self._refund_upload(records.UploadRefunded(channel, number, is_reversal), share)
             elif summed_number == number:
                 self.on_settled(Settlement(channel, share.block.stripe_index))
         is_final = summed_number >= number
@@ -70,12 +70,13 @@ class UploadSettlement:
             records.SharesAcknowledged(channel, number, channel[1] if is_final else acknowledger_incarnation)
         )
 
-    def _refund_upload(self, record: records.UploadRefunded, block: Block) -> None:
+    def _refund_upload(self, record: records.UploadRefunded, share: MassShare) -> None:
         ledger, channel = self._state.ledger, record.channel
         inbox = ledger.inboxes[reverse_channel(channel)[1]]
-        block = replace(block, scale=-block.scale) if record.is_reversal else block
+        block = replace(share.block, scale=-share.block.scale) if record.is_reversal else share.block
+        refund = MassShare(Purpose.RETURN, block, share.correction.mark_late())
         self._writer.write(record, sync=True)
         self._writer.record_resumed_mass(ledger.find_holder_depths(inbox), (block,), 0)
         is_stale = not self._clock.is_recent(self._state.outboxes[channel].waiting_since)
         self._counters.update(uploads_refunded=1, stale_shares_limited=int(is_stale))
-        self.on_settled(Settlement(channel, block.stripe_index, block, is_stale, bool(inbox.former_holders)))
+        self.on_settled(Settlement(channel, block.stripe_index, refund, is_stale, bool(inbox.former_holders)))

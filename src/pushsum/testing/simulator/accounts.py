@@ -12,7 +12,7 @@ from pushsum.codec.vectors import decode_vector
 from pushsum.ledger import records
 from pushsum.ledger.estate import decode_estate
 from pushsum.ledger.masked_uploads import build_upload_channel, reverse_channel
-from pushsum.ledger.shares import EstateShare, MassShare, RawBlock, Share, WeightShare
+from pushsum.ledger.shares import Channel, EstateShare, MassShare, RawBlock, Share, WeightShare
 from pushsum.ledger.state import PeerState
 from pushsum.testing.simulator.history import (
     UNITS_PER_WEIGHT,
@@ -167,7 +167,7 @@ class BatchAccountant:
         self, receiver: int, amount: Amount, estate: Obligations | None = None, masked_stripe_index: int | None = None
     ) -> None:
         channel, number = share_id = self._get_next_id(receiver, masked_stripe_index)
-        self._oracle.shares[share_id] = CommittedShare(amount, self._oracle.scheduler.now, estate, set())
+        self._oracle.shares[share_id] = CommittedShare(amount, self._oracle.scheduler.now, estate)
         self._version.committed_counts[channel] = number
         self._version.change_count += 1
         self._version.held.add(amount, -1)
@@ -194,33 +194,35 @@ class BatchAccountant:
         self._version.change_count += 1
         for sender, number in record.numbers.items():
             channel = sender, self._version.chain[-1].incarnation
-            is_due = (channel, number) in self._oracle.shares and number > self._obligations.cursors.get(channel, 0)
-            require(is_due, "exactly-once", f"{self._name} summed upload {number} of {channel}, which was not due")
-            share, self._obligations.cursors[channel] = self._take_upload((channel, number), "summed"), number
-            self._version.held.add(share.amount)
+            is_due = number > self._obligations.cursors.get(channel, 0)
+            is_due &= bool(self._oracle.copy_count) or not self._is_last_credited(reverse_channel(channel), number)
+            self._version.held.add(self._take_upload((channel, number), is_due, record))
+            self._obligations.cursors[channel] = number
 
     def _refund_upload(self, record: records.UploadRefunded) -> None:
         obligations, channel, number = self._obligations, reverse_channel(record.channel), record.number
-        cursor, sign = obligations.cursors.get(channel, 0), -1 if record.is_reversal else 1
-        is_due = channel[1] in obligations.inboxes and (cursor == number if record.is_reversal else cursor < number)
-        details = f"{self._name} logged {record}, which was not due"
-        require(is_due and (record.channel, number) in self._oracle.shares, "exactly-once", details)
-        share = self._take_upload((record.channel, number), "refunded")
-        require(not record.is_reversal or "summed" in share.outcomes, "exactly-once", details)
+        cursor, is_summed = obligations.cursors.get(channel, 0), self._is_last_credited(record.channel, number)
+        if record.is_reversal:
+            is_due, sign = cursor == number and is_summed, -1
+        else:
+            # Only a copy of the owner's disk can refuse an upload that the original has summed.
+            is_due, sign = cursor < number and (bool(self._oracle.copy_count) or not is_summed), 1
+        amount = self._take_upload((record.channel, number), is_due and channel[1] in obligations.inboxes, record)
         obligations.cursors[channel] = number - record.is_reversal
         self._version.change_count += 1
-        self._version.held.add(share.amount, sign)
-        self._add_owed(obligations.inboxes[channel[1]], share.amount, sign)
+        self._version.held.add(amount, sign)
+        self._add_owed(obligations.inboxes[channel[1]], amount, sign)
 
-    def _take_upload(self, share_id: ShareId, outcome: str) -> CommittedShare:
+    def _is_last_credited(self, channel: Channel, number: int) -> bool:
+        return any(each.current.obligations.cursors.get(channel) == number for each in self._oracle.list_restartable())
+
+    def _take_upload(self, share_id: ShareId, is_due: bool, record: records.Record) -> Amount:
+        details = f"{self._name} logged {type(record).__name__} for the upload {share_id}, which was not due"
+        require(is_due and share_id in self._oracle.shares, "exactly-once", details)
         share = self._oracle.take_share(share_id)
-        share.outcomes.add(outcome)
-        # Only a copy of the owner's disk can refuse an upload that the original sums.
-        is_consistent = len(share.outcomes) == 1 or self._oracle.copy_count
-        require(is_consistent, "exactly-once", f"the upload {share_id} was both summed and refunded")
         age_s = self._oracle.scheduler.now - share.committed_at
         self.oldest_mass_share_age_s = max(self.oldest_mass_share_age_s, age_s)
-        return share
+        return share.amount
 
     def _add_estate(self, estate: Obligations, leaver: int, holder: int) -> None:
         own = self._obligations

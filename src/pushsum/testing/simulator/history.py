@@ -102,8 +102,6 @@ class CommittedShare(NamedTuple):
     amount: Amount
     committed_at: float
     estate: Obligations | None
-    # For a masked upload: whether any disk has "summed" it, and whether any has "refunded" it.
-    outcomes: set[str]
 
 
 def list_crediting_channels(channel: Channel) -> tuple[Channel, ...]:
