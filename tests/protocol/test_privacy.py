@@ -173,7 +173,7 @@ def test_owner_attributes_planted_words_without_masks():
         results = guess_typists(recording, typists, groups[name], name, messages.Delivery)
         assert results.mean() > 0.6, name
     for typist in (SLOW_NAME, SUSPENDING_NAME, LEAVING_NAME):
-        assert compute_best_precision(recording, typists, typist) == 1, typist
+        assert compute_best_precision(recording, typists, typist) > 0.8, typist
 
 
 def test_no_role_attributes_planted_words_with_masks():

@@ -103,8 +103,13 @@ class BatchCodec:
         return segments
 
 
-def derive_sealing_key(inbox_key: bytes, sender: int) -> bytes:
-    return hashlib.shake_128(b"pushsum sealing key" + inbox_key + str(sender).encode()).digest(KEY_SIZE_BYTES)
+def generate_inbox_key() -> int:
+    """Every key has 40 digits, so that the size of a log does not depend on it."""
+    return 10**39 + secrets.randbits(128)
+
+
+def derive_sealing_key(inbox_key: int, sender: int) -> bytes:
+    return hashlib.shake_128(f"pushsum sealing key {inbox_key} {sender}".encode()).digest(KEY_SIZE_BYTES)
 
 
 def apply_keystream(data: Buffer, key: bytes, nonce: int) -> bytes:
