@@ -1,7 +1,7 @@
 """A member's side of masked uploads. `masked_batches.py` shows the exchange.
 
-A stripe is private from an update until that update has gone up at the fine step. The mass of other stripes is
-differences between estimates, parts of sums and fine remainders, and goes up without masks.
+A stripe is private from an update until that update has gone up at the fine step, or without masks. The mass of other
+stripes is differences between estimates, parts of sums and fine remainders, and goes up without masks.
 """
 
 import math
@@ -20,7 +20,7 @@ from pushsum.codec.rotation import rotate_segment
 from pushsum.codec.vectors import STEP_EXACT, STEP_FLOAT32, STEP_OMITTED, encode_rounded
 from pushsum.groups.budget import ByteBudget
 from pushsum.groups.pace import Pace
-from pushsum.groups.precision import MIN_COARSE_SIZE, Precision, choose_steps
+from pushsum.groups.precision import MIN_COARSE_SIZE, Precision
 from pushsum.ledger.masked_uploads import build_upload_channel
 from pushsum.ledger.records import StripeDeclassified, UploadCommitted
 from pushsum.ledger.shares import Channel, CodedBlock, Contact, Correction, MassShare, Purpose
@@ -166,21 +166,18 @@ class MaskedSender:
         self._counters.update(upload_bytes_sent=len(data), payload_bytes_sent=len(data), shares_sent=1)
         # Rounding to float64 can leave more than a fixed-point step.
         max_remainders = [each.step * (1 + 2.0 ** (each.bit_count - 48)) for each in invitation.formats]
-        return bool((compute_rms(pending, stripe.bounds) <= max_remainders).all())
+        is_complete = bool((compute_rms(pending, stripe.bounds) <= max_remainders).all())
+        if is_complete and fraction == 1 and all(each.rounding is not Rounding.COARSE for each in invitation.formats):
+            self.declassify_stripe(stripe.index)
+        return is_complete
 
     def count_upload(self, invitation: UploadInvitation) -> None:
         if self.is_private(invitation.stripe_index):
             self._counters["exposed_uploads" if invitation.is_exposed else "aggregated_uploads"] += 1
 
-    def declassify_stripe(
-        self, invitation: UploadInvitation, compute_fine_steps: Callable[[Stripe], Float64Array]
-    ) -> None:
-        """End the stripe's privacy, if the upload for `invitation` has left only fine remainders."""
-        stripe = self._state.stripes[invitation.stripe_index]
-        if self.is_private(stripe.index) and all(each.rounding is not Rounding.COARSE for each in invitation.formats):
-            magnitudes = compute_rms(self._state.holding.pending[stripe.index], stripe.bounds)
-            if ((magnitudes <= compute_fine_steps(stripe)) | self._precision.find_exact_segments(stripe)).all():
-                self._writer.write(StripeDeclassified(stripe.index))
+    def declassify_stripe(self, index: int) -> None:
+        if self.is_private(index):
+            self._writer.write(StripeDeclassified(index))
 
     def handle_outcome(self, connection: Connection, outcome: UploadOutcome) -> None:
         channel = self.get_channel(outcome.stripe_index, connection.contact)
@@ -206,8 +203,7 @@ class MaskedSender:
     ) -> tuple[SegmentDeclaration, ...]:
         pending, declarations = self._state.holding.pending[stripe.index], []
         magnitudes = compute_rms(pending, stripe.bounds)
-        steps = choose_steps(stripe, round_up_peaks(magnitudes), fine_steps, 0.0)
-        codings = self._precision.select_codings(stripe, steps, np.zeros(len(steps), bool))
+        codings = self._precision.select_codings(stripe, fine_steps, np.zeros(len(fine_steps), bool))
         for (start, end), magnitude, step in zip(pairwise(stripe.bounds), magnitudes, codings.tolist(), strict=True):
             if step in _UNROTATED_STEP_RATIOS:
                 rounding, peak = Rounding.UNROTATED, compute_max_magnitude(pending[start:end])
