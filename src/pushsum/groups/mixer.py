@@ -1,12 +1,13 @@
 """Wires formation, upload, gossip and publish together, and decides where each received share goes."""
 
+import math
 import random
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 
 from pushsum.groups.budget import ByteBudget
-from pushsum.groups.configuration import Capability, GroupConfiguration, Member, get_min_size
+from pushsum.groups.configuration import Capability, Connectivity, GroupConfiguration, Member, get_min_size
 from pushsum.groups.formation import Formation
 from pushsum.groups.gossip import Gossip
 from pushsum.groups.heavy_shares import MAX_MAGNIFICATION, HeavyShares
@@ -58,13 +59,16 @@ class Mixer:
         # Whoever is told of it substitutes the address that it knows.
         self._contact = Contact(state.ledger.peer_id, state.ledger.head.incarnation, None)
         self.is_reachable = is_reachable
+        self.connectivity = Connectivity.DEPENDENT
         self._is_busy_relay = False
         self._max_size = 1 if settings.mixing == "pairs" else settings.group_size
         self.pace = Pace(clock)
         # A peer that is handing over gives up its stripes first, and its weight once its updates are published.
         self.is_leaving = self.is_releasing = False
         self._is_synced = self._is_merged = True
-        self._stepped_at, self._step_weight = clock.now, state.joined_weight
+        # Disk format 1 had no publishes, so its late mass is in the estimate itself.
+        self._is_estimate_unverified = state.has_late_mass
+        self._stepped_at, self._step_weight = -math.inf, state.joined_weight
         self.heavy_shares = HeavyShares(clock, connections, rng, settings.departure_timeout_s)
         self._stale_since: float | None = None
         self._gossip_at = clock.now
@@ -137,9 +141,9 @@ class Mixer:
     def start_round(self) -> None:
         self.pace.start_round()
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
-            self.pace.observe_upload(duration_s)
+            self.pace.observe_upload(duration_s / max(1, self._count_served_members() - 1))
         self.uploader.start_turn()
-        self._late_mass.start_round(is_current=self.is_current)
+        self._late_mass.start_round()
         self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
         if self.heavy_shares.is_waiting:
             self._membership.sample(tuning.SAMPLE_COUNT)
@@ -148,6 +152,8 @@ class Mixer:
 
     def advance(self) -> None:
         self._is_synced |= self.replica.is_synced
+        if self._is_estimate_unverified and self.is_current:
+            self._is_estimate_unverified = self._late_mass.is_estimate_unverified = False
         if self._is_synced and not self._is_merged and (self.uploader.has_merged or self.is_waiting_for_weight):
             self._is_merged = not any(
                 self._transfers.count_unacknowledged(each.contact) for each in self._list_owners()
@@ -192,7 +198,7 @@ class Mixer:
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         if shuffle.group is not None:
-            self.formation.observe_group(connection, shuffle.group)
+            self.formation.observe_group(connection, shuffle.group, is_direct=True)
         for summary in filter(None, (shuffle.other_group, shuffle.group)):
             resolved = replace(summary, coordinator=connection.resolve(summary.coordinator))
             self.heavy_shares.observe_group(resolved, is_direct=summary is shuffle.group)
@@ -224,7 +230,11 @@ class Mixer:
         # `can_take_updates` guards pending mass only up to this peer's own weight.
         location = Location.SUM if self._would_magnify(weight, own_weight) else Location.PENDING
         index, late_mass = block.stripe_index, self._late_mass
-        correction = share.correction if isinstance(share, MassShare) else Correction(weight)
+        correction = (
+            share.correction
+            if isinstance(share, MassShare)
+            else Correction(weight, base_digest=share.publish.base_digest)
+        )
         if is_publish and location is Location.SUM:
             credit(Location.PENDING)
             self._transfers.commit(self._contact, MassShare(Purpose.RETURN, block, correction))
@@ -257,8 +267,11 @@ class Mixer:
             credit(Location.PENDING)
             self._transfers.commit(sender, MassShare(Purpose.RETURN, block, correction.mark_late()))
             return
-        add = late_mass.add_to_sum if location is Location.SUM else late_mass.add_pending
-        add(index, correction, origin.sender_incarnation)
+        if location is Location.SUM:
+            late_mass.add_to_sum(index, correction, origin.sender_incarnation)
+        else:
+            late_mass.add_share(index, correction)
+            self.replica.invalidate_stripe(index)
 
     def _divide_share(self, origin: Origin, purpose: Purpose, block: Block) -> dict[Contact, float]:
         """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""
@@ -294,11 +307,19 @@ class Mixer:
         )
         return self._is_mixing and (has_waited or self.publisher.is_awaiting_gossip) and clock.is_due(self._gossip_at)
 
+    def _count_served_members(self) -> float:
+        """Return how many members' worth of traffic shares this peer's link with its uploads."""
+        group = self.configuration
+        is_owner = self._contact.peer_id in group.stripes_by_owner
+        return is_owner * group.members_per_owner + self._connections.relay_count / len(group.members)
+
     def _list_owners(self) -> list[Member]:
         return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]
 
     def _describe_self(self) -> Member:
-        capability = Capability.SLOW if self.pace.is_slow or self._is_busy_relay else Capability.FAST
+        capability = (
+            Capability.SLOW if self.pace.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
+        )
         if not self.is_reachable or self.is_leaving:
             capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE
         starved_s = 0.0 if self._starved_since is None else self._clock.now - self._starved_since
@@ -312,6 +333,8 @@ class Mixer:
             is_training=self._clock.now - self._stepped_at <= self._clock.staleness_limit_s,
             step_weight=0 if self.is_leaving else self._step_weight,
             has_weight_timed_out=starved_s > self._settings.departure_timeout_s,
+            is_estimate_unverified=self._is_estimate_unverified,
+            connectivity=self.connectivity,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:
@@ -324,9 +347,10 @@ class Mixer:
         if new.coordinator.peer_id not in old.by_peer_id:
             self._is_synced = self._is_merged = False
             self._counters["groups_joined"] += 1
+        has_lost_weight = new.weight < tuning.MIN_REMAINING_WEIGHT_FRACTION * old.weight > 0
         if new.can_take_updates(replace(new.by_peer_id[own_id], joined_weight=self._describe_self().joined_weight)):
             self._starved_since = None
-        elif self._starved_since is None or len(old.members) == 1 < len(new.members):
+        elif self._starved_since is None or len(old.members) == 1 < len(new.members) or has_lost_weight:
             self._starved_since = self._clock.now
         self.publisher.reconfigure(new)
         self._late_mass.reconfigure(new, moved_stripes)

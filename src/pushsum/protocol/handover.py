@@ -2,6 +2,8 @@
 
 `suspend` keeps the rounding remainders and any share in doubt on the disk. `leave` passes those on too, with its
 records, to a successor. Neither waits for a peer that has failed.
+
+A throttled peer suspends in the same way, and is then dormant: it stays open, and resumes once the throttle ends.
 """
 
 import enum
@@ -10,10 +12,11 @@ from collections.abc import Callable
 from dataclasses import replace
 from itertools import islice
 
+from pushsum.arrays import Buffer
 from pushsum.errors import PeerStateError
 from pushsum.groups.mixer import Mixer
 from pushsum.ledger.estate import Estate, encode_estate
-from pushsum.ledger.ledger import Incarnation, Liability
+from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Contact
@@ -27,6 +30,23 @@ from pushsum.protocol.writer import StateWriter
 # Each batch of join records goes to a random member. With one successor for all of them, they would collect on ever
 # fewer peers (journal/resource-bounds.md).
 JOIN_BATCH_SIZE = 4096
+
+
+class Throttle(enum.Enum):
+    """What a peer's budget requires of it."""
+
+    NONE = enum.auto()
+    HAND_OVER = enum.auto()
+    # The peer becomes dormant at once with whatever it holds, like a device that sleeps.
+    DISCONNECT = enum.auto()
+
+
+class _Goal(enum.Enum):
+    """The values are the phases during the handover and after it."""
+
+    DORMANCY = "suspending", "dormant"
+    SUSPEND = "suspending", "suspended"
+    LEAVE = "leaving", "left"
 
 
 class _Stage(enum.Enum):
@@ -47,6 +67,7 @@ class Handover:
         transfers: Transfers,
         rng: random.Random,
         renew_incarnation: Callable[[], None],
+        stop_mixing: Callable[[], None],
     ) -> None:
         self._writer = writer
         self._state = writer.state
@@ -56,8 +77,9 @@ class Handover:
         self._transfers = transfers
         self._rng = rng
         self._renew_incarnation = renew_incarnation
+        self._stop_mixing = stop_mixing
         self._stage = _Stage.IDLE
-        self._is_permanent = False
+        self._goal = _Goal.SUSPEND
         # The updates that an earlier run saved, or that any incarnation of this run has seen published.
         self._settled_update_count = writer.state.receipts.count
         self._successors: list[Contact] = []
@@ -66,16 +88,40 @@ class Handover:
 
     @property
     def phase(self) -> str | None:
-        if self._stage is _Stage.FINISHED:
-            return "left" if self._is_permanent else "suspended"
-        return None if self._stage is _Stage.IDLE else "leaving" if self._is_permanent else "suspending"
+        return None if self._stage is _Stage.IDLE else self._goal.value[self.is_finished]
+
+    @property
+    def is_finished(self) -> bool:
+        return self._stage is _Stage.FINISHED
+
+    @property
+    def is_throttled(self) -> bool:
+        return self._stage is not _Stage.IDLE and self._goal is _Goal.DORMANCY
 
     def begin(self, *, is_permanent: bool) -> None:
-        if self._stage is not _Stage.IDLE or self._state.is_joining:
+        if not self._can_begin:
             raise PeerStateError(f"the peer cannot hand over while it is {self.phase or 'joining'}")
         if is_permanent and self._membership.is_alone:
             raise PeerStateError("the last peer cannot leave: there is no other peer to take its mass")
-        self._stage, self._is_permanent = _Stage.DRAINING, is_permanent
+        was_dormant = self.is_finished
+        self._stage = _Stage.CLOSING if self._stage is _Stage.CLOSING else _Stage.DRAINING
+        self._goal = _Goal.LEAVE if is_permanent else _Goal.SUSPEND
+        if was_dormant:
+            self.advance(None)
+
+    def apply_throttle(self, throttle: Throttle, mixer: Mixer | None) -> None:
+        """A `suspend` or `leave` takes precedence."""
+        if not self._can_begin:
+            return
+        if throttle is not Throttle.NONE:
+            if self._stage is _Stage.IDLE:
+                self._stage, self._goal = _Stage.DRAINING, _Goal.DORMANCY
+            if throttle is Throttle.DISCONNECT and not self.is_finished:
+                self._finish()
+        elif self._stage is _Stage.DRAINING:
+            self.cancel(mixer)
+        elif self.is_finished:
+            self._stage = _Stage.IDLE
 
     def cancel(self, mixer: Mixer | None) -> None:
         if self._stage is _Stage.CLOSING:
@@ -100,6 +146,14 @@ class Handover:
                 self._withdraw(mixer)
         if self._stage is _Stage.CLOSING and not self._transfers.is_delivering:
             self._close()
+
+    @property
+    def _can_begin(self) -> bool:
+        return (self._stage is _Stage.IDLE or self.is_throttled) and not self._state.is_joining
+
+    @property
+    def _is_permanent(self) -> bool:
+        return self._goal is _Goal.LEAVE
 
     def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:
         has_group = mixer is not None and len(mixer.configuration.members) > 1
@@ -155,7 +209,10 @@ class Handover:
         """Called whenever every share is acknowledged or in doubt."""
         state = self._state
         has_open_shares = any(outbox.count_open_shares() for outbox in state.outboxes.values())
-        if state.holding.weight or (has_open_shares and not state.ledger.inboxes):
+        if state.holding.weight and not self._is_permanent:
+            # Weight has arrived late. A new incarnation would write the whole holding to disk.
+            self._stop_mixing()
+        elif state.holding.weight or (has_open_shares and not state.ledger.inboxes):
             # Weight has arrived late, or the successor has failed.
             self._renew_incarnation()
         elif self._is_permanent and state.ledger.inboxes:
@@ -185,12 +242,10 @@ class Handover:
             liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
         for key, liability in liabilities.items():
             names = {mass.blob_name for entry in liability.chain for mass in entry.resumed if mass.blob_name}
-            estates.append(
-                Estate(liabilities={key: liability}, blobs={name: load_blob(name) for name in sorted(names)})
-            )
+            estates.append(Estate(liabilities={key: liability}, blobs=self._load_blobs(names)))
         estates.append(Estate(observations=tuple(ledger.observations.values())))
         # The inboxes follow all evidence of forks, which decides between two copies of one.
-        staged_blobs = {each.blob_name: load_blob(each.blob_name) for each in state.staged.values()}
+        staged_blobs = self._load_blobs({each.blob_name for each in state.staged.values()})
         estates.append(Estate(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
@@ -200,12 +255,17 @@ class Handover:
         while batch := dict(islice(joins, JOIN_BATCH_SIZE)):
             self._transfers.commit(self._rng.choice(self._successors), encode_estate(Estate(joins=batch)))
 
+    def _load_blobs(self, names: set[str]) -> dict[str, Buffer]:
+        return {name: self._writer.archive.load_blob(name) for name in sorted(names - {MODEL_MASS_NAME})}
+
     def _finish(self) -> None:
         self._stage = _Stage.FINISHED
         self._writer.write(Left() if self._is_permanent else self._clock.build_record(), sync=True)
         self._connections.broadcast(
             Goodbye(self._successors[-1] if self._is_permanent else None, self._writer.sequence)
         )
+        if self._goal is _Goal.DORMANCY:
+            self._stop_mixing()
 
 
 def _drop_confirmed_mass(entry: Incarnation) -> Incarnation:

@@ -6,12 +6,15 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import Any
 
 from pushsum.arrays import Tensors
 from pushsum.errors import PeerTimeoutError
 from pushsum.peer.interface import PeerInterface
+from pushsum.peer.model_check import check_schema
 from pushsum.peer.peer import Peer
 from pushsum.results import Estimate, Receipt
+from pushsum.tensors.schema import TensorSchema
 from pushsum.training.interruption import Waiter
 from pushsum.training.rounding import compute_total_norm
 
@@ -38,12 +41,15 @@ class PeerMonitor:
         self._counters = counters
         self.unpublished: list[UnpublishedUpdate] = []
         self._has_timed_out = False
+        self.app_settings: dict[str, Any] = {}
+        self._settings_version = 0
         # The estimate and the weight with which the peer became stale. The trainer clears it.
         self.stale_holding = peer.take_stale_holding() if isinstance(peer, Peer) else None
         self._read_status()
         # Any of an earlier trainer's updates may be unpublished.
         self._initial_update_count = self.status.update_count
-        self._record_estimate(waiter.run_call(peer.get_estimate))
+        self.estimate = waiter.run_call(peer.get_estimate)
+        self._record_estimate(self.estimate)
 
     @property
     def is_alone(self) -> bool:
@@ -61,7 +67,14 @@ class PeerMonitor:
 
     @property
     def is_mixing(self) -> bool:
-        return self.status.is_current and not self.status.is_waiting_for_weight
+        return self.status.is_current and not self.status.is_waiting_for_weight and not self.status.is_throttled
+
+    @property
+    def must_wait_for_budget(self) -> bool:
+        """Deferred progress is worth at most one update, so a peer that cannot mix spends no budget on it either."""
+        status = self.status
+        is_saving_credit = bool(status.budget_remaining_s) and not self.is_mixing
+        return (status.is_throttled or is_saving_credit) and not status.is_budget_spent
 
     @property
     def can_submit(self) -> bool:
@@ -91,12 +104,16 @@ class PeerMonitor:
         self._read_status()
         has_changed = (
             self.status.is_current != self.estimate.is_current
+            or self.status.generation != self.estimate.generation
             or self.status.mixed_update_index != self._estimate_update_index
             or (self.is_stale and self.stale_holding is None)
             or (self.has_mixed_since(self._estimate_mix_time) and not self.is_alone)
         )
         if estimate or has_changed or must_read_estimate:
             self._record_estimate(estimate or self._waiter.run_call(self._peer.get_estimate))
+        if self.status.is_throttled:
+            # It can submit no rebase now, and a later one must not count weight that has mixed or moved meanwhile.
+            self.stale_holding = (self.estimate, self.status.weight) if self.is_stale else None
         if self.can_submit and not self.unpublished:
             self._has_timed_out = False
 
@@ -106,10 +123,20 @@ class PeerMonitor:
     def wait_until_published(self, timeout_rounds: float) -> None:
         self._wait(lambda: not self.unpublished, timeout_rounds, _LONG_POLL_ROUNDS)
 
+    def wait_for_budget(self) -> None:
+        """This ends with the budget's duration at the latest."""
+        waiter = self._waiter
+        while self.must_wait_for_budget and not waiter.interrupt_event.is_set():
+            waiter.sleep_until(waiter.read_clock() + POLL_INTERVAL_ROUNDS * self.status.round_period_s)
+            self.refresh_state()
+        self._has_timed_out = False
+
     def _wait(self, predicate: Callable[[], bool], timeout_rounds: float, poll_interval_rounds: float) -> None:
         """After one timeout, no call waits until the peer mixes again."""
         waiter, period_s, start_time = self._waiter, self.status.round_period_s, self._waiter.read_clock()
         while not (predicate() or self._has_timed_out or self.is_isolated or waiter.interrupt_event.is_set()):
+            if self.status.phase == "dormant":
+                return
             # A slow peer uploads many times less often than once a round.
             limit_rounds = max(timeout_rounds, self.status.is_leaf * self.status.staleness_limit_rounds / 2)
             timeout_s = min(start_time + limit_rounds * period_s - waiter.read_clock(), poll_interval_rounds * period_s)
@@ -133,9 +160,19 @@ class PeerMonitor:
         self.status = self._waiter.run_call(self._peer.get_status)
         # When the estimate last mixed, on the waiter's clock.
         self.mix_time = self._waiter.read_clock() - self.status.rounds_since_mix * self.status.round_period_s
+        if self.status.settings_version > self._settings_version:
+            settings = self._waiter.run_call(self._peer.get_settings)
+            self.app_settings, self._settings_version = settings.app, settings.version
 
     def _record_estimate(self, estimate: Estimate) -> None:
         status = self.status
+        if estimate.generation != self.estimate.generation:
+            check_schema(
+                estimate.generation, *(TensorSchema.from_tensors(each.tensors) for each in (estimate, self.estimate))
+            )
+            self.unpublished = []
+        if self.stale_holding and self.stale_holding[0].generation != estimate.generation:
+            self.stale_holding = None
         self.estimate = estimate
         self._estimate_mix_time, self._estimate_update_index = self.mix_time, status.mixed_update_index
         self.unpublished = [each for each in self.unpublished if each.receipt.update_index > status.mixed_update_index]

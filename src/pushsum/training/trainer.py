@@ -14,7 +14,14 @@ from collections.abc import Collection, Iterator, MutableMapping, Sequence
 from typing import Any, Generic, Self, TypeVar
 
 from pushsum.arrays import Array, Tensors
-from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError
+from pushsum.errors import (
+    BudgetError,
+    GenerationMismatchError,
+    InvalidInputError,
+    PeerStateError,
+    PeerTimeoutError,
+    PeerUnavailableError,
+)
 from pushsum.ledger.weights import to_units
 from pushsum.peer.config import check_path, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, PeerInterface
@@ -60,7 +67,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._process_id = os.getpid()
         self.peer = peer
         self.settings = settings or TrainerSettings()
-        # Event totals: updates, deferred_updates, stale_updates, rebases, mix_timeouts and peer_unavailable.
+        # Event totals. docs/training.md lists them.
         self.counters: Counter[str] = Counter()
         self._owns_peer = self._is_suspended = False
         self._waiter = Waiter(interrupt_event or threading.Event())
@@ -107,6 +114,16 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         return self._monitor.status.swarm_round_index
 
     @property
+    def generation(self) -> int:
+        """The generation of the model. When it changes, reset the optimizer's state, which belongs to the old model."""
+        return self._saver.generation
+
+    @property
+    def app_settings(self) -> dict[str, Any]:
+        """The `[app]` table of the swarm's signed settings, when the peer was last read."""
+        return self._monitor.app_settings
+
+    @property
     def weight(self) -> float:
         """The amount of local data. Assign to it when that changes, and the next update is weighted by it."""
         return self._weight
@@ -118,7 +135,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
     @property
     def is_interrupted(self) -> bool:
-        return self._waiter.interrupt_event.is_set()
+        """Whether the loop should end: `interrupt` was called, or the peer's budget is spent."""
+        return self._waiter.interrupt_event.is_set() or self._monitor.status.is_budget_spent
 
     @staticmethod
     @abc.abstractmethod
@@ -175,8 +193,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         try:
             trainer = cls(peer, model, settings, include=include, exclude=exclude, interrupt_event=interrupt_event)
             trainer.weight = weight
-        except BaseException:
-            peer.close()
+        except BaseException as error:
+            _close_peer(peer, type(error))
             raise
         trainer._owns_peer = True
         return trainer
@@ -223,8 +241,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._is_suspended = True
         with contextlib.closing(self), waiter.finish_calls_if_interrupted(), self._tolerate_unavailable_peer():
             timeout_rounds = min(self.settings.mix_timeout_rounds, timeout_s / 2 / monitor.status.round_period_s)
-            self._saver.save_progress(0.0, timeout_rounds if monitor.status.connection_count else 0.0, is_last=True)
-            is_offline = not monitor.status.connection_count and not monitor.is_alone
+            with contextlib.suppress(BudgetError, GenerationMismatchError):
+                self._saver.save_progress(0.0, timeout_rounds if monitor.status.connection_count else 0.0, is_last=True)
+            is_offline = not (monitor.status.connection_count or monitor.is_alone or monitor.status.phase == "dormant")
             remaining_s = 0.0 if is_offline else max(0.0, deadline - waiter.read_clock())
             try:
                 waiter.run_call(lambda: self.peer.suspend(remaining_s))
@@ -246,6 +265,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         try:
             if exception_type is None and not self._is_forked() and not self._is_suspended:
                 self.synchronize()
+            elif self._owns_peer and not self._is_forked():
+                _close_peer(self.peer, exception_type)
         finally:
             self.close()
 
@@ -281,9 +302,19 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             if not (self._saver.is_deferring or monitor.is_alone):
                 self._wait_for_base(duration_s / period_s)
             self._saver.follow_peer()
-        if (self._saver.is_deferring or self._saver.has_unsaved_update) and not monitor.is_isolated:
+        if monitor.must_wait_for_budget:
+            self._wait_for_budget()
+        elif (self._saver.is_deferring or self._saver.has_unsaved_update) and not monitor.is_isolated:
             self._waiter.sleep_until(self._next_update_time - duration_s)
         self._start_interval()
+
+    def _wait_for_budget(self) -> None:
+        self.counters["budget_waits"] += 1
+        with self._tolerate_unavailable_peer():
+            self._monitor.wait_for_budget()
+            self._saver.refresh_state()
+            self._monitor.wait_until_published(self.settings.mix_timeout_rounds)
+            self._saver.follow_peer()
 
     def _wait_for_base(self, duration_rounds: float) -> None:
         """Wait for the estimate from which the next interval starts."""
@@ -312,7 +343,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         """Let training continue without the peer, and try it again in a round."""
         try:
             yield
-        except CallInterruptedError:
+        except (CallInterruptedError, BudgetError):
             pass
         except PeerUnavailableError as error:
             if self._saver.has_unsaved_update or self._local_model.measure_progress():
@@ -327,6 +358,13 @@ class Trainer(BaseTrainer[MutableMapping[str, Array]]):
     @staticmethod
     def create_adapter(model: MutableMapping[str, Array], selection: TensorSelection) -> ModelAdapter:
         return NumpyAdapter(model, selection)
+
+
+def _close_peer(peer: PeerInterface, error_type: type[BaseException] | None) -> None:
+    """An application that cannot use the generation may not return for long, so it hands its weight over first."""
+    with contextlib.closing(peer), contextlib.suppress(PeerTimeoutError, PeerUnavailableError):
+        if error_type is GenerationMismatchError and peer.get_status().contact_count:
+            peer.suspend()
 
 
 def _open_peer(adapter: ModelAdapter, **arguments: Any) -> Peer:
