@@ -111,9 +111,9 @@ def test_aborting_a_batch_closes_the_connection_of_a_missing_upload():
 def test_lone_update_waits_and_is_then_counted_as_exposed():
     swarm, _, members = create_masked_swarm()
     submit_update(swarm, members[0], -5.0)
-    swarm.run_rounds(2.9)
+    swarm.run_rounds(1)
     assert sum_counter(swarm, "exposed_uploads") == 0
-    assert assert_converges_to(swarm, -2.0) <= 4
+    assert assert_converges_to(swarm, -2.0) <= 2
     assert swarm.devices[members[0]].get_status().counters["exposed_uploads"] == 1
 
 
@@ -204,3 +204,12 @@ def test_remainder_that_a_successor_gets_does_not_reveal_the_update_modulo_the_s
 def test_invalid_settings_are_refused(settings):
     with pytest.raises(InvalidInputError, match=next(iter(settings))):
         SwarmSettings(**settings)
+
+
+def test_update_waits_longer_for_members_that_are_training():
+    swarm, _, members = create_masked_swarm()
+    for names in (NAMES, members[:1], members[1:]):
+        for name in names:
+            submit_update(swarm, name, -1.0, as_step=True)
+        swarm.run_rounds(3.5)
+    assert (sum_counter(swarm, "aggregated_uploads"), sum_counter(swarm, "exposed_uploads")) == (9, 0)

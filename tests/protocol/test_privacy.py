@@ -85,8 +85,6 @@ def find_role(message):
         isinstance(each, EstateShare) and each.data for each in message.shares
     ):
         return "successor"
-    if isinstance(message, messages.ForwardedDelivery) and not message.is_complete:
-        return "relay"
     roles = {
         messages.MemberReport: "coordinator",
         messages.GossipMean: "gossip partner",
@@ -135,6 +133,7 @@ def run_training(upload_mode):
                 planted_words = np.flatnonzero(typists == name)[2 * round_index : 2 * round_index + 2]
                 swarm.submit_update(name, train_update(estimate.tensors, sequences[name], planted_words, rng))
                 recording.names_by_role["owner"].update([name] * device.get_status().owned_stripe_count)
+                recording.names_by_role["relay"].update([name] * device.get_status().relay_count)
         swarm.devices[names[5]].call(PeerCore.request_partner_estimate)
         if round_index == 3:
             swarm.devices[SUSPENDING_NAME].hand_over(100.0, is_permanent=False)

@@ -9,6 +9,7 @@ An open batch lacks at least one upload, without which the others are uniformly 
 missing one is never read. So an owner learns only the sums that it saves, and no upload is in two of those.
 """
 
+import math
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -17,7 +18,8 @@ from typing import NamedTuple
 from pushsum.arrays import Array
 from pushsum.codec.batch_plan import check_declarations, plan_batch
 from pushsum.codec.masking import BatchCodec, derive_sealing_key
-from pushsum.groups.configuration import GroupConfiguration
+from pushsum.groups.configuration import Capability, GroupConfiguration
+from pushsum.groups.gossip import Gossip
 from pushsum.groups.late_mass import LateMass
 from pushsum.groups.publish import Publisher
 from pushsum.ledger.masked_uploads import build_upload_channel, get_cursor
@@ -73,6 +75,7 @@ class BatchCollector:
         clock: Clock,
         connections: Connections,
         publisher: Publisher,
+        gossip: Gossip,
         late_mass: LateMass,
         settings: SwarmSettings,
         rng: random.Random,
@@ -83,6 +86,7 @@ class BatchCollector:
         self._clock = clock
         self._connections = connections
         self._publisher = publisher
+        self._gossip = gossip
         self._late_mass = late_mass
         self._min_count = settings.min_aggregation_count
         self._may_expose = settings.small_batch_policy == "upload"
@@ -105,6 +109,9 @@ class BatchCollector:
                 return
         queue = self._queues.setdefault(index, _OfferQueue(self._clock.now))
         queue.has_new_offer = True
+        # A fine publish would be wasted on an estimate that is about to change.
+        if self._may_expose:
+            self._gossip.record_upload(offer.purpose)
         if connection is None:
             queue.own_offer = offer
         else:
@@ -134,7 +141,7 @@ class BatchCollector:
             if not all(self._publisher.accepts_upload(each.contact, batch.stripe_index) for each in batch.arrivals):
                 self._abort_batch(batch)
 
-    def advance(self, configuration: GroupConfiguration, measure_swarm: Callable[[], tuple[float, float]]) -> None:
+    def advance(self, configuration: GroupConfiguration) -> None:
         clock = self._clock
         for batch in list(self._batches.values()):
             is_broken = any(batch.batch_id not in each.requests for each in batch.list_missing())
@@ -143,19 +150,30 @@ class BatchCollector:
         if not self._queues:
             return
         # With other groups, a late sum would be published before it has been gossiped.
-        is_only_group = measure_swarm()[1] <= len(configuration.members)
+        is_only_group = self._gossip.measure_swarm()[1] <= len(configuration.members)
         phases = tuning.BATCH_PHASES[: None if is_only_group else 1]
         is_in_phase = is_only_group or clock.now < clock.get_time(clock.swarm_round + phases[0])
         for index, queue in list(self._queues.items()):
             queue.close_at = queue.close_at or self._find_closing_time(phases)
-            is_complete = len(queue.offers) + bool(queue.own_offer) >= len(configuration.members)
-            if clock.now >= queue.close_at or (queue.has_new_offer and is_complete and is_in_phase):
-                queue.close_at, queue.has_new_offer = self._find_closing_time(phases), False
+            if queue.has_new_offer and is_in_phase:
+                queue.has_new_offer = False
+                queue.close_at = min(queue.close_at, clock.now + self._compute_offer_wait_s(queue, configuration))
+            if clock.now >= queue.close_at:
+                queue.close_at = self._find_closing_time(phases)
                 self._close_queue(index, queue, configuration)
             if queue.offers or queue.own_offer:
                 clock.schedule(queue.close_at)
             else:
                 del self._queues[index]
+
+    def _compute_offer_wait_s(self, queue: _OfferQueue, configuration: GroupConfiguration) -> float:
+        """Return how long it is worth waiting for the members that have not offered."""
+        peer_ids = {each.contact.peer_id for each in queue.offers}
+        peer_ids.update([self._state.ledger.peer_id] if queue.own_offer else [])
+        capabilities = {each.capability for each in configuration.members if each.contact.peer_id not in peer_ids}
+        if capabilities - {Capability.SLOW}:
+            return math.inf
+        return tuning.SLOW_OFFER_WAIT_ROUNDS * self._clock.period_s if capabilities else 0.0
 
     def _find_closing_time(self, phases: tuple[float, ...]) -> float:
         times = (self._clock.get_time(self._clock.swarm_round + phase) for phase in (*phases, 1 + phases[0]))
@@ -173,7 +191,7 @@ class BatchCollector:
         }
         all_offers = [*offers.values(), *filter(None, [queue.own_offer])]
         is_exposed = not self._hides_updates(all_offers)
-        if is_exposed and not self._has_waited(index, queue, all_offers, len(configuration.members)):
+        if is_exposed and not self._has_waited(index, queue, all_offers, configuration):
             return
         queue.offers = {}
         if len(offers) > 1:
@@ -188,14 +206,17 @@ class BatchCollector:
         """Remainders hide each other, but not a new update."""
         return (sum(each.purpose.has_update for each in offers) or len(offers)) >= self._min_count
 
-    def _has_waited(self, index: int, queue: _OfferQueue, offers: list[UploadOffer], member_count: int) -> bool:
+    def _has_waited(
+        self, index: int, queue: _OfferQueue, offers: list[UploadOffer], configuration: GroupConfiguration
+    ) -> bool:
         """Return whether too few `offers` may go up anyway. Members of an open batch are about to offer again."""
         if not self._may_expose or any(each.stripe_index == index for each in self._batches.values()):
             return False
-        is_urgent = any(each.is_urgent for each in offers)
-        wait_rounds = tuning.URGENT_AGGREGATION_WAIT_ROUNDS if is_urgent else tuning.AGGREGATION_WAIT_ROUNDS
+        wait_rounds = tuning.AGGREGATION_WAIT_ROUNDS
+        if sum(each.is_training for each in configuration.members) >= self._min_count:
+            wait_rounds = tuning.TRAINING_AGGREGATION_WAIT_ROUNDS // (1 + any(each.is_urgent for each in offers))
         waited_s = self._clock.now - queue.waiting_since
-        return member_count < self._min_count or waited_s >= wait_rounds * self._clock.period_s
+        return len(configuration.members) < self._min_count or waited_s >= wait_rounds * self._clock.period_s
 
     def _separate_slow_members(self, offers: _Offers) -> list[_Offers]:
         """A batch takes as long as its slowest member, so as few others as possible share one with slow members."""
@@ -233,6 +254,7 @@ class BatchCollector:
         for (connection, arrival), purpose in zip(arrivals.items(), batch.purposes, strict=True):
             self._late_mass.add_to_sum(index, arrival.correction, connection.contact.incarnation)
             self._publisher.record_masked_upload(connection.contact, purpose)
+        self._gossip.resume_stripe(index)
         self._end_batch(batch)
         self._invite_self(index, batch.is_exposed)
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.ledger import records
 from pushsum.ledger.masked_uploads import get_cursor, reverse_channel
-from pushsum.ledger.shares import Channel, MassShare, Purpose
+from pushsum.ledger.shares import Channel, MassShare, Purpose, is_empty
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.messages import Acknowledgment
 from pushsum.protocol.writer import StateWriter
@@ -65,7 +65,8 @@ class UploadSettlement:
                 self._refund_upload(records.UploadRefunded(channel, number, is_reversal), share)
             elif summed_number == number:
                 self.on_settled(Settlement(channel, share.block.stripe_index))
-        is_final = summed_number >= number
+        # A new generation empties the share.
+        is_final = summed_number >= number or all(map(is_empty, outbox.shares))
         self._writer.write(
             records.SharesAcknowledged(channel, number, channel[1] if is_final else acknowledger_incarnation)
         )

@@ -171,8 +171,10 @@ class BatchAccountant:
             return Amount(share.weight, values, scale=share.weight / UNITS_PER_WEIGHT)
         return _NOTHING
 
-    def _debit_share(self, receiver: int, amount: Amount, estate: Obligations | None = None) -> None:
-        channel, number = share_id = self._get_next_id(receiver)
+    def _debit_share(
+        self, receiver: int, amount: Amount, estate: Obligations | None = None, masked_stripe_index: int | None = None
+    ) -> None:
+        channel, number = share_id = self._get_next_id(receiver, masked_stripe_index)
         amount = replace(amount, generation=self._version.held.generation)
         self._oracle.shares[share_id] = CommittedShare(amount, self._oracle.scheduler.now, estate)
         self._version.committed_counts[channel] = number
