@@ -115,7 +115,7 @@ def run_training(upload_mode):
     swarm = create_swarm([], stripe_count=2, workload=FixedWorkload(model), **settings)
     names = [f"phone{index}" for index in range(PEER_COUNT)]
     for index, name in enumerate(names):
-        nat_kind = "none" if index < 2 else "symmetric" if index < 8 else "home"
+        nat_kind = "none" if index < 2 else "home" if index < 14 else "symmetric"
         add_peer(swarm, name, None, nat_kind=nat_kind, slowdown=5.0 if name == SLOW_NAME else 1.0)
     swarm.run_rounds(12)
     name_by_id = {device.state.ledger.peer_id: name for name, device in swarm.devices.items()}
