@@ -26,13 +26,15 @@ MEMBER_NAMES = {
         Acknowledgment LocateRequest LocateReply MemberReport CoordinatorReport Redirect OwnerReport SyncRequest
         GossipOffer GossipDecline GossipMean GossipRefinement EstimateRequest EstimateReply AuditRequest AuditReply
         Addresses DialBackRequest RouteRequest RouteReply IntroductionRequest Introduction Resignation
-        ForwardedDelivery PieceInventory PieceRequest PieceReply""",
+        ForwardedDelivery PieceInventory PieceRequest PieceReply UploadOffer UploadInvitation MaskedUpload
+        UploadOutcome""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged
         OutboxRedirected OutboxArchived OutboxRestored OutboxExpired RecordsExpired RolledBack PeerObserved
         SequenceObserved JoinsReplicated JoinCopied SavedContacts SavedClock Left LateMassNoted
-        GenerationAnnounced PieceSaved GenerationSwitched""",
+        GenerationAnnounced PieceSaved GenerationSwitched UploadCommitted UploadUnsealed BatchSummed UploadRefunded
+        StripeDeclassified""",
     Share: "MassShare PublishShare WeightShare EstateShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",

@@ -45,6 +45,17 @@ class SwarmSettings:
     relay_bytes_per_parameter: float = _declare(
         16.0, "Mean bytes per parameter that a peer may relay each round, for peers that cannot connect directly."
     )
+    # "masked" hides each update in a sum, for about 4.5 MB more in each upload of 5M parameters. It is off until the
+    # whole test suite passes with it. Turn it on unless all devices trust each other; see journal/masking.md.
+    upload_mode: str = _declare(
+        "plain",
+        "Whether a stripe's owner sees only the sum of its members' updates, or each one.",
+        ("masked", "plain"),
+    )
+    min_aggregation_count: int = _declare(8, "Updates that a sum of masked uploads waits for. At least 3.")
+    small_batch_policy: str = _declare(
+        "upload", "If fewer members update: upload after a bounded wait, or hold the updates.", ("upload", "hold")
+    )
 
     def __post_init__(self) -> None:
         for setting in fields(self):
@@ -59,3 +70,11 @@ class SwarmSettings:
             if isinstance(value, bool) or not isinstance(value, expected_types) or not 0 < value < math.inf:
                 kind = "integer" if setting.type is int else "finite number"
                 raise InvalidInputError(f"{setting.name} must be a positive {kind}, got {value!r}")
+        if self.min_aggregation_count < 3:
+            raise InvalidInputError(f"min_aggregation_count must be at least 3, got {self.min_aggregation_count}")
+        can_aggregate = self.upload_mode == "masked" and self.mixing != "pairs"
+        if self.small_batch_policy == "hold" and not (can_aggregate and self.group_size >= self.min_aggregation_count):
+            raise InvalidInputError(
+                "small_batch_policy=hold needs upload_mode=masked, mixing in groups, "
+                f"and a group_size of at least min_aggregation_count ({self.min_aggregation_count})"
+            )

@@ -119,6 +119,11 @@ class Gossip:
             last_round = self._clock.swarm_round + 1 + tuning.STREAMING_ROUNDS * (purpose is Purpose.COARSE_UPDATE)
             self._busy_until = max(self._busy_until, (last_round + tuning.UPLOAD_END_PHASE) * self._clock.period_s)
 
+    def resume_stripe(self, index: int) -> None:
+        """The stripe's mean has changed, so this round's agreements no longer hold."""
+        if (owned := self._owned.get(index)) is not None:
+            owned.started_count, owned.unconfirmed_count = 0, max(1, owned.unconfirmed_count)
+
     def take_distances(self, index: int) -> Float64Array | None:
         """Return the distances to the last partner, or None if the stripe has had none since the previous call."""
         owned, self._swarm = self._owned[index], None

@@ -12,6 +12,8 @@ from pushsum.groups.formation import Formation
 from pushsum.groups.gossip import Gossip
 from pushsum.groups.heavy_shares import MAX_MAGNIFICATION, HeavyShares
 from pushsum.groups.late_mass import LateMass
+from pushsum.groups.masked_batches import BatchCollector
+from pushsum.groups.masked_upload import MaskedSender
 from pushsum.groups.pace import Pace
 from pushsum.groups.precision import Precision
 from pushsum.groups.publish import Publisher
@@ -25,9 +27,10 @@ from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.membership import Membership
-from pushsum.protocol.messages import GossipOffer, OwnerReport, Shuffle
+from pushsum.protocol.messages import GossipOffer, OwnerReport, Shuffle, UploadInvitation, UploadOffer
 from pushsum.protocol.share_receiver import Origin
 from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.upload_settlement import Settlement
 from pushsum.protocol.writer import StateWriter
 from pushsum.settings import SwarmSettings
 
@@ -83,6 +86,19 @@ class Mixer:
         precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
         self._late_mass = late_mass = LateMass(writer, clock, group, may_withhold=settings.mixing != "pairs")
         self.gossip = Gossip(state, clock, connections, transfers, precision, late_mass, budget, counters, rng, group)
+        self.masking = masking = MaskedSender(
+            writer,
+            clock,
+            connections,
+            transfers,
+            precision,
+            budget,
+            self.pace,
+            settings,
+            counters,
+            rng,
+            self._offer_to_self,
+        )
         self.uploader: Uploader = Uploader(
             writer,
             clock,
@@ -91,6 +107,7 @@ class Mixer:
             precision,
             late_mass,
             budget,
+            masking,
             counters,
             group,
             self.gossip.record_upload,
@@ -109,6 +126,11 @@ class Mixer:
             group,
             self._record_report,
         )
+        self.batches = BatchCollector(
+            writer, clock, connections, self.publisher, self.gossip, late_mass, settings, rng, self.handle_invitation
+        )
+        transfers.uploads.is_in_open_batch = self.batches.is_in_open_batch
+        transfers.uploads.on_settled = self._handle_settlement
         self._reconfigure(group)
 
     @property
@@ -168,6 +190,7 @@ class Mixer:
         self.publisher.advance(may_publish=self._is_mixing and is_useful)
         if self._is_mixing and not self.is_waiting_for_weight:
             self.uploader.advance(self.replica.confirm_counted)
+        self.batches.advance(self.configuration)
         if self._may_gossip:
             self.gossip.advance()
 
@@ -222,6 +245,17 @@ class Mixer:
             included_number = None if status.mixed_at is None else report.included_number
             self._record_report(status.stripe_index, report.swarm_weight, report.swarm_size, included_number)
 
+    def handle_invitation(self, connection: Connection | None, invitation: UploadInvitation) -> None:
+        """`connection` is None if this peer is the owner."""
+        may_upload = self.masking.take_offer(connection, invitation) and self._is_mixing
+        is_counted = (
+            may_upload and not self.is_waiting_for_weight and self.replica.confirm_counted(invitation.stripe_index)
+        )
+        if is_counted:
+            self.uploader.accept_invitation(invitation)
+        else:
+            self.masking.decline_invitation(connection, invitation)
+
     def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
         sender, is_direct, (block,) = origin.deliverer, origin.is_direct, self._state.list_share_blocks(share)
         purpose = share.purpose if isinstance(share, MassShare) else Purpose.RETURN
@@ -272,6 +306,17 @@ class Mixer:
         else:
             late_mass.add_share(index, correction)
             self.replica.invalidate_stripe(index)
+
+    def _offer_to_self(self, offer: UploadOffer) -> None:
+        self.batches.handle_offer(None, offer)
+
+    def _handle_settlement(self, settlement: Settlement) -> None:
+        self.uploader.record_settlement(settlement)
+        if (refund := settlement.refund) is not None and not settlement.is_inherited:
+            self._late_mass.add_pending(settlement.stripe_index, refund.correction)
+        elif refund is not None:
+            # It was meant for the leaver's weight, so it takes the path of any other returned share.
+            self._transfers.commit(self._contact, refund)
 
     def _divide_share(self, origin: Origin, purpose: Purpose, block: Block) -> dict[Contact, float]:
         """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""
@@ -354,6 +399,7 @@ class Mixer:
             self._starved_since = self._clock.now
         self.publisher.reconfigure(new)
         self._late_mass.reconfigure(new, moved_stripes)
+        self.batches.reconfigure()
         self.replica.reconfigure(new, moved_stripes)
         self.uploader.reconfigure(new, moved_stripes)
         self.gossip.reconfigure(new)

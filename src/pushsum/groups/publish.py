@@ -88,6 +88,11 @@ class Publisher:
         if index in self._state.holding.sums:
             self._dissolve_sum(self._state.stripes[index])
 
+    def record_masked_upload(self, sender: Contact, purpose: Purpose) -> None:
+        """`sender` takes the next report to include its upload, so it must not get one of an earlier publish."""
+        self._unreported = {key: each for key, each in self._unreported.items() if key.peer_id != sender.peer_id}
+        self.record_upload(purpose)
+
     def reconfigure(self, configuration: GroupConfiguration) -> None:
         state, own_id = self._state, self._state.ledger.peer_id
         self._configuration = configuration

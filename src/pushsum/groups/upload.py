@@ -13,6 +13,7 @@ from pushsum.codec.vectors import encode_rounded
 from pushsum.groups.budget import ByteBudget
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.groups.late_mass import LateMass
+from pushsum.groups.masked_upload import MaskedSender
 from pushsum.groups.precision import UNIT_ERROR_STEP, Precision, choose_steps
 from pushsum.ledger.records import PendingSummed
 from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, Purpose
@@ -20,7 +21,9 @@ from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connections
+from pushsum.protocol.messages import UploadInvitation
 from pushsum.protocol.transfers import Transfers
+from pushsum.protocol.upload_settlement import Settlement
 from pushsum.protocol.writer import StateWriter
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.tensors.stripes import Stripe
@@ -29,6 +32,8 @@ from pushsum.tensors.stripes import Stripe
 _STEP_HYSTERESIS = 1.3
 # A turn outlasts its round, so that it spans a whole upload phase even if it starts late.
 _TURN_ROUNDS = 1.5
+# The share number of a masked upload until it is summed. From then on it is 0, since every later report includes it.
+_UNSUMMED = math.inf
 
 
 @dataclass(slots=True)
@@ -43,11 +48,13 @@ class _StripeUploads:
     uploaded_count: int = 0
     mixed_count: int = 0
     # (share number, uploaded_count) of the uploads that are not known to be published.
-    unpublished: deque[tuple[int, int]] = field(default_factory=deque)
+    unpublished: deque[tuple[float, int]] = field(default_factory=deque)
     # The number of the share with the last of a rebase, until that is published.
-    merge_number: int | None = None
+    merge_number: float | None = None
     # While stale mass goes up in installments, the time of the last one.
     installment_at: float | None = None
+    # Whether a refused masked upload is pending.
+    has_refund: bool = False
 
 
 class Uploader:
@@ -60,6 +67,7 @@ class Uploader:
         precision: Precision,
         late_mass: LateMass,
         budget: ByteBudget,
+        masking: MaskedSender,
         counters: Counter[str],
         configuration: GroupConfiguration,
         on_own_upload: Callable[[Purpose], None],
@@ -72,9 +80,12 @@ class Uploader:
         self._precision = precision
         self._late_mass = late_mass
         self._budget = budget
+        self._masking = masking
         self._counters = counters
         self._configuration = configuration
         self._on_own_upload = on_own_upload
+        # The weight that an upload is meant for. It is a power of two, so that dividing by it is exact.
+        self._scale = math.ldexp(1.0, math.frexp(to_float(writer.state.joined_weight))[1] - 1)
         self._stripes = [_StripeUploads() for _ in writer.state.stripes]
         self._changed = writer.state.holding.changed_stripes
         # The stripes that have not been uploaded in this turn. A slow peer gets a turn less often.
@@ -96,7 +107,7 @@ class Uploader:
 
     @property
     def has_merged(self) -> bool:
-        return not self._rebased
+        return not self._rebased and all(each.merge_number != _UNSUMMED for each in self._stripes)
 
     @property
     def is_merge_published(self) -> bool:
@@ -104,7 +115,7 @@ class Uploader:
 
     @property
     def is_idle(self) -> bool:
-        return not self._changed
+        return not self._changed and not self._masking.list_private_stripes()
 
     def start_turn(self) -> None:
         self._turn = set(range(len(self._stripes)))
@@ -114,6 +125,7 @@ class Uploader:
             self.find_coarse_remainders()
 
     def find_coarse_remainders(self) -> None:
+        self._changed.update(self._masking.list_private_stripes())
         for stripe, uploads in zip(self._state.stripes, self._stripes, strict=True):
             if (
                 uploads.steps is not None
@@ -145,11 +157,40 @@ class Uploader:
             self._update_turns.append(self._turn_count)
 
     def record_rebase(self, index: int) -> None:
-        clock, weight = self._clock, self._state.holding.weight
         self._rebased.add(index)
-        self._late_mass.add_pending(index, Correction(abs(to_float(weight))))
+        self._late_mass.add_pending(index, Correction(abs(to_float(self._state.holding.weight))))
         self._changed.add(index)
-        if clock.mixed_at is None or clock.is_recent(clock.mixed_at) or weight <= 0:
+        if self._clock.mixed_at is not None and not self._clock.is_recent(self._clock.mixed_at):
+            self._start_installments(index)
+
+    def record_settlement(self, settlement: Settlement) -> None:
+        index, uploads = settlement.stripe_index, self._stripes[settlement.stripe_index]
+        if settlement.refund is not None:
+            uploads.has_refund = True
+            self._extend_turn(index)
+        if settlement.is_stale:
+            self._start_installments(index)
+        if settlement.channel != self._masking.get_channel(index, self._get_owner(index)):
+            return
+        if settlement.refund is not None:
+            self._forget_unpublished(index)
+        uploads.unpublished = deque(
+            (0 if number == _UNSUMMED else number, count) for number, count in uploads.unpublished
+        )
+        if uploads.merge_number == _UNSUMMED:
+            uploads.merge_number = 0
+            self._rebased.update([index] if settlement.refund else [])
+
+    def accept_invitation(self, invitation: UploadInvitation) -> None:
+        self._upload(self._state.stripes[invitation.stripe_index], invitation)
+
+    def blind_remainders(self, receiver: Contact) -> None:
+        for stripe in self._state.stripes:
+            self._masking.blind_remainder(stripe, self._compute_fine_steps(stripe), self._scale, receiver)
+
+    def _start_installments(self, index: int) -> None:
+        clock, weight = self._clock, self._state.holding.weight
+        if weight <= 0:
             return
         self._counters["stale_shares_limited"] += 1
         limit = tuning.STALE_WEIGHT_FRACTION * max(1, self._configuration.weight - weight)
@@ -177,12 +218,17 @@ class Uploader:
         self._configuration = configuration
         for index in moved_stripes:
             uploads = self._stripes[index]
-            uploads.unpublished.clear()
+            self._forget_unpublished(index)
+            self._masking.forget_offer(index)
             uploads.merge_number = uploads.merge_number and 0
             uploads.swarm_weight, uploads.swarm_size = to_float(configuration.weight), len(configuration.members)
-            if uploads.uploaded_count > uploads.mixed_count:
-                uploads.uploaded_count = uploads.mixed_count
-                self._changed.add(index)
+
+    def _forget_unpublished(self, index: int) -> None:
+        uploads = self._stripes[index]
+        uploads.unpublished.clear()
+        if uploads.uploaded_count > uploads.mixed_count:
+            uploads.uploaded_count = uploads.mixed_count
+            self._changed.add(index)
 
     def advance(self, is_stripe_synced: Callable[[int], bool]) -> None:
         clock, configuration = self._clock, self._configuration
@@ -191,15 +237,15 @@ class Uploader:
             return
         is_in_phase = self.is_flushing or clock.now < clock.get_time(clock.swarm_round + tuning.UPLOAD_END_PHASE)
         for index in sorted(due):
-            uploads = self._stripes[index]
-            has_update = uploads.uploaded_count < self._state.receipts.count
-            is_wanted = has_update or index in self._rebased or not self._is_streaming
-            if (
-                is_wanted
-                and is_stripe_synced(index)
-                and (is_in_phase or uploads.swarm_size <= len(configuration.members))
-            ):
-                self._upload(self._state.stripes[index], has_update)
+            stripe, owner, purpose = self._state.stripes[index], self._get_owner(index), self._choose_purpose(index)
+            is_due = purpose.has_update or index in self._rebased or not self._is_streaming
+            if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
+                continue
+            if self._masking.needs_invitation(index, len(configuration.members)):
+                self._masking.offer_stripe(stripe, owner, purpose, self.is_flushing, self._compute_fine_steps)
+                self._extend_turn(index)
+            elif is_in_phase or self._stripes[index].swarm_size <= len(configuration.members):
+                self._upload(stripe, UploadInvitation(index, is_exposed=True))
 
     @property
     def _is_streaming(self) -> bool:
@@ -208,38 +254,58 @@ class Uploader:
         is_recent = self._turn_count - last <= tuning.STREAMING_ROUNDS
         return is_recent and last - previous <= tuning.STREAMING_ROUNDS and not self.is_flushing
 
-    def _upload(self, stripe: Stripe, has_update: bool) -> None:
-        state, uploads = self._state, self._stripes[stripe.index]
-        owner = self._configuration.by_peer_id[self._configuration.owner_ids[stripe.index]].contact
+    def _extend_turn(self, index: int) -> None:
+        """Waiting for a batch, or repeating one, must not cost a slow peer its turn."""
+        self._turn.add(index)
+        self._turn_end = self._clock.now + _TURN_ROUNDS * self._clock.period_s
+
+    def _get_owner(self, index: int) -> Contact:
+        return self._configuration.by_peer_id[self._configuration.owner_ids[index]].contact
+
+    def _choose_purpose(self, index: int) -> Purpose:
+        uploads = self._stripes[index]
+        if uploads.uploaded_count == self._state.receipts.count and not uploads.has_refund:
+            return Purpose.UPLOAD
+        return Purpose.COARSE_UPDATE if self._is_streaming else Purpose.UPDATE
+
+    def _upload(self, stripe: Stripe, invitation: UploadInvitation) -> None:
+        state, uploads, owner = self._state, self._stripes[stripe.index], self._get_owner(stripe.index)
         is_own = owner.peer_id == state.ledger.peer_id
         connection = self._connections.find(owner.peer_id)
         # A commit is final, so it must not go to an owner that has vanished since it was last heard.
         is_connected = connection is not None and connection.contact.incarnation == owner.incarnation
         if not is_own and not (connection is not None and is_connected and self._connections.confirm_alive(connection)):
             return
-        purpose = Purpose.UPLOAD if not has_update else Purpose.COARSE_UPDATE if self._is_streaming else Purpose.UPDATE
-        fraction = self._take_installment(uploads)
+        purpose, fraction = self._choose_purpose(stripe.index), self._take_installment(uploads)
         correction = self._late_mass.take_pending(stripe.index, fraction)
         # Only after the departure timeout does a group take an update that outweighs it.
-        if has_update and (missing_weight := state.joined_weight - self._configuration.weight) > 0:
+        if purpose.has_update and (missing_weight := state.joined_weight - self._configuration.weight) > 0:
             correction += Correction(late_weight=to_float(missing_weight))
+        is_whole, is_masked = fraction == 1, invitation.batch_id is not None
+        self._masking.count_upload(invitation)
         if stripe.index in state.holding.pending and is_own:
             self._late_mass.add_to_sum(stripe.index, correction, owner.incarnation)
             self._writer.write(PendingSummed(stripe.index, fraction))
             uploads.steps = None
             self._on_own_upload(purpose)
+        elif is_masked and connection is not None:
+            is_unclipped = self._masking.send_upload(connection, invitation, fraction, self._scale, correction)
+            is_whole &= is_unclipped or purpose is Purpose.COARSE_UPDATE
+            uploads.steps = np.maximum(self._compute_fine_steps(stripe), [each.step for each in invitation.formats])
         elif stripe.index in state.holding.pending:
             self._commit_rounded(stripe, owner, purpose, fraction, correction)
-        if fraction < 1:
+            self._masking.declassify_stripe(stripe.index)
+        if fraction < 1 or (is_masked and is_whole and purpose.has_update):
             self._turn.discard(stripe.index)
+        if not is_whole:
             return
         self._changed.discard(stripe.index)
-        uploads.grid_steps = None
-        number = state.ledger.committed_counts.get(owner.incarnation, 0)
+        uploads.grid_steps, uploads.has_refund = None, False
+        number = _UNSUMMED if is_masked else state.ledger.committed_counts.get(owner.incarnation, 0)
         if stripe.index in self._rebased:
             self._rebased.remove(stripe.index)
             uploads.merge_number = number
-        if has_update:
+        if purpose.has_update:
             uploads.uploaded_count = state.receipts.count
             uploads.unpublished.append((number, uploads.uploaded_count))
 
@@ -267,9 +333,8 @@ class Uploader:
         codings = self._precision.select_codings(stripe, uploads.steps, magnitudes <= thresholds)
         # A coarse remainder goes up later, so it need not be random. The seed survives a restart, as remainders do.
         dither_seed = None if is_coarse else self._state.ledger.peer_id * (2 * stripe.index + 1) >> 16
-        scale = math.ldexp(1.0, math.frexp(to_float(self._state.joined_weight))[1] - 1)
-        if data := encode_rounded(pending, stripe.bounds, codings, dither_seed, 1 / scale):
-            block = CodedBlock(stripe.index, fraction * scale, data)
+        if data := encode_rounded(pending, stripe.bounds, codings, dither_seed, 1 / self._scale):
+            block = CodedBlock(stripe.index, fraction * self._scale, data)
             self._transfers.commit(owner, MassShare(purpose, block, correction))
             self._budget.spend(len(data))
             # Remainders must not use up the turn of an update that is about to be saved.

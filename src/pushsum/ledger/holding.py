@@ -26,6 +26,8 @@ class Holding:
     # By stripe index. A stripe with no entry is zero.
     pending: dict[int, Float64Array] = field(default_factory=dict)
     sums: dict[int, Float64Array] = field(default_factory=dict)
+    # A bit for each stripe whose pending mass has more than a fine remainder of one peer's updates.
+    private_stripe_bits: int = 0
 
     @cached_property
     def changed_stripes(self) -> set[int]:
@@ -47,6 +49,9 @@ class Holding:
         if scale:
             _add_to_stripe(self.pending, stripe, values, scale)
             self.changed_stripes.add(stripe.index)
+
+    def declassify_stripe(self, index: int) -> None:
+        self.private_stripe_bits &= ~(1 << index)
 
     def add_to_sum(self, stripe: Stripe, values: Array, scale: float) -> None:
         _add_to_stripe(self.sums, stripe, values, scale)
@@ -86,6 +91,7 @@ class Holding:
 
     def merge_pending(self, stripe: Stripe) -> None:
         self.release_sum(stripe)
+        self.declassify_stripe(stripe.index)
         if (pending := self.pending.get(stripe.index)) is not None:
             self.rebase(stripe, stripe.select(self.estimate) + pending / to_float(self.weight))
 

@@ -1,13 +1,13 @@
 """Log records. Each says what happened; `transitions.apply_record` derives the new state from it."""
 
 import enum
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from pushsum.arrays import Buffer
 from pushsum.codec.updates import LoggedUpdate
 from pushsum.fleet.generations import Generation
 from pushsum.ledger.ledger import PeerObservation, ResumedMass
-from pushsum.ledger.shares import ArchivedShares, Block, Channel, Contact, Publish, Share
+from pushsum.ledger.shares import ArchivedShares, Block, Channel, Contact, MassShare, Publish, Share
 from pushsum.ledger.state import CountedMember, SavedClock, SavedContacts
 from pushsum.results import Receipt
 
@@ -27,6 +27,7 @@ class Started:
     started_at: int
     # The archive blob with the mass on the disk, if there is any.
     blob_name: str | None
+    inbox_key: int = field(default=0, repr=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -225,6 +226,48 @@ class GenerationSwitched:
     pieces: tuple[Buffer, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class UploadCommitted:
+    """Commits a share on its stripe's upload channel. Only a masked form of it is ever sent to the receiver."""
+
+    receiver: Contact
+    share: MassShare
+    sealing_key: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class UploadUnsealed:
+    """Decrypts a leaver's masked upload, which its owner has refused."""
+
+    channel: Channel
+    sealing_key: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class BatchSummed:
+    """Credits the sum of some masked uploads."""
+
+    # The sender of each upload channel -> the number of its upload.
+    numbers: dict[int, int]
+    block: Block
+
+
+@dataclass(frozen=True, slots=True)
+class UploadRefunded:
+    """A refused masked upload becomes pending again. A reversal undoes that, if the refusal came from an old disk."""
+
+    channel: Channel
+    number: int
+    is_reversal: bool
+
+
+@dataclass(frozen=True, slots=True)
+class StripeDeclassified:
+    """What is pending of the peer's updates on the stripe is a fine remainder, or has been exposed already."""
+
+    stripe_index: int
+
+
 # A record's index is its tag on disk, so new ones go at the end.
 Record = (
     Started
@@ -260,4 +303,9 @@ Record = (
     | GenerationAnnounced
     | PieceSaved
     | GenerationSwitched
+    | UploadCommitted
+    | UploadUnsealed
+    | BatchSummed
+    | UploadRefunded
+    | StripeDeclassified
 )

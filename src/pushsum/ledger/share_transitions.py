@@ -55,14 +55,15 @@ def commit_share(state: PeerState, record: records.ShareCommitted) -> None:
         account.unacknowledged += share.weight
     elif isinstance(share, EstateShare):
         _remove_estate(state, decode_estate(share), record.receiver)
-    _append_share(state, record.receiver, share)
+    append_share(state, record.receiver, share)
 
 
 def commit_pending(state: PeerState, record: records.PendingCommitted) -> None:
+    state.holding.private_stripe_bits = 0
     for stripe in state.stripes:
         state.holding.release_sum(stripe)
         if (values := state.holding.pending.pop(stripe.index, None)) is not None and values.any():
-            _append_share(state, record.receiver, MassShare(Purpose.RETURN, RawBlock(stripe.index, 1.0, values)))
+            append_share(state, record.receiver, MassShare(Purpose.RETURN, RawBlock(stripe.index, 1.0, values)))
 
 
 def publish_stripe(state: PeerState, record: records.StripePublished) -> None:
@@ -73,7 +74,7 @@ def publish_stripe(state: PeerState, record: records.StripePublished) -> None:
             preserve_stripe(state, stripe)
             state.holding.install(stripe, change, record.publish.grid_steps, member.weight)
         else:
-            _append_share(state, member.contact, PublishShare(record.publish, member.weight))
+            append_share(state, member.contact, PublishShare(record.publish, member.weight))
 
 
 def credit_share(state: PeerState, record: records.ShareCredited) -> None:
@@ -147,10 +148,11 @@ def attach_stripes(state: PeerState, share: WeightShare, stripes: Sequence[Strip
     return replace(share, copies=share.copies | copies)
 
 
-def _append_share(state: PeerState, receiver: Contact, share: Share) -> None:
-    ledger, now = state.ledger, state.clock.local_time
-    number = ledger.committed_counts[receiver.incarnation] = ledger.committed_counts.get(receiver.incarnation, 0) + 1
-    channel = (ledger.head.incarnation, receiver.incarnation)
+def append_share(state: PeerState, receiver: Contact, share: Share, channel_offset: int = 0) -> None:
+    """A `channel_offset` selects an upload channel."""
+    ledger, now, key = state.ledger, state.clock.local_time, receiver.incarnation + channel_offset
+    number = ledger.committed_counts[key] = ledger.committed_counts.get(key, 0) + 1
+    channel = (ledger.head.incarnation + channel_offset, receiver.incarnation)
     if (outbox := state.outboxes.get(channel)) is None:
         outbox = state.outboxes[channel] = Outbox(receiver, now, number, waiting_since=now)
     outbox.shares.append(share)
@@ -216,7 +218,7 @@ def _add_estate(state: PeerState, estate: Estate, leaver_incarnation: int, holde
         else:
             state.outboxes[channel] = _join_outboxes(outbox, known)
     for incarnation, inbox in estate.inboxes.items():
-        inherited = Inbox(holder_incarnation, now, former_holders=list_holders(inbox))
+        inherited = Inbox(holder_incarnation, now, former_holders=list_holders(inbox), key=inbox.key)
         if ledger.is_forfeited(inherited):
             continue
         # Two copies of one disk can both leave.

@@ -186,6 +186,8 @@ class Outbox:
     acknowledger_incarnation: int = 0
     # The local clock when the outbox last made progress. In an estate, it is relative to the present.
     waiting_since: float = 0.0
+    # On an upload channel: the key with which a leaver encrypts the share, or None while the share is encrypted.
+    sealing_key: bytes | None = None
 
     @property
     def last_number(self) -> int:
@@ -214,6 +216,8 @@ class Inbox:
     audit_cursors: dict[int, int] = field(default_factory=dict)
     # For each leaver that has passed it on: its last incarnation -> the `holder_incarnation` on its disk.
     former_holders: dict[int, int] = field(default_factory=dict)
+    # The secret from which the `Outbox.sealing_key` of each upload channel to the incarnation is derived.
+    key: int = field(default=0, repr=False)
 
 
 # It carries nothing, but its outbox makes the sender keep trying to reach the receiver.

@@ -6,9 +6,11 @@ from functools import partial
 import numpy as np
 
 from pushsum.arrays import Buffer, Float64Array
+from pushsum.codec.masking import derive_sealing_key
 from pushsum.ledger.estate import Estate, decode_estate
+from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, toggle_seal
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import Block, Channel, EstateShare, Inbox, Share, StagedShare, get_weight
+from pushsum.ledger.shares import Block, Channel, EstateShare, Inbox, Outbox, Share, StagedShare, get_weight
 from pushsum.ledger.state import PeerState, StagedMass
 
 
@@ -22,6 +24,8 @@ class DiskTotals:
         self._mass, self._weight = np.zeros(first.schema.size), 0
         self._shares: dict[tuple[Channel, int], Share] = {}
         self._cursors: dict[int, dict[int, int]] = {}
+        self._inbox_keys: dict[int, int] = {}
+        self._sealed: dict[tuple[Channel, int], bool] = {}
         self._staged: dict[tuple[int, int], tuple[tuple[Block, ...], int]] = {}
 
     def add_disk(self, state: PeerState, load_blob: Callable[[str], Buffer]) -> None:
@@ -30,7 +34,7 @@ class DiskTotals:
         self._weight += state.holding.weight
         for channel, outbox in state.outboxes.items():
             for number, share in enumerate(detach_shares(state, outbox, load_blob), outbox.first_number):
-                self._add_share(channel, number, share)
+                self._add_share(channel, outbox, number, share)
         self._add_receivers(state.ledger.inboxes, state.staged, load_blob)
 
     def compute_totals(self) -> tuple[Float64Array, int]:
@@ -44,8 +48,10 @@ class DiskTotals:
                 self._add_receivers(estate.inboxes, estate.staged, partial(self._load_estate_blob, estate))
                 for channel, outbox in estate.outboxes.items():
                     for number, share in enumerate(outbox.shares, outbox.first_number):
-                        self._add_share(channel, number, share)
-        for ((sender, _), _), share in self._list_in_flight():
+                        self._add_share(channel, outbox, number, share)
+        for ((sender, receiver), number), share in self._list_in_flight():
+            if self._sealed.get(((sender, receiver), number)):
+                share = toggle_seal(number, share, derive_sealing_key(self._inbox_keys[receiver], sender))
             blocks, weight = self._first.list_share_blocks(share), get_weight(share)
             if isinstance(share, StagedShare):
                 blocks, weight = self._staged.get((sender, share.number), ((), 0))
@@ -53,13 +59,15 @@ class DiskTotals:
             self._weight += weight
         return self._mass, self._weight
 
-    def _add_share(self, channel: Channel, number: int, share: Share) -> None:
+    def _add_share(self, channel: Channel, outbox: Outbox, number: int, share: Share) -> None:
+        self._sealed[channel, number] = is_upload_channel(channel) and not outbox.sealing_key
         self._shares[channel, -share.number if isinstance(share, StagedShare) else number] = share
 
     def _add_receivers(
         self, inboxes: dict[int, Inbox], staged: dict[tuple[int, int], StagedMass], load_blob: Callable[[str], Buffer]
     ) -> None:
         for receiver, inbox in inboxes.items():
+            self._inbox_keys[receiver] = inbox.key
             cursors = self._cursors.setdefault(receiver, {})
             cursors.update((sender, max(number, cursors.get(sender, 0))) for sender, number in inbox.cursors.items())
         for key, each in staged.items():
@@ -72,6 +80,12 @@ class DiskTotals:
         return [
             (((sender, receiver), number), share)
             for ((sender, receiver), number), share in self._shares.items()
-            if isinstance(share, StagedShare)
-            or (receiver in self._cursors and number > self._cursors[receiver].get(sender, 0))
+            if isinstance(share, StagedShare) or self._is_uncredited((sender, receiver), number)
         ]
+
+    def _is_uncredited(self, channel: Channel, number: int) -> bool:
+        channels = (channel, reverse_channel(channel)) if is_upload_channel(channel) else (channel,)
+        return all(
+            receiver in self._cursors and number > self._cursors[receiver].get(sender, 0)
+            for sender, receiver in channels
+        )

@@ -10,7 +10,7 @@ from typing import Any
 
 from pushsum.codec.updates import decode_update
 from pushsum.codec.vectors import decode_vector
-from pushsum.ledger import generation_transitions, records, share_transitions
+from pushsum.ledger import generation_transitions, masked_uploads, records, share_transitions
 from pushsum.ledger.ledger import Incarnation, ResumedMass, list_debts, truncate_chain
 from pushsum.ledger.lineage import SHARE_INCREMENT, UPDATE_INCREMENT
 from pushsum.ledger.shares import Inbox, get_stripe, read_block
@@ -31,7 +31,8 @@ def estimate_replay_cost(state: PeerState, record: records.Record) -> float:
     if isinstance(record, records.GenerationSwitched):
         # A snapshot is no larger than this record, and frees the old generation's mass on the disk.
         return math.inf
-    if isinstance(record, records.ShareCommitted | records.ShareCredited | records.StripePublished):
+    is_share = isinstance(record, records.ShareCommitted | records.ShareCredited | records.StripePublished)
+    if is_share or isinstance(record, records.UploadCommitted | records.BatchSummed | records.UploadRefunded):
         return 1.0 / state.stripe_count
     return float(isinstance(record, records.UpdateSaved | records.PendingMerged))
 
@@ -49,7 +50,7 @@ def _start_incarnation(state: PeerState, record: records.Started) -> None:
         if inbox.ended_at is None:
             inbox.ended_at = state.clock.local_time
     chain.append(Incarnation(record.incarnation, record.started_at, resumed=resumed))
-    ledger.inboxes[record.incarnation] = Inbox(record.incarnation)
+    ledger.inboxes[record.incarnation] = Inbox(record.incarnation, key=record.inbox_key)
     ledger.committed_counts.clear()
     for entry in chain[-2 * ARCHIVED_INCARNATION_COUNT : -ARCHIVED_INCARNATION_COUNT - 1]:
         entry.resumed = [replace(mass, blob_name=None) for mass in entry.resumed if mass.weight]
@@ -69,6 +70,7 @@ def _save_update(state: PeerState, record: records.UpdateSaved) -> None:
     for stripe in state.stripes:
         if (values := decode_update(record.delta, stripe, state.schema.size)) is not None:
             state.holding.add_pending(stripe, values, scale)
+            state.holding.private_stripe_bits |= bool(values[0] or values.any()) << stripe.index
     state.receipts.add(record.receipt)
     if record.checkpoint is not None:
         state.checkpoint = record.checkpoint
@@ -86,6 +88,8 @@ def _sum_pending(state: PeerState, record: records.PendingSummed) -> None:
     pending = holding.pending.pop(stripe.index)
     holding.add_to_sum(stripe, pending, record.fraction)
     holding.add_pending(stripe, pending, 1 - record.fraction)
+    if record.fraction == 1:
+        holding.declassify_stripe(stripe.index)
 
 
 def _rebase_stripe(state: PeerState, record: records.StripeRebased) -> None:
@@ -164,6 +168,8 @@ def _leave_winning_branch(state: PeerState, fork_depth: int) -> None:
     ledger.retired_outflow = ledger.compute_balance() - state.holding.weight
     ledger.rollback_count += 1
     state.counted = ()
+    # The debt can include updates that were pending on the old disk.
+    state.holding.private_stripe_bits |= sum(1 << index for index in state.holding.pending if state.receipts.count)
     for stripe in state.stripes:
         state.holding.release_sum(stripe)
 
@@ -212,4 +218,9 @@ _TRANSITIONS: dict[type, Callable[[PeerState, Any], object]] = {
     records.GenerationAnnounced: generation_transitions.announce_generation,
     records.PieceSaved: generation_transitions.add_piece,
     records.GenerationSwitched: generation_transitions.switch_generation,
+    records.UploadCommitted: masked_uploads.commit_upload,
+    records.UploadUnsealed: masked_uploads.unseal_upload,
+    records.BatchSummed: masked_uploads.sum_batch,
+    records.UploadRefunded: masked_uploads.refund_upload,
+    records.StripeDeclassified: lambda state, record: state.holding.declassify_stripe(record.stripe_index),
 }

@@ -10,6 +10,7 @@ CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _DURATION_SUFFIX = "_us"
 # The HELP text of any other field or counter is made from its name.
 _DESCRIPTIONS = {
+    "aggregated_uploads": "Stripes with an update that went up in a sum of at least min_aggregation_count.",
     "budget_remaining_disk_bytes": "Bytes that this run may still write, its reserve included.",
     "budget_remaining_network_bytes": "Bytes that this run may still send, its reserve included.",
     "budget_remaining_s": "What remains of the time over which the budget is spread.",
@@ -17,8 +18,8 @@ _DESCRIPTIONS = {
     "bytes_sent": "TCP payload sent, TLS included.",
     "certificate_expiry_timestamp_s": "Unix time at which the peer's certificate expires.",
     "connection_count": "Open connections.",
-    "connections_refused": "Connections closed for another swarm, model or version, or for a malformed message.",
     "connections_punched": "Connections made by hole punching.",
+    "connections_refused": "Connections closed for another swarm, model or version, or for a malformed message.",
     "connections_relayed": "Connections made through a relay.",
     "contact_count": "Known peers.",
     "dials": "Outbound connection attempts.",
@@ -27,6 +28,7 @@ _DESCRIPTIONS = {
     "exchange_p50": "Median time from a recent delivery to its acknowledgment.",
     "exchange_p99": "99th percentile of the time from a recent delivery to its acknowledgment.",
     "exchanges_broken": "Requests that a closed connection cut. They cost time, never mass.",
+    "exposed_uploads": "Stripes with an update that went up alone or in a smaller sum, although masks are on.",
     "generation": "The model generation that the peer is in.",
     "generation_bytes_sent": "Pieces of a generation's model sent to peers that download it.",
     "gossip_bytes_sent": "Payload sent to the owners of other groups.",
@@ -76,6 +78,7 @@ _DESCRIPTIONS = {
     "unacknowledged_share_count": "Committed shares that their receivers have not acknowledged.",
     "update_count": "Updates saved since the join.",
     "upload_bytes_sent": "Payload uploaded to the group's owners.",
+    "uploads_refunded": "Masked uploads that became pending again, because their batch was aborted.",
     "weight": "The weight that the peer holds now.",
 }
 

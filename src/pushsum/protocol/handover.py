@@ -17,9 +17,10 @@ from pushsum.errors import PeerStateError
 from pushsum.groups.mixer import Mixer
 from pushsum.ledger.estate import Estate, encode_estate
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
+from pushsum.ledger.masked_uploads import is_upload_channel, seal_outbox
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import Contact
+from pushsum.ledger.shares import Channel, Contact
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connections
 from pushsum.protocol.membership import Membership
@@ -180,7 +181,7 @@ class Handover:
             if mixer.is_waiting_for_weight:
                 if self._settled_update_count < state.receipts.count:
                     return "its group has too little weight to take its updates"
-            elif not is_published:
+            elif not is_published or self._transfers.is_delivering_upload:
                 return "its updates are not published yet"
             mixer.is_releasing = True
             self._clock.schedule(self._clock.now)
@@ -201,6 +202,8 @@ class Handover:
 
     def _withdraw(self, mixer: Mixer) -> None:
         self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"
+        if self._is_permanent and len(self._successors) > 1:
+            mixer.uploader.blind_remainders(self._successors[-2])
         mixer.formation.may_merge = False
         mixer.formation.restart()
         mixer.apply_configuration()
@@ -222,21 +225,9 @@ class Handover:
             self._finish()
 
     def _commit_estate(self, successor: Contact) -> None:
-        state, ledger, load_blob = self._state, self._state.ledger, self._writer.archive.load_blob
-        estates = [
-            Estate(
-                outboxes={
-                    channel: replace(
-                        outbox,
-                        shares=detach_shares(state, outbox, load_blob),
-                        archived=None,
-                        waiting_since=outbox.waiting_since - self._clock.local_time,
-                    )
-                }
-            )
-            for channel, outbox in state.outboxes.items()
-            if channel != (ledger.head.incarnation, successor.incarnation)
-        ]
+        state, ledger = self._state, self._state.ledger
+        channels = [each for each in state.outboxes if each != (ledger.head.incarnation, successor.incarnation)]
+        estates = [self._detach_outbox(channel) for channel in channels if not is_upload_channel(channel)]
         liabilities = dict(ledger.liabilities)
         if any(entry.resumed for entry in ledger.chain):
             liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
@@ -247,6 +238,8 @@ class Handover:
         # The inboxes follow all evidence of forks, which decides between two copies of one.
         staged_blobs = self._load_blobs({each.blob_name for each in state.staged.values()})
         estates.append(Estate(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
+        # A masked upload is refunded through its sender's inbox.
+        estates += map(self._detach_outbox, filter(is_upload_channel, channels))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
         self._transfers.write_commits(PendingCommitted(successor), [successor])
@@ -257,6 +250,13 @@ class Handover:
 
     def _load_blobs(self, names: set[str]) -> dict[str, Buffer]:
         return {name: self._writer.archive.load_blob(name) for name in sorted(names - {MODEL_MASS_NAME})}
+
+    def _detach_outbox(self, channel: Channel) -> Estate:
+        outbox = self._state.outboxes[channel]
+        shares = detach_shares(self._state, outbox, self._writer.archive.load_blob)
+        waiting_since = outbox.waiting_since - self._clock.local_time
+        detached = replace(outbox, shares=shares, archived=None, waiting_since=waiting_since)
+        return Estate(outboxes={channel: seal_outbox(detached)})
 
     def _finish(self) -> None:
         self._stage = _Stage.FINISHED

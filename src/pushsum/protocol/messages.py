@@ -3,12 +3,13 @@
 Every request is answered at once, in the batch that reads it.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from pushsum.arrays import Array, Buffer, Float32Array, Float64Array
+from pushsum.codec.batch_plan import SegmentDeclaration, SegmentFormat
 from pushsum.groups.configuration import GroupConfiguration, GroupSummary, Member
 from pushsum.ledger.lineage import Lineage
-from pushsum.ledger.shares import Channel, Contact, Share
+from pushsum.ledger.shares import Channel, Contact, Correction, Purpose, Share
 from pushsum.serialization import Serializer
 from pushsum.tensors.schema import TensorSchema
 
@@ -143,6 +144,10 @@ class Acknowledgment:
     # The stripes that the next share, a weight share, must carry.
     missing_stripes: tuple[int, ...]
     sequence: int
+    # On an upload channel, the last upload that was summed. Later acknowledged ones were refused.
+    summed_number: int = 0
+    # With a refusal.
+    sealing_key: bytes | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -397,6 +402,56 @@ class PieceReply:
     data: Buffer
 
 
+@dataclass(frozen=True, slots=True)
+class UploadOffer:
+    """Asks a stripe's owner to include the sender in a batch of masked uploads. It replaces any earlier one."""
+
+    stripe_index: int
+    purpose: Purpose
+    declarations: tuple[SegmentDeclaration, ...]
+    public_key: bytes
+    # Whether the sender is handing over.
+    is_urgent: bool
+    is_slow: bool
+
+
+@dataclass(frozen=True, slots=True)
+class UploadInvitation:
+    stripe_index: int
+    # Whether the sum will have fewer than `min_aggregation_count` updates.
+    is_exposed: bool
+    # None if there is nobody to share masks with, so that an ordinary upload will do.
+    batch_id: int | None = None
+    formats: tuple[SegmentFormat, ...] = ()
+    limits: tuple[int, ...] = ()
+    # The public keys of the receiver's neighbors in the batch's ring.
+    previous_key: bytes = b""
+    next_key: bytes = b""
+    sealing_key: bytes = b""
+
+
+@dataclass(frozen=True, slots=True)
+class MaskedUpload:
+    stripe_index: int
+    batch_id: int
+    # Its number on the upload channel. Zero declines the invitation.
+    number: int = 0
+    data: Buffer = b""
+    correction: Correction = field(default_factory=Correction)
+    sequence: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class UploadOutcome:
+    stripe_index: int
+    number: int
+    # Less than `number` if the upload was refused.
+    summed_number: int
+    # From the invitation to the upload's arrival, or 0 if unknown.
+    duration_s: float
+    sequence: int
+
+
 # A message's index is its tag on the wire, so new ones go at the end.
 Message = (
     Hello
@@ -436,6 +491,10 @@ Message = (
     | PieceInventory
     | PieceRequest
     | PieceReply
+    | UploadOffer
+    | UploadInvitation
+    | MaskedUpload
+    | UploadOutcome
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES)
 

@@ -11,12 +11,14 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
+from pushsum.codec.masking import generate_inbox_key
 from pushsum.errors import ProtocolError
 from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.groups.configuration import Connectivity
 from pushsum.groups.mixer import Mixer
 from pushsum.ledger import records
 from pushsum.ledger.estate import Estate, decode_estate
+from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share
 from pushsum.ledger.state import PeerState
@@ -245,7 +247,8 @@ class Router:
         # The archive defers the deletion until the log, whose saved state may still name those blobs, is synced.
         writer.archive.retain_blobs(state.list_blob_names())
         blob_name = writer.save_blocks(state.list_blocks()) if state.ledger.chain else None
-        writer.write(records.Started(self._rng.getrandbits(63), started_at, blob_name), sync=True)
+        inbox_key = generate_inbox_key()
+        writer.write(records.Started(self._rng.getrandbits(63), started_at, blob_name, inbox_key), sync=True)
         writer.write(self.clock.build_record())
 
     def _activate_if_possible(self) -> None:
@@ -280,6 +283,10 @@ class Router:
             messages.GossipDecline: mixer.gossip.handle_decline,
             messages.GossipMean: mixer.gossip.handle_mean,
             messages.GossipRefinement: mixer.gossip.handle_refinement,
+            messages.UploadOffer: mixer.batches.handle_offer,
+            messages.UploadInvitation: mixer.handle_invitation,
+            messages.MaskedUpload: mixer.batches.handle_upload,
+            messages.UploadOutcome: mixer.masking.handle_outcome,
         }
 
     def _dispatch(self, connection: Connection, message: messages.Message) -> None:
@@ -368,6 +375,10 @@ class Router:
             self.forks.handle_announcement(connection, announcement)
 
     def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
+        if is_upload_channel(delivery.channel) and self.mixer is not None:
+            acknowledgment = self.transfers.uploads.build_acknowledgment(delivery.channel, delivery.first_number)
+            self.connections.send(connection, acknowledgment)
+            return
         self.transfers.forwarder.record_delivery(delivery)
         self._receiver.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
 

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from functools import partial
 
 from pushsum.ledger import records
-from pushsum.ledger.ledger import ResumedMass
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import Channel, Contact, Share, StagedShare, WeightShare, is_empty
 from pushsum.protocol.clock import Clock
@@ -126,7 +125,5 @@ class ShareReceiver:
         self._counters["shares_received"] += 1
         # A copy of this disk, or of a leaver's, may credit the same share, so a rollback must give it up.
         if depths and not is_empty(share):
-            blob_name = writer.save_blocks(staged_blocks or state.list_share_blocks(share))
-            for key, depth in depths.items() if blob_name else ():
-                mass = ResumedMass(blob_name, state.holding.weight - previous_weight, depth)
-                writer.write(records.MassResumed(mass, key))
+            blocks = staged_blocks or state.list_share_blocks(share)
+            writer.record_resumed_mass(depths, blocks, state.holding.weight - previous_weight)

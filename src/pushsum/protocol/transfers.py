@@ -14,6 +14,7 @@ from dataclasses import dataclass, replace
 
 from pushsum.ledger import records
 from pushsum.ledger.channel_summaries import summarize_shares
+from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.records import Location
 from pushsum.ledger.share_transitions import attach_stripes, detach_shares
 from pushsum.ledger.shares import (
@@ -36,6 +37,7 @@ from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.forwarding import PublishForwarder, replace_data_by_hash
 from pushsum.protocol.messages import Acknowledgment, Delivery, ForwardedDelivery, LocateReply, LocateRequest
 from pushsum.protocol.share_receiver import Origin, ShareReceiver
+from pushsum.protocol.upload_settlement import UploadSettlement
 from pushsum.protocol.writer import StateWriter
 
 # Bounds the memory of one frame, and how long it keeps other messages waiting.
@@ -79,6 +81,7 @@ class Transfers:
         self.departure_timeout_s = departure_timeout_s
         self._receiver = receiver
         self.forwarder = PublishForwarder(writer.state, connections, counters)
+        self.uploads = UploadSettlement(writer, clock, counters)
         self._attempts: dict[Channel, _Attempts] = {}
         # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
         self._active = dict.fromkeys(writer.state.outboxes)
@@ -90,10 +93,15 @@ class Transfers:
     @property
     def is_delivering(self) -> bool:
         """Whether any share is unacknowledged whose receiver has not just failed to take it."""
-        return any(
-            outbox.count_open_shares() and not self._is_stalled(channel, outbox)
-            for channel, outbox in self._state.outboxes.items()
-        )
+        return any(map(self._is_delivering, self._state.outboxes))
+
+    @property
+    def is_delivering_upload(self) -> bool:
+        """Whether a masked upload may be refunded soon."""
+        return any(map(self._is_delivering, filter(is_upload_channel, self._state.outboxes)))
+
+    def observe_upload(self, duration_s: float) -> None:
+        self._fastest_upload_s = min(duration_s, self._fastest_upload_s or duration_s)
 
     def take_fastest_upload_s(self) -> float | None:
         """Return the shortest delivery of an update since the previous call."""
@@ -204,12 +212,15 @@ class Transfers:
         if number is None:
             attempts.refuser_incarnation = incarnation
         if number is not None and number >= _get_next_number(outbox, incarnation):
-            if isinstance(first := outbox.shares[0], MassShare) and first.purpose.has_update:
-                self._fastest_upload_s = min(duration_s, self._fastest_upload_s or duration_s)
+            first = outbox.shares[0]
+            if isinstance(first, MassShare) and first.purpose.has_update and not is_upload_channel(channel):
+                self.observe_upload(duration_s)
             is_caught_up = number >= attempts.committed_number and duration_s < self._clock.staleness_limit_s / 4
-            self._writer.write(
-                records.SharesAcknowledged(channel, min(number, outbox.last_number), incarnation, is_caught_up)
-            )
+            number = min(number, outbox.last_number)
+            if is_upload_channel(channel):
+                self.uploads.settle_upload(acknowledgment, incarnation)
+            else:
+                self._writer.write(records.SharesAcknowledged(channel, number, incarnation, is_caught_up))
             if incarnation != outbox.receiver.incarnation:
                 self._redirect(channel, connection.contact)
             self.durations_s.append(duration_s)
@@ -240,6 +251,10 @@ class Transfers:
     def _is_in_flight(self, channel: Channel) -> bool:
         connection = self._connections.find(self._state.outboxes[channel].receiver.peer_id)
         return connection is not None and channel in connection.requests
+
+    def _is_delivering(self, channel: Channel) -> bool:
+        outbox = self._state.outboxes[channel]
+        return bool(outbox.count_open_shares()) and not self._is_stalled(channel, outbox)
 
     def _is_stalled(self, channel: Channel, outbox: Outbox) -> bool:
         since = self._get_attempts(channel).failing_since
@@ -287,7 +302,10 @@ class Transfers:
             self._postpone(attempts)
             return
         self.restore_outbox(channel)
-        shares = outbox.list_shares_after(number - 1)
+        shares = [] if is_upload_channel(channel) else outbox.list_shares_after(number - 1)
+        if is_local and not shares:
+            self.uploads.settle_upload(self.uploads.build_acknowledgment(channel, number), acknowledger)
+            return
         if connection is None or is_local:
             origin = Origin(None, is_direct=False, sender_incarnation=channel[0], is_stale=True)
             self._receiver.credit_shares(origin, channel, number, tuple(shares))
@@ -312,7 +330,7 @@ class Transfers:
         )
         publishes = [share for share in shares if isinstance(share, PublishShare)]
         is_first_attempt = attempts.forwarded_number < number
-        if relay and is_first_attempt and len(publishes) == len(shares) and not self.has_unsent(relay.contact):
+        if relay and is_first_attempt and 0 < len(publishes) == len(shares) and not self.has_unsent(relay.contact):
             # They do not count as sent, because a message in the tunnel could overtake them.
             attempts.forwarded_number = number + len(shares) - 1
             delivery = replace(delivery, shares=tuple(map(replace_data_by_hash, publishes)))

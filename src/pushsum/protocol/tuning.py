@@ -104,6 +104,17 @@ DILUTION_FACTOR = 8
 # How long a publish can wait for an absent peer. The other half of the promised 60 rounds is for convergence.
 HEAVIEST_PEER_EXPIRY_ROUNDS = 30
 
+# Masks
+
+# The phases at which an owner forms a batch, unless all members have offered sooner. Only a lone group uses the second.
+BATCH_PHASES = (0.35, 0.75)
+# How much longer it waits for slow members once all others have offered.
+SLOW_OFFER_WAIT_ROUNDS = 0.05
+# How long offers wait for `min_aggregation_count` updates: normally, and if that many members are training. A member
+# that is handing over halves the second.
+AGGREGATION_WAIT_ROUNDS = 1
+TRAINING_AGGREGATION_WAIT_ROUNDS = 4
+
 # Precision
 
 # The step while more change is expected, over the RMS of what is sent. It costs 1.9 bits a value and leaves a third.

@@ -6,11 +6,12 @@ stop the peer, or be saved and stop it again at every start. The codecs validate
 
 from collections.abc import Iterable
 
+from pushsum.codec.key_agreement import KEY_SIZE_BYTES
 from pushsum.errors import ProtocolError
 from pushsum.groups.census import GROUP_ID_BIT_COUNT
 from pushsum.groups.configuration import GroupConfiguration, Member
 from pushsum.ledger.estate import Estate, decode_estate
-from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share, WeightShare, get_weight
+from pushsum.ledger.shares import Correction, EstateShare, MassShare, PublishShare, Share, WeightShare, get_weight
 from pushsum.ledger.weights import MAX_UNITS, to_float
 from pushsum.protocol import messages, tuning
 
@@ -63,6 +64,15 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             _check_summary(message.summary)
         case messages.GossipMean():
             _check_summary(message.summary)
+        case messages.UploadOffer():
+            _check_range("the size of public_key", len(message.public_key), KEY_SIZE_BYTES, KEY_SIZE_BYTES)
+        case messages.UploadInvitation(batch_id=int(batch_id)):
+            _check_range("batch_id", batch_id, 0, 2**127)
+            for key in (message.previous_key, message.next_key, message.sealing_key):
+                _check_range("the size of a key", len(key), KEY_SIZE_BYTES, KEY_SIZE_BYTES)
+        case messages.MaskedUpload():
+            _check_range("number", message.number, 0, 2**63)
+            _check_correction(message.correction)
         case messages.DialBackRequest():
             _check_range("port", message.port, 1, 65535)
         case messages.RouteReply():
@@ -92,10 +102,14 @@ def _check_share(share: Share, stripe_count: int) -> None:
         _check_stripes([share.publish.stripe_index], stripe_count)
         _check_range("counted_weight", share.counted_weight, -_MAX_MEMBER_UNITS, _MAX_MEMBER_UNITS)
     elif isinstance(share, MassShare):
-        for weight in (share.correction.weight, share.correction.late_weight):
-            _check_range("a correction's weight", weight, 0, _MAX_WEIGHT)
+        _check_correction(share.correction)
     elif isinstance(share, WeightShare):
         _check_range("the number of digests", len(share.digests), stripe_count, stripe_count)
+
+
+def _check_correction(correction: Correction) -> None:
+    for weight in (correction.weight, correction.late_weight):
+        _check_range("a correction's weight", weight, 0, _MAX_WEIGHT)
 
 
 def _check_summary(summary: messages.MeanSummary) -> None:

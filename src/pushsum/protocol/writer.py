@@ -3,7 +3,8 @@
 import random
 
 from pushsum.arrays import Buffer
-from pushsum.ledger.records import Record
+from pushsum.ledger.ledger import ResumedMass
+from pushsum.ledger.records import MassResumed, Record
 from pushsum.ledger.shares import BLOCKS_SERIALIZER, Block
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.transitions import apply_record
@@ -38,3 +39,9 @@ class StateWriter:
 
     def load_blocks(self, blob_name: str, weight: int) -> tuple[Block, ...]:
         return self.state.load_mass(blob_name, weight, self.archive.load_blob)
+
+    def record_resumed_mass(self, depths: dict[int | None, int], blocks: tuple[Block, ...], weight: int) -> None:
+        """Enter a credit in each chain of `Ledger.find_holder_depths`, so that a rollback gives it up."""
+        blob_name = self.save_blocks(blocks) if depths else None
+        for key, depth in depths.items() if blob_name else ():
+            self.write(MassResumed(ResumedMass(blob_name, weight, depth), key))

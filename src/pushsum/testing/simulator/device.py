@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from pushsum.arrays import Array, Buffer
 from pushsum.errors import CorruptDataError, PeerStateError, StaleUpdateError, StorageError
+from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.state import PeerState
 from pushsum.protocol.core import FINAL_PHASES, PeerCore
 from pushsum.protocol.effects import Effects
@@ -193,7 +194,8 @@ class Device:
     def observe_send(self, message: Message) -> None:
         self._pass_crash_point("send")
         if isinstance(message, Acknowledgment) and message.number:
-            self._oracle.check_acknowledgment(self.history, message.channel, message.number)
+            number = message.summed_number if is_upload_channel(message.channel) else message.number
+            self._oracle.check_acknowledgment(self.history, message.channel, number)
 
     def _reset_clock(self, wall_error_s: float) -> None:
         """A peer cannot know how long it was off if its wall clock was set meanwhile, so ages start again."""

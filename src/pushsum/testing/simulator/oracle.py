@@ -27,6 +27,7 @@ from pushsum.testing.simulator.history import (
     PromiseViolationError,
     ShareId,
     Version,
+    list_crediting_channels,
     require,
 )
 from pushsum.testing.simulator.scheduler import Scheduler
@@ -170,22 +171,29 @@ class Oracle:
         """Return a share to credit. Where there are disks, a copy of one may credit it again."""
         return self.shares[share_id] if self._has_disks else self.shares.pop(share_id)
 
+    def list_restartable(self) -> list[History]:
+        """Return every disk that has run. Without disks there is no need, since `take_share` forgets a share."""
+        return self.histories if self._has_disks else []
+
     def list_live(self) -> list[History]:
         return [history for history in self.histories if history.is_live]
 
     def list_in_flight(self, histories: Sequence[History]) -> list[ShareId]:
         """Return the uncredited shares for both of whose ends one of `histories` answers."""
         holders = [history.current.obligations for history in histories]
-        everyone = [history.current.obligations for history in self.histories if self._has_disks]
+        everyone = [history.current.obligations for history in self.list_restartable()]
         in_flight: list[ShareId] = []
         while True:
             receivers = {receiver for each in holders for receiver in each.inboxes}
             found = [
                 (channel, number)
                 for channel, number in sorted({key for each in holders for key in each.outbox}.difference(in_flight))
-                if channel[1] in receivers
-                and (channel, number) in self.shares
-                and not any(channel[1] in each.inboxes and each.cursors.get(channel, 0) >= number for each in everyone)
+                if (channel, number) in self.shares
+                and all(
+                    key[1] in receivers
+                    and not any(key[1] in each.inboxes and each.cursors.get(key, 0) >= number for each in everyone)
+                    for key in list_crediting_channels(channel)
+                )
             ]
             in_flight += found
             # An estate in flight has inboxes and outboxes, which decide what else is in flight.

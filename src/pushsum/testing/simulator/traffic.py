@@ -13,6 +13,8 @@ def list_payloads(message: messages.Message) -> list[tuple[str, int]]:
             return [_measure_share(share) for share in message.shares]
         case messages.ForwardedDelivery(is_complete=True):
             return list_payloads(message.delivery)
+        case messages.MaskedUpload():
+            return [("upload", len(message.data))]
         case messages.OwnerReport():
             return [("sync", len(status.data)) for status in message.stripes if status.data]
         case messages.GossipMean():
