@@ -6,6 +6,10 @@ import shutil
 import numpy as np
 import pytest
 import safetensors.numpy
+from click.testing import CliRunner
+
+from pushsum import Peer
+from pushsum.cli.main import main
 
 CHECKPOINT_NAME = "sentence-transformers/all-MiniLM-L6-v2"
 
@@ -59,3 +63,27 @@ def test_a_public_checkpoint_round_trips_through_transformers(serve_checkpoint, 
     torch.testing.assert_close(actual_state, expected_state)
     # Unlike transformers 5, accelerate checks the format.
     assert accelerate.utils.load_state_dict(str(tmp_path / "model.safetensors")).keys() >= expected_state.keys()
+
+
+def test_export_through_a_seed_writes_only_a_current_estimate(swarm, run_command, unreachable_address, tmp_path):
+    def open_peer(name, seeds):
+        model = {"w": np.arange(3, dtype=np.float16)}
+        return Peer(tmp_path / name, credentials=swarm.enroll_device(), model=model, listen="127.0.0.1:0", seeds=seeds)
+
+    path = tmp_path / "model.safetensors"
+    with open_peer("isolated", [unreachable_address]) as isolated, open_peer("current", []) as current:
+        arguments = ("export", path, "--credentials", swarm.enroll_device(), "--seed", isolated.address)
+        assert "not current" in run_command(*arguments, "--timeout-s", 0.1, exit_code=1)["message"]
+        assert not path.exists()
+        assert run_command(*arguments, "--seed", current.address)["is_current"]
+    np.testing.assert_array_equal(safetensors.numpy.load_file(path)["w"], np.arange(3, dtype=np.float16), strict=True)
+    assert read_metadata(path)["format"] == "pt"
+
+
+@pytest.mark.parametrize(
+    "arguments", ["", "a.sock b.sock", "--seed 127.0.0.1:1", "a.sock --seed 127.0.0.1:1 --credentials c"]
+)
+def test_export_needs_exactly_one_source(arguments):
+    result = CliRunner().invoke(main, ["export", *arguments.split(), "output"])
+    assert result.exit_code == 2
+    assert "--credentials" in result.stderr

@@ -5,9 +5,10 @@ import pytest
 from click.testing import CliRunner
 from rich.console import Console
 
-from pushsum import Client, Peer
+from pushsum import Client, Peer, describe_health
 from pushsum.cli.status import build_live_view, command, summarize_health
-from tests.peer.support import create_model
+from pushsum.cluster import Cluster
+from tests.peer.support import create_model, wait_until
 
 
 @pytest.fixture
@@ -54,3 +55,23 @@ def test_health_says_why_the_estimate_is_not_current(status):
         health = summarize_health(replace(status, is_current=False, **fields))
         assert "not current: " in health
         assert expected in health
+
+
+def test_health_follows_a_running_peer_through_a_partition(tmp_path):
+    def read_health():
+        return CliRunner().invoke(command, [str(cluster.get_client(1).socket_path)]).output.partition("\n\n")[0]
+
+    with Cluster(tmp_path, round_period_s=0.05) as cluster:
+        for index in range(2):
+            cluster.start_peer(index, model=create_model(1))
+        wait_until(lambda: all(map(read_health().__contains__, ("  current\n", "public, 127.0.0.1", "2 members"))))
+        cluster.partition([1])
+        wait_until(lambda: "not current: no other peer is reachable" in read_health())
+        cluster.heal()
+        wait_until(lambda: describe_health(cluster.get_client(1).get_status()).estimate == "current")
+
+
+def test_health_names_the_refusal_that_isolates_a_peer_and_a_swarm_of_one(status):
+    isolated = replace(status, connection_count=0, last_refusal="the certificate (b) is revoked")
+    assert describe_health(replace(isolated, is_current=False)).estimate.endswith("the certificate (b) is revoked")
+    assert "only peer" in describe_health(replace(isolated, is_current=True)).estimate

@@ -7,7 +7,8 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from pushsum import Status
-from pushsum.peer.metrics import format_metrics
+from pushsum.peer.metrics import format_fleet_metrics, format_metrics
+from tests.fleet.metrics_support import MARKUP_NAMES, create_fleet_metrics
 from tests.peer.support import wait_for_average
 
 
@@ -26,7 +27,9 @@ def metrics_text(open_peer):
     wait_for_average([first, open_peer(value=3, seeds=[first.address])], 2)
     status = ExtendedStatus(**dataclasses.asdict(first.get_status()))
     status.counters.update({"New-Event": 1, "new_wait_us": 2_000_000})
-    return format_metrics(status, {"certificate_expiry_timestamp_s": 1.8e9})
+    return format_metrics(status, {"certificate_expiry_timestamp_s": 1.8e9}) + format_fleet_metrics(
+        create_fleet_metrics(MARKUP_NAMES)
+    )
 
 
 def test_every_field_and_counter_gets_help_and_a_conventional_name(metrics_text):
@@ -47,3 +50,10 @@ def test_real_fields_and_counters_have_written_help(metrics_text):
 @pytest.mark.skipif(not shutil.which("promtool"), reason="Prometheus's promtool is not installed")
 def test_promtool_accepts_the_metrics(metrics_text):
     subprocess.run(["promtool", "check", "metrics"], input=metrics_text, text=True, check=True)
+
+
+def test_a_fleet_metrics_name_is_a_label_value(metrics_text):
+    families = {family.name: family for family in text_string_to_metric_families(metrics_text)}
+    samples = families["pushsum_fleet_metric_mean"].samples
+    assert {sample.labels["name"]: sample.value for sample in samples} == dict.fromkeys(MARKUP_NAMES, 0.25)
+    assert families["pushsum_fleet_peers"].samples[0].value == 1000

@@ -5,7 +5,8 @@ from pathlib import Path
 
 import click
 
-from pushsum.cli.options import PATH_TYPE, socket_argument
+import pushsum
+from pushsum.cli.options import PATH_TYPE, check_peer_source, credentials_option, seeds_option
 from pushsum.cli.output import json_option, print_result
 from pushsum.errors import InvalidInputError
 from pushsum.peer.api_formats import build_estimate_metadata
@@ -18,22 +19,41 @@ _DEFAULT_METADATA = {"format": "pt"}
 
 
 @click.command()
-@socket_argument
+@click.argument("socket_paths", metavar="[SOCKET]", nargs=-1, type=PATH_TYPE)
 @click.argument("output_path", metavar="OUTPUT", type=PATH_TYPE)
-@click.option("--wait", is_flag=True, help="Wait until the estimate is current.")
-@click.option("--timeout-s", default=DEFAULT_TIMEOUT_S, help="The limit for --wait.")
+@credentials_option
+@seeds_option
+@click.option("--wait", is_flag=True, help="Wait until the estimate is current. --seed always does.")
+@click.option("--timeout-s", default=DEFAULT_TIMEOUT_S, help="The limit for that wait.")
 @click.option("--overwrite", is_flag=True, help="Replace OUTPUT atomically if it exists.")
 @click.option("--metadata-from", type=PATH_TYPE, help="A safetensors file whose metadata OUTPUT keeps.")
 @json_option
 def command(
-    socket_path: Path, output_path: Path, wait: bool, timeout_s: float, overwrite: bool, metadata_from: Path | None
+    socket_paths: tuple[Path, ...],
+    output_path: Path,
+    credentials_path: Path | None,
+    seeds: tuple[str, ...],
+    wait: bool,
+    timeout_s: float,
+    overwrite: bool,
+    metadata_from: Path | None,
 ) -> None:
-    """Write the estimate of the peer on SOCKET to the safetensors file OUTPUT."""
+    """Write a peer's estimate to the safetensors file OUTPUT.
+
+    It reads the peer on SOCKET or, without joining the swarm, the first --seed that is current.
+    """
+    check_peer_source(socket_paths, credentials_path, seeds)
     if output_path.exists() and not overwrite:
         raise InvalidInputError(f"{output_path} already exists; pass --overwrite to replace it")
     metadata = _DEFAULT_METADATA | (_read_metadata(metadata_from) if metadata_from else {})
-    client = Client(socket_path)
-    estimate = client.wait_for_estimate(timeout_s=timeout_s) if wait else client.get_estimate()
+    if credentials_path:
+        # The network stack is imported only if it is needed.
+        estimate = pushsum.fetch_estimate(credentials=credentials_path, seeds=seeds, timeout_s=timeout_s)
+    else:
+        client = Client(socket_paths[0])
+        estimate = client.wait_for_estimate(timeout_s=timeout_s) if wait else client.get_estimate()
+    if not estimate.is_current:
+        click.echo("Warning: the estimate is not current; pass --wait to wait until it is.", err=True)
     write_safetensors(output_path, estimate.tensors, metadata | build_estimate_metadata(estimate))
     print_result({"path": output_path, "round_index": estimate.round_index, "is_current": estimate.is_current})
 

@@ -1,13 +1,17 @@
-"""A peer's status in the Prometheus text format, with the names that `promtool check metrics` expects."""
+"""A peer's status and the fleet's metrics as Prometheus text, with the names that `promtool check metrics` expects."""
 
 import dataclasses
 import re
 
+from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.results import Status
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 # Entries of `Status.counters` with this suffix are durations in microseconds, not totals.
 _DURATION_SUFFIX = "_us"
+_LABEL_ESCAPES = str.maketrans({"\\": r"\\", '"': r"\"", "\n": r"\n"})
+# One value, or values by their formatted labels.
+_Samples = float | dict[str, float]
 # The HELP text of any other field or counter is made from its name.
 _DESCRIPTIONS = {
     "bytes_received": "TCP payload received, TLS included.",
@@ -37,6 +41,7 @@ _DESCRIPTIONS = {
     "join_copy_count": "Other peers that have recorded this peer's join.",
     "joined_weight": "The weight that the peer joined with.",
     "mean_partner_weight": "The mean weight that the members of the peer's group hold.",
+    "metrics_bytes_sent": "Bytes sent to aggregate fleet metrics, TLS included.",
     "mixed_update_index": "The index of the last update that the peer's group has published.",
     "owed_weight": "The debt that remains from resuming an old copy of the data directory.",
     "owned_stripe_count": "Stripes that the peer sums and publishes for its group.",
@@ -73,8 +78,8 @@ _DESCRIPTIONS = {
 
 def format_metrics(status: Status, other_gauges: dict[str, float]) -> str:
     """Return the numeric fields of `status` and `other_gauges` as gauges, and `status.counters` as counters."""
-    labels = f'{{peer_id="{status.peer_id}",phase="{status.phase}"}}'
-    metrics = [_format_metric("info", "gauge", "The peer's id and phase. Always 1.", 1, labels)]
+    labels = _format_labels(peer_id=status.peer_id, phase=status.phase)
+    metrics = [_format_metric("info", "gauge", "The peer's id and phase. Always 1.", {labels: 1})]
     for name, value in (dataclasses.asdict(status) | other_gauges).items():
         if isinstance(value, int | float):
             description = _describe_metric(name, "from the peer's status")
@@ -90,6 +95,30 @@ def format_metrics(status: Status, other_gauges: dict[str, float]) -> str:
     return "".join(metrics)
 
 
+def format_fleet_metrics(metrics: FleetMetrics) -> str:
+    """Return the latest window as gauges, or "" if there is none."""
+    if (window := metrics.latest_window) is None:
+        return ""
+    values = {_format_labels(name=name): value for name, value in window.metrics.items()}
+    means = {labels: value.mean for labels, value in values.items()}
+    example_counts = {labels: value.example_count for labels, value in values.items()}
+    gauges: list[tuple[str, str, _Samples]] = [
+        ("peers", "Connected peers at the end of the latest window.", window.peer_count),
+        ("current_ratio", "The fraction of those peers whose estimate was current.", window.current_fraction),
+        ("round_sent_bytes", "What the mean peer sent in a round.", window.bytes_sent_per_round),
+        ("window_age_seconds", "Time since the end of the latest window.", metrics.get_age_s(window)),
+        ("mixing_error", "Standard error of the means, over the standard deviation among peers.", window.mixing_error),
+        ("has_omitted_names", "1 if a recorded metric is missing, else 0.", int(window.has_omitted_names)),
+        ("metric_mean", "The mean of a recorded metric, weighted by examples.", means),
+        ("metric_examples", "The examples that the mean of a recorded metric covers.", example_counts),
+    ]
+    return "".join(_format_metric(f"fleet_{name}", "gauge", text, samples) for name, text, samples in gauges)
+
+
+def _format_labels(**labels: str) -> str:
+    return "{" + ",".join(f'{name}="{value.translate(_LABEL_ESCAPES)}"' for name, value in labels.items()) + "}"
+
+
 def _convert_name(name: str) -> str:
     """Spell out seconds, and replace the suffix `_count`, which Prometheus reserves for histograms, by a plural."""
     name = re.sub("_s$", "_seconds", re.sub("[^a-z0-9]", "_", name.lower()))
@@ -102,6 +131,7 @@ def _describe_metric(name: str, source: str) -> str:
     return _DESCRIPTIONS.get(name, f"{_convert_name(name).replace('_', ' ').capitalize()}, {source}.")
 
 
-def _format_metric(name: str, kind: str, description: str, value: float, labels: str = "") -> str:
-    name = f"pushsum_{name}"
-    return f"# HELP {name} {description}\n# TYPE {name} {kind}\n{name}{labels} {value!r}\n"
+def _format_metric(name: str, kind: str, description: str, samples: _Samples) -> str:
+    name, values = f"pushsum_{name}", samples if isinstance(samples, dict) else {"": samples}
+    lines = "".join(f"{name}{labels} {value!r}\n" for labels, value in values.items())
+    return f"# HELP {name} {description}\n# TYPE {name} {kind}\n{lines}" if lines else ""

@@ -1,46 +1,12 @@
-"""Writes a run's summary and timeline as one HTML file with no scripts and no external resources."""
+"""Writes a run's summary and timeline as one HTML file."""
 
-import base64
 import os
 from collections.abc import Mapping
-from pathlib import Path
 
-import jinja2
-
-from pushsum.errors import InvalidInputError
+from pushsum.reports.page import write_page
 from pushsum.testing.reports.plots import render_plots
 from pushsum.testing.reports.timeline import Timeline
 
-MAX_LISTED_EVENTS = 2000
-
 
 def write_report(path: str | os.PathLike[str], title: str, summary: Mapping[str, object], timeline: Timeline) -> None:
-    """Write the report. Scalars of `summary` form the first table, and each mapping or list gets its own section."""
-    environment = jinja2.Environment(loader=jinja2.PackageLoader(__package__), autoescape=True, trim_blocks=True)
-    environment.filters["format_value"] = format_value
-    sections = {key: value for key, value in summary.items() if isinstance(value, Mapping | list | tuple)}
-    page = environment.get_template("report.html").render(
-        title=title,
-        scalars={key: value for key, value in summary.items() if key not in sections},
-        sections=sections,
-        plots={name: base64.b64encode(svg.encode()).decode() for name, svg in render_plots(timeline).items()},
-        events=sorted(timeline.events)[:MAX_LISTED_EVENTS],
-        event_count=len(timeline.events),
-    )
-    try:
-        Path(path).write_text(page, encoding="utf-8")
-    except OSError as error:
-        raise InvalidInputError(f"cannot write the report to {path}: {error.strerror}") from error
-
-
-def format_value(value: object) -> str:
-    """Format a summary value for display."""
-    if value is None:
-        return "none"
-    if isinstance(value, Mapping):
-        return "; ".join(f"{str(key).replace('_', ' ')} {format_value(item)}" for key, item in value.items())
-    if isinstance(value, bool):
-        return "yes" if value else "no"
-    if isinstance(value, int):
-        return f"{value:,}"
-    return f"{value:.6g}" if isinstance(value, float) else str(value)
+    write_page(path, title, summary, render_plots(timeline), timeline.events)

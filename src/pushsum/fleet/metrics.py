@@ -1,0 +1,191 @@
+"""Fleet metrics: one scalar push-sum for each window of swarm rounds, over the connections that are open anyway.
+
+    | window: peers record | mixing: each peer pushes half of its mass to a neighbor, 36 times | finished
+
+Nothing is saved or acknowledged. A fault can lose mass, which the markers reveal, and the next window starts afresh.
+Groups play no part, so metrics also cover the peers that fail to mix the model. See journal/fleet-metrics.md.
+"""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Callable
+
+from pushsum.errors import ProtocolError
+from pushsum.fleet.metrics_history import MetricsHistory
+from pushsum.fleet.metrics_messages import MetricNames, MetricShare, MetricsMessage, MetricsReply, MetricsRequest
+from pushsum.fleet.metrics_recorder import MetricRecorder, is_valid_name
+from pushsum.fleet.metrics_results import FleetMetrics, MetricValue
+from pushsum.fleet.metrics_window import WindowMass, hash_name
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connection, Connections
+from pushsum.protocol.membership import Membership
+from pushsum.protocol.messages import MESSAGE_SERIALIZER
+
+WINDOW_ROUNDS = 6
+# With short rounds, this bounds the CPU for shares.
+MIN_WINDOW_DURATION_S = 3.0
+MIXING_WINDOW_COUNT = 2
+_SHARES_PER_WINDOW = 18
+# Room for a leaver's open window, and for the windows of peers that have another round period.
+_MAX_HELD_WINDOW_COUNT = 8
+# The frame header and the TLS record around a message.
+_MESSAGE_OVERHEAD_BYTES = 30
+
+
+class MetricsAggregator:
+    def __init__(
+        self,
+        clock: Clock,
+        connections: Connections,
+        membership: Membership,
+        counters: Counter[str],
+        rng: random.Random,
+        is_current: Callable[[], bool],
+        get_bytes_sent: Callable[[], int],
+    ) -> None:
+        self._clock = clock
+        self._connections = connections
+        self._membership = membership
+        self._counters = counters
+        self._rng = rng
+        self._is_current = is_current
+        self._get_bytes_sent = get_bytes_sent
+        self.recorder = MetricRecorder()
+        self._history = MetricsHistory(clock, connections, rng)
+        # By `end_round_index`.
+        self._masses: dict[int, WindowMass] = {}
+        self._names: dict[int, str] = {}
+        # The start of the present recording is a monotonic time, so that it moves with a jump of the swarm time.
+        self._opened_at = clock.now
+        self._closed_round = self._opening_byte_count = 0
+        self._push_at = clock.now
+        # When each connection last carried a share of this peer.
+        self._pushed_at: dict[Connection, float] = {}
+
+    def advance(self) -> None:
+        clock, mixing_rounds = self._clock, MIXING_WINDOW_COUNT * self._window_rounds
+        if clock.is_due(clock.get_time(self._get_open_end_round())):
+            self._close_window()
+        for mass in list(self._masses.values()):
+            if clock.is_due(clock.get_time(mass.end_round_index + mixing_rounds)):
+                self._finish_window(mass)
+        if clock.is_due(self._push_at):
+            interval_s = self._duration_s / _SHARES_PER_WINDOW
+            self._push_at = max(self._push_at + interval_s, clock.now + interval_s / 2)
+            clock.schedule(self._push_at)
+            self._push_share()
+
+    def hand_over(self) -> None:
+        """Give all mass, and what was recorded in the open window, to the neighbor that was heard last."""
+        self._add_mass(self._take_recorded_mass())
+        if self._connections:
+            connection = max(self._connections, key=lambda each: each.heard_at)
+            self._send_message(connection, MetricShare(tuple(mass.encode() for mass in self._masses.values())))
+            self._send_names(connection)
+        self._masses.clear()
+
+    def poll_metrics(self, window_count: int) -> FleetMetrics | None:
+        """Return the last `window_count` finished windows, or None while the peer is catching up."""
+        return self._history.get_metrics(window_count) if self._history.catch_up(self._duration_s) else None
+
+    def handle_message(self, connection: Connection, message: MetricsMessage) -> None:
+        if isinstance(message, MetricsRequest):
+            # Only a client's request starts a catch-up, which would otherwise spread to every peer.
+            is_ready = connection.remote is not None or self._history.catch_up(self._duration_s)
+            reply = self._history.build_reply(message) if is_ready else MetricsReply(b"")
+            self._connections.send(connection, reply, resets_idle_time=False)
+        elif isinstance(message, MetricsReply):
+            self._history.handle_reply(connection, message)
+        elif isinstance(message, MetricShare):
+            for mass in map(WindowMass.decode, message.windows):
+                self._add_mass(mass, is_received=True)
+            if self._list_held_hashes() - self._names.keys():
+                self._send_message(connection, MetricNames((), is_reply=False))
+        elif not message.is_reply:
+            self._send_names(connection)
+        elif all(map(is_valid_name, message.names)):
+            self._names |= {hash_name(name): name for name in message.names}
+            self._prune_names()
+        else:
+            raise ProtocolError("a metric's name is empty, too long or not printable")
+
+    @property
+    def _window_rounds(self) -> int:
+        return max(WINDOW_ROUNDS, round(MIN_WINDOW_DURATION_S / self._clock.period_s))
+
+    @property
+    def _duration_s(self) -> float:
+        return self._window_rounds * self._clock.period_s
+
+    def _get_open_end_round(self) -> int:
+        clock, window_rounds = self._clock, self._window_rounds
+        opened_round = max(self._closed_round, (clock.swarm_time - (clock.now - self._opened_at)) / clock.period_s)
+        return (math.floor(opened_round / window_rounds) + 1) * window_rounds
+
+    def _take_recorded_mass(self) -> WindowMass:
+        mass = WindowMass(self._get_open_end_round(), self._window_rounds)
+        for name, value in self.recorder.take_values().items():
+            key = hash_name(name)
+            self._names[key], mass.values[key] = name, value
+        return mass
+
+    def _close_window(self) -> None:
+        clock, mass, byte_count = self._clock, self._take_recorded_mass(), self._get_bytes_sent()
+        # A peer that slept through the end of the window was not live, and its mass would have no time to mix.
+        if clock.swarm_round < mass.end_round_index + mass.round_count / 2:
+            mass.is_current = MetricValue(float(self._is_current()), 1.0)
+            mass.bytes_sent_per_round = MetricValue((byte_count - self._opening_byte_count) / mass.round_count, 1.0)
+            mass.markers[self._rng.getrandbits(32)] = 1.0
+            self._add_mass(mass)
+        self._opened_at, self._closed_round, self._opening_byte_count = clock.now, mass.end_round_index, byte_count
+
+    def _add_mass(self, mass: WindowMass, *, is_received: bool = False) -> None:
+        age_windows = (self._clock.swarm_round - mass.end_round_index) / self._window_rounds
+        has_room = mass.end_round_index in self._masses or len(self._masses) < _MAX_HELD_WINDOW_COUNT
+        if has_room and abs(age_windows) < MIXING_WINDOW_COUNT:
+            held = self._masses.setdefault(mass.end_round_index, WindowMass(mass.end_round_index, mass.round_count))
+            held.add_mass(mass)
+            if is_received:
+                held.received_round = self._clock.swarm_round
+
+    def _finish_window(self, mass: WindowMass) -> None:
+        # Markers cannot reveal the peers that this one never heard of, because it was asleep or cut off.
+        has_mixed = mass.received_round >= mass.end_round_index + self._window_rounds or self._membership.is_alone
+        if has_mixed and (window := mass.estimate_window(self._names)):
+            self._history.add_windows((window,))
+        del self._masses[mass.end_round_index]
+        self._prune_names()
+
+    def _push_share(self) -> None:
+        end_rounds = sorted(each for each in self._masses if each <= self._clock.swarm_round)[-MIXING_WINDOW_COUNT:]
+        if not end_rounds or (connection := self._choose_receiver()) is None:
+            return
+        for end_round_index in end_rounds:
+            self._masses[end_round_index].halve_mass()
+        self._pushed_at[connection] = self._clock.now
+        self._send_message(connection, MetricShare(tuple(self._masses[each].encode() for each in end_rounds)))
+
+    def _choose_receiver(self) -> Connection | None:
+        """Take the connections in turn. One that has been silent since its last share is skipped, as it may be dead."""
+        self._pushed_at = {each: self._pushed_at.get(each, -math.inf) for each in self._connections}
+        candidates = [each for each, pushed_at in self._pushed_at.items() if each.heard_at > pushed_at]
+        # A tunnel costs its relay as many bytes again.
+        return min(
+            candidates, key=lambda each: (each.is_relayed, self._pushed_at[each], self._rng.random()), default=None
+        )
+
+    def _list_held_hashes(self) -> set[int]:
+        return {key for mass in self._masses.values() for key in mass.values}
+
+    def _prune_names(self) -> None:
+        held_hashes = self._list_held_hashes()
+        self._names = {key: name for key, name in self._names.items() if key in held_hashes}
+
+    def _send_names(self, connection: Connection) -> None:
+        self._send_message(connection, MetricNames(tuple(self._names.values()), is_reply=True))
+
+    def _send_message(self, connection: Connection, message: MetricShare | MetricNames) -> None:
+        size_bytes = sum(map(len, MESSAGE_SERIALIZER.encode(message)))
+        self._counters["metrics_bytes_sent"] += size_bytes + _MESSAGE_OVERHEAD_BYTES
+        self._connections.send(connection, message, resets_idle_time=False)

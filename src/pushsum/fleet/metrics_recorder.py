@@ -1,0 +1,81 @@
+"""Validates the application's metrics, and keeps their weighted means until they are taken."""
+
+import contextlib
+import numbers
+from typing import Any, SupportsFloat
+
+from pushsum.errors import InvalidInputError
+from pushsum.fleet.metrics_results import MetricValue
+from pushsum.ledger.weights import MAX_JOINED_WEIGHT, MIN_JOINED_WEIGHT
+from pushsum.tensors.schema import MAX_MAGNITUDE
+
+# With this many, a peer's shares stay just under 2 kB a round.
+MAX_NAME_COUNT = 16
+MAX_NAME_LENGTH = 64
+OMITTED_NAMES_WARNING = f"Some metrics are omitted. A fleet can aggregate {MAX_NAME_COUNT} names in one window."
+ZERO_VALUE = MetricValue(0.0, 0.0)
+
+
+class MetricRecorder:
+    def __init__(self) -> None:
+        # Taken values stay as zeros, so that the limit applies to every name that was ever recorded.
+        self._values: dict[str, MetricValue] = {}
+
+    def record_value(self, name: str, value: SupportsFloat, example_count: SupportsFloat) -> None:
+        added = convert_metric(name, value, example_count)
+        if name not in self._values and len(self._values) == MAX_NAME_COUNT:
+            raise InvalidInputError(
+                f"cannot record metric {name!r}: the limit is {MAX_NAME_COUNT} names, and these are in use: "
+                f"{', '.join(map(repr, self._values))}"
+            )
+        self._values[name] = combine_values(self._values.get(name, ZERO_VALUE), added)
+
+    def take_values(self) -> dict[str, MetricValue]:
+        """Return what was recorded since the last call."""
+        values, self._values = self._values, dict.fromkeys(self._values, ZERO_VALUE)
+        return {
+            name: MetricValue(value.mean, min(value.example_count, MAX_JOINED_WEIGHT))
+            for name, value in values.items()
+            if value.example_count
+        }
+
+
+def combine_values(first: MetricValue, second: MetricValue) -> MetricValue:
+    if not (first.example_count and second.example_count):
+        return first if first.example_count else second
+    total = first.example_count + second.example_count
+    mean = (first.mean * first.example_count + second.mean * second.example_count) / total
+    # Rounding must not take the mean outside the range that both were checked against.
+    return MetricValue(sorted((first.mean, mean, second.mean))[1], total)
+
+
+def is_valid_name(name: object) -> bool:
+    return isinstance(name, str) and 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()
+
+
+def convert_metric(name: str, value: SupportsFloat, example_count: SupportsFloat) -> MetricValue:
+    """Return the arguments of `record_metric` as floats, or raise InvalidInputError."""
+    if not is_valid_name(name):
+        raise InvalidInputError(
+            f"a metric's name must be 1 to {MAX_NAME_LENGTH} printable characters, got {name!r:.100}"
+        )
+    mean, count = _convert_scalar(value), _convert_scalar(example_count)
+    if mean is None or not abs(mean) <= MAX_MAGNITUDE:
+        raise InvalidInputError(
+            f"the value of metric {name!r} must be one finite number of at most {MAX_MAGNITUDE:g} in magnitude, "
+            f"got {value!r:.100}"
+        )
+    if count is None or not (count == 0 or MIN_JOINED_WEIGHT <= count <= MAX_JOINED_WEIGHT):
+        raise InvalidInputError(
+            f"the example_count of metric {name!r} must be 0 or from {MIN_JOINED_WEIGHT:g} to {MAX_JOINED_WEIGHT:g}, "
+            f"got {example_count!r:.100}"
+        )
+    return MetricValue(mean, count)
+
+
+def _convert_scalar(value: Any) -> float | None:
+    """Return a real number, or the only element of a NumPy, PyTorch or JAX array, as a float."""
+    with contextlib.suppress(ValueError, TypeError, RuntimeError, OverflowError):
+        if isinstance(number := value.item() if hasattr(value, "item") else value, numbers.Real):
+            return float(number)
+    return None

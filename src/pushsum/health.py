@@ -1,0 +1,57 @@
+"""A peer's status in four phrases, for `pushsum status` and for an app's own diagnostics."""
+
+from dataclasses import dataclass
+
+from pushsum.results import Status
+
+
+@dataclass(frozen=True, slots=True)
+class Health:
+    """Text for people. Programs should read the fields of `Status`."""
+
+    # "current", or "not current: " and the cause.
+    estimate: str
+    network: str
+    group: str
+    last_publish: str
+
+
+def describe_health(status: Status) -> Health:
+    """Return the lines that `pushsum status` opens with."""
+    network = f"{status.reachability}, {status.address or 'dial-only'}; "
+    network += f"{format_count(status.connection_count, 'connection')}, {status.relayed_connection_count} relayed"
+    group = "none yet"
+    if status.group_id is not None:
+        group = f"{status.group_id}, {format_count(status.group_size, 'member')}; "
+        group += f"this peer owns {format_count(status.owned_stripe_count, 'stripe')}"
+    return Health(_describe_estimate(status), network, group, _describe_publish(status))
+
+
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
+def _describe_estimate(status: Status) -> str:
+    if status.is_current:
+        return "current" if status.connection_count else "current, as the only peer that it knows of"
+    if status.connection_count == 0:
+        refusal = f"; last refusal: {status.last_refusal}" if status.last_refusal else ""
+        return f"not current: no other peer is reachable{refusal}"
+    if status.phase == "joining":
+        return "not current: waiting for an estimate to adopt"
+    if status.phase == "frozen":
+        return "not current: its last group has not confirmed the restart"
+    if status.is_stale:
+        return f"not current: no publish within {status.staleness_limit_rounds} rounds"
+    return "not current: waiting for its group to publish"
+
+
+def _describe_publish(status: Status) -> str:
+    # Before the first publish, `rounds_since_mix` counts from the join, as `round_index` does.
+    has_published = status.is_current or status.is_stale or int(status.rounds_since_mix) < status.round_index
+    publish = f"{status.rounds_since_mix * status.round_period_s:.1f} s ago" if has_published else "none yet"
+    if status.phase == "active" and (pending_count := status.update_count - status.mixed_update_index):
+        publish += f"; {format_count(pending_count, 'update')} not known to be published"
+    if status.is_waiting_for_weight:
+        publish += "; the group has too little weight to take updates"
+    return publish

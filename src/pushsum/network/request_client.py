@@ -1,0 +1,97 @@
+"""Requests to running peers from a client that has credentials but does not join. A peer saves nothing about it."""
+
+import asyncio
+import concurrent.futures
+import itertools
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from pushsum.errors import PeerUnavailableError
+from pushsum.identity.credentials import Credentials
+from pushsum.network.events import Disconnected, FrameProgressed, FrameReceived, NetworkEvent
+from pushsum.network.transport import Transport
+from pushsum.protocol import tuning
+from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, MESSAGE_SERIALIZER, Message, Progress
+from pushsum.serialization import DecodeError
+
+T = TypeVar("T")
+DEFAULT_REQUEST_TIMEOUT_S = 10.0
+
+
+class RequestClient:
+    """Opens one connection for each request. `timeout_s` limits a peer's silence, not the duration of a download."""
+
+    def __init__(self, credentials: Credentials, timeout_s: float, max_reply_size_bytes: int) -> None:
+        self._timeout_s = timeout_s
+        self._transport = Transport(
+            credentials,
+            max_frame_size_bytes=max_reply_size_bytes,
+            max_first_frame_size_bytes=max_reply_size_bytes,
+            on_event=self._dispatch_events,
+            progress_period_s=tuning.MIN_TIMEOUT_S / 8,
+        )
+        self._connection_ids = itertools.count(1)
+        self._events: dict[int, asyncio.Queue[NetworkEvent]] = {}
+
+    async def fetch_reply(self, address: str, request: Message, reply_type: type[T]) -> T:
+        """Return the first message of `reply_type`, or raise PeerUnavailableError with the cause."""
+        connection_id = next(self._connection_ids)
+        events = self._events[connection_id] = asyncio.Queue()
+        self._transport.dial(connection_id, address)
+        self._send_message(connection_id, request)
+        try:
+            while not isinstance(event := await asyncio.wait_for(events.get(), self._timeout_s), Disconnected):
+                if isinstance(event, FrameProgressed):
+                    self._send_message(connection_id, Progress())
+                elif isinstance(event, FrameReceived):
+                    message = MESSAGE_SERIALIZER.decode(event.frame)
+                    if isinstance(message, reply_type):
+                        return message
+        except TimeoutError:
+            raise PeerUnavailableError(f"no answer within {self._timeout_s:g} s") from None
+        except DecodeError as error:
+            raise PeerUnavailableError(str(error)) from None
+        finally:
+            del self._events[connection_id]
+            self._transport.close_connection(connection_id)
+        raise PeerUnavailableError(event.refusal or event.failure or "the connection failed")
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    def _send_message(self, connection_id: int, message: Message) -> None:
+        self._transport.send_frames([(connection_id, MESSAGE_SERIALIZER.encode(message))])
+
+    def _dispatch_events(self) -> None:
+        for event in self._transport.take_events():
+            if event.connection_id in self._events:
+                self._events[event.connection_id].put_nowait(event)
+
+
+def run_requests(
+    send_requests: Callable[[RequestClient], Awaitable[T]],
+    credentials: Credentials,
+    timeout_s: float,
+    max_reply_size_bytes: int = MAX_SCALAR_MESSAGE_SIZE_BYTES,
+) -> T:
+    """Return the result of `send_requests(client)`, also if this thread runs an event loop, as in a notebook."""
+
+    async def run_client() -> T:
+        client = RequestClient(credentials, timeout_s, max_reply_size_bytes)
+        try:
+            return await send_requests(client)
+        finally:
+            await client.close()
+
+    if not _has_running_loop():
+        return asyncio.run(run_client())
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        return executor.submit(asyncio.run, run_client()).result()
+
+
+def _has_running_loop() -> bool:
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        return False
+    return True

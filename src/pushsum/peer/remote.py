@@ -1,0 +1,111 @@
+"""Reads the model or the fleet metrics from a running swarm, without joining it."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+import numpy as np
+
+from pushsum.codec.vectors import decode_vector
+from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError, ProtocolError
+from pushsum.fleet.metrics_history import decode_metrics
+from pushsum.fleet.metrics_messages import MetricsReply, MetricsRequest
+from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, check_window_count
+from pushsum.identity.credentials import load_credentials
+from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S, RequestClient, run_requests
+from pushsum.peer.config import check_path, check_seeds, check_timeout
+from pushsum.peer.interface import DEFAULT_TIMEOUT_S
+from pushsum.peer.system_clock import read_clock
+from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, ExportReply, ExportRequest
+from pushsum.results import Estimate
+from pushsum.tensors.schema import MAX_PARAMETER_COUNT
+from pushsum.tensors.stripes import MAX_STRIPE_COUNT, split_stripes
+
+T = TypeVar("T")
+_MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.05, 1.0
+# The model's size is not known in advance.
+_MAX_EXPORT_SIZE_BYTES = MAX_SCALAR_MESSAGE_SIZE_BYTES + 8 * MAX_PARAMETER_COUNT
+
+
+def fetch_estimate(
+    *, credentials: str | os.PathLike[str], seeds: Sequence[str], timeout_s: float = DEFAULT_TIMEOUT_S
+) -> Estimate:
+    """Download the estimate of the first of `seeds` that is current. `credentials` is any enrolled device's file.
+
+    Its `round_index` is on the swarm's round counter, so it is not a valid `base` for an update.
+    Raises PeerUnavailableError if no seed answers, and PeerTimeoutError if none is current within `timeout_s`.
+    """
+
+    async def read_estimate(client: RequestClient, address: str) -> Estimate:
+        reply = await client.fetch_reply(address, ExportRequest(), ExportReply)
+        if reply.refusal is not None:
+            raise PeerStateError(f"{reply.refusal:.200}")
+        return _decode_export(reply)
+
+    return _read_any_seed(read_estimate, "a current estimate", credentials, seeds, timeout_s, _MAX_EXPORT_SIZE_BYTES)
+
+
+def fetch_fleet_metrics(
+    *,
+    credentials: str | os.PathLike[str],
+    seeds: Sequence[str],
+    window_count: int = MAX_WINDOW_COUNT,
+    timeout_s: float = DEFAULT_TIMEOUT_S,
+) -> FleetMetrics:
+    """Return `get_fleet_metrics(window_count)` of the first of `seeds` that answers, or raise PeerUnavailableError."""
+    check_window_count(window_count)
+
+    async def read_metrics(client: RequestClient, address: str) -> FleetMetrics:
+        reply = await client.fetch_reply(address, MetricsRequest(window_count), MetricsReply)
+        if not reply.report:
+            raise PeerStateError("it is still fetching windows from its neighbors")
+        return decode_metrics(reply.report)
+
+    return _read_any_seed(read_metrics, "fleet metrics", credentials, seeds, timeout_s, MAX_SCALAR_MESSAGE_SIZE_BYTES)
+
+
+def _read_any_seed(
+    read_seed: Callable[[RequestClient, str], Awaitable[T]],
+    description: str,
+    credentials: str | os.PathLike[str],
+    seeds: Sequence[str],
+    timeout_s: float,
+    max_reply_size_bytes: int,
+) -> T:
+    """Try `seeds` in order, and repeat until `timeout_s` while `read_seed` raises PeerStateError for any of them."""
+    check_path("credentials", credentials)
+    check_seeds(seeds)
+    check_timeout("timeout_s", timeout_s)
+    if not seeds:
+        raise InvalidInputError("seeds must have at least one address")
+    deadline = read_clock() + timeout_s
+
+    async def poll_seeds(client: RequestClient) -> T:
+        delay_s = _MIN_RETRY_DELAY_S
+        while True:
+            errors: dict[str, Exception] = {}
+            for seed in dict.fromkeys(seeds):
+                try:
+                    return await read_seed(client, seed)
+                except (PeerUnavailableError, PeerStateError, ProtocolError) as error:
+                    errors[seed] = error
+            message = f"no seed sent {description}: " + "; ".join(f"{seed}: {each}" for seed, each in errors.items())
+            if not any(isinstance(each, PeerStateError) for each in errors.values()):
+                raise PeerUnavailableError(message)
+            if read_clock() >= deadline:
+                raise PeerTimeoutError(f"after timeout_s={timeout_s:g}, {message}")
+            await asyncio.sleep(min(delay_s, deadline - read_clock()))
+            delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+
+    return run_requests(poll_seeds, load_credentials(credentials), DEFAULT_REQUEST_TIMEOUT_S, max_reply_size_bytes)
+
+
+def _decode_export(reply: ExportReply) -> Estimate:
+    schema, stripe_count = reply.schema, len(reply.stripes)
+    if not 0 < stripe_count <= min(MAX_STRIPE_COUNT, schema.size):
+        raise ProtocolError(f"a model of {schema.size} parameters cannot have {stripe_count} stripes")
+    values = np.empty(schema.size, schema.estimate_dtype)
+    for stripe, data in zip(split_stripes(schema.bounds, stripe_count), reply.stripes, strict=True):
+        stripe.select(values)[:] = decode_vector(data, stripe.bounds)
+    return Estimate(schema.unflatten(values), reply.swarm_round_index, is_current=True)

@@ -1,0 +1,1 @@
+"""HTML reports with plots. They need jinja2 and matplotlib, so a running peer never imports them."""

@@ -1,0 +1,68 @@
+import base64
+import html
+import io
+import json
+import re
+from dataclasses import replace
+from xml.etree import ElementTree
+
+import pytest
+from click.testing import CliRunner
+from rich.console import Console
+
+from pushsum import Client, Peer
+from pushsum.cli.main import main
+from pushsum.cli.metrics import build_view
+from tests.fleet.metrics_support import MARKUP_NAMES, create_fleet_metrics
+from tests.peer.support import create_model
+
+
+def render_view(metrics):
+    console = Console(width=80, file=io.StringIO())
+    console.print(build_view(metrics))
+    return console.file.getvalue()
+
+
+def test_watching_through_a_seed_outlives_the_peer(swarm, start_command, tmp_path):
+    with Peer(
+        tmp_path / "data", credentials=swarm.enroll_device(), model=create_model(1), listen="127.0.0.1:0"
+    ) as peer:
+        peer.record_metric("loss", 2.5, example_count=4)
+        arguments = ["metrics", "--credentials", str(swarm.enroll_device()), "--seed", peer.address]
+        results = map(json.loads, start_command(*arguments, "--watch", "--interval-s", 0.2).stdout)
+        window = next(result for result in results if result.get("windows"))["windows"][0]
+        assert (window["peer_count"], window["metrics"]) == (1, {"loss": {"mean": 2.5, "example_count": 4}})
+        assert "\npushsum_fleet_peers 1\n" in CliRunner().invoke(main, [*arguments, "--prometheus"]).stdout
+    assert any(result.get("error_type") == "PeerUnavailableError" for result in results)
+
+
+def test_the_view_fits_a_standard_terminal_and_keeps_names_as_text():
+    names = [*MARKUP_NAMES, *(f"loss {index}" for index in range(11))]
+    text = render_view(create_fleet_metrics(names, window_count=100))
+    assert len(text.splitlines()) <= 24
+    assert all(expected in text for expected in (*names, "1,000", "99.0%", "2.0 MB", "ended 120 s ago"))
+
+
+def test_the_view_dates_a_metric_that_the_latest_window_lacks():
+    metrics = create_fleet_metrics(["accuracy"])
+    windows = (*metrics.windows[:-1], replace(metrics.latest_window, metrics={}, has_omitted_names=True))
+    text = render_view(replace(metrics, windows=windows))
+    assert all(expected in text for expected in ("accuracy (180 s ago)", "omitted"))
+    assert "No window" in render_view(replace(metrics, windows=()))
+
+
+@pytest.mark.parametrize("window_count", [0, 1, 40])
+def test_the_report_has_a_curve_for_each_metric_and_no_markup_from_names(
+    window_count, run_command, monkeypatch, tmp_path
+):
+    monkeypatch.setattr(Client, "get_fleet_metrics", lambda *_: create_fleet_metrics(MARKUP_NAMES, window_count))
+    assert run_command("metrics", "api.sock", "--report", tmp_path / "fleet.html")["window_count"] == window_count
+    page = (tmp_path / "fleet.html").read_text("utf-8")
+    images = re.findall(r'base64,(.*?)"', page)
+    assert "<script" not in page
+    assert len([ElementTree.fromstring(base64.b64decode(each)) for each in images]) == (8 if window_count else 0)
+    assert all(name in html.unescape(page) for name in (MARKUP_NAMES if window_count else ["No window"]))
+
+
+def test_a_report_does_not_replace_another_kind_of_file(run_command, credentials_path):
+    assert "already exists" in run_command("metrics", "api.sock", "--report", credentials_path, exit_code=1)["message"]
