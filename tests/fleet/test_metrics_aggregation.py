@@ -143,3 +143,20 @@ def test_a_malformed_share_closes_its_connection(window):
     swarm.network.intercept = lambda _, __, each: MetricShare((window,)) if isinstance(each, MetricShare) else each
     run_until_round(swarm, 8)
     assert any("metric share" in (device.get_status().last_refusal or "") for device in swarm.devices.values())
+
+
+@pytest.mark.parametrize("resume_round", [14, 17, 17.5, 17.75])
+def test_mass_that_returns_late_does_not_falsify_a_window(resume_round):
+    swarm = create_fleet([f"p{index}" for index in range(60)], stripe_count=1)
+    for name in swarm.devices:
+        record_metric(swarm, name, "loss", 4 if name == "p23" else 1, 1)
+    # No marker reveals that this peer's contribution has not mixed.
+    get_router(swarm, "p23").metrics._draw_marker_id = lambda: 2**32 - 1
+    run_until_round(swarm, 6.01)
+    swarm.devices["p23"].node.is_paused = True
+    run_until_round(swarm, resume_round)
+    swarm.devices["p23"].node.resume()
+    run_until_round(swarm, 18.1)
+    for window in filter(None, (read_windows(swarm, name).get(6) for name in swarm.devices)):
+        assert 54 <= window.peer_count <= 61
+        assert 0.999 < window.metrics["loss"].mean < 1.02 * 63 / 60

@@ -27,6 +27,8 @@ WINDOW_ROUNDS = 6
 MIN_WINDOW_DURATION_S = 3.0
 MIXING_WINDOW_COUNT = 2
 _SHARES_PER_WINDOW = 18
+# The last part of the mixing, in which no share may move a result that is reported.
+_SETTLED_WINDOWS = 0.4
 # Room for a leaver's open window, and for the windows of peers that have another round period.
 _MAX_HELD_WINDOW_COUNT = 8
 # The frame header and the TLS record around a message.
@@ -136,23 +138,30 @@ class MetricsAggregator:
         if clock.swarm_round < mass.end_round_index + mass.round_count / 2:
             mass.is_current = MetricValue(float(self._is_current()), 1.0)
             mass.bytes_sent_per_round = MetricValue((byte_count - self._opening_byte_count) / mass.round_count, 1.0)
-            mass.markers[self._rng.getrandbits(32)] = 1.0
+            mass.markers[self._draw_marker_id()] = 1.0
             self._add_mass(mass)
         self._opened_at, self._closed_round, self._opening_byte_count = clock.now, mass.end_round_index, byte_count
+
+    def _draw_marker_id(self) -> int:
+        return self._rng.getrandbits(32)
 
     def _add_mass(self, mass: WindowMass, *, is_received: bool = False) -> None:
         age_windows = (self._clock.swarm_round - mass.end_round_index) / self._window_rounds
         has_room = mass.end_round_index in self._masses or len(self._masses) < _MAX_HELD_WINDOW_COUNT
         if has_room and abs(age_windows) < MIXING_WINDOW_COUNT:
             held = self._masses.setdefault(mass.end_round_index, WindowMass(mass.end_round_index, mass.round_count))
-            held.add_mass(mass)
             if is_received:
-                held.received_round = self._clock.swarm_round
+                held.add_share(mass, self._clock.swarm_round)
+            else:
+                held.add_mass(mass)
 
     def _finish_window(self, mass: WindowMass) -> None:
         # Markers cannot reveal the peers that this one never heard of, because it was asleep or cut off.
         has_mixed = mass.received_round >= mass.end_round_index + self._window_rounds or self._membership.is_alone
-        if has_mixed and (window := mass.estimate_window(self._names)):
+        is_settled = (
+            mass.moved_round < mass.end_round_index + (MIXING_WINDOW_COUNT - _SETTLED_WINDOWS) * self._window_rounds
+        )
+        if has_mixed and is_settled and (window := mass.estimate_window(self._names)):
             self._history.add_windows((window,))
         del self._masses[mass.end_round_index]
         self._prune_names()

@@ -22,6 +22,8 @@ MARKER_COUNT = 8
 # A window that is less mixed is not reported. The first limit bounds the error of totals, the second of means.
 _MAX_COEFFICIENT_SPREAD = 0.1
 _MAX_MIXING_ERROR = 0.03
+# Mass that returns late, from a pause or a partition, may have no marker. It shows as a change of the peer count.
+_MAX_SETTLED_CHANGE = 0.02
 _MAX_PEER_COUNT = 1e9
 # Below the limit of float32.
 _MAX_FLOAT = 1e38
@@ -48,8 +50,9 @@ class WindowMass:
     # By the hash of the name.
     values: dict[int, MetricValue] = field(default_factory=dict)
     has_omitted_names: bool = False
-    # The swarm round of the last received share. It is not sent.
+    # The swarm rounds of the last received share, and of the last one that moved the estimate. They are not sent.
     received_round: float = -math.inf
+    moved_round: float = -math.inf
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
@@ -95,6 +98,13 @@ class WindowMass:
         self.markers = {key: self.markers[key] for key in sorted(self.markers)[:MARKER_COUNT]}
         self.values = {key: self.values[key] for key in sorted(self.values)[:MAX_NAME_COUNT]}
 
+    def add_share(self, share: "WindowMass", swarm_round: int) -> None:
+        previous_count = self._estimate_peer_count()
+        self.add_mass(share)
+        self.received_round = swarm_round
+        if not math.isclose(previous_count, self._estimate_peer_count(), rel_tol=_MAX_SETTLED_CHANGE):
+            self.moved_round = swarm_round
+
     def halve_mass(self) -> None:
         self.is_current, self.bytes_sent_per_round = map(_halve_weight, (self.is_current, self.bytes_sent_per_round))
         self.markers = {key: mass / 2 for key, mass in self.markers.items()}
@@ -102,11 +112,11 @@ class WindowMass:
 
     def estimate_window(self, names: Mapping[int, str]) -> MetricsWindow | None:
         """Return the fleet's values, or None if the mass has not mixed well enough to give them."""
-        if not self.markers or not (coefficient := statistics.median(self.markers.values())):
+        if not 0.5 < (peer_count := self._estimate_peer_count()) < _MAX_PEER_COUNT:
             return None
+        coefficient = statistics.median(self.markers.values())
         deviations = [abs(mass / coefficient - 1) for mass in self.markers.values()]
-        peer_count = self.is_current.example_count / coefficient
-        if not 0.5 < peer_count < _MAX_PEER_COUNT or statistics.median(deviations) > _MAX_COEFFICIENT_SPREAD:
+        if statistics.median(deviations) > _MAX_COEFFICIENT_SPREAD:
             return None
         if (mixing_error := math.hypot(*deviations) / math.sqrt(len(deviations) * peer_count)) > _MAX_MIXING_ERROR:
             return None
@@ -125,6 +135,10 @@ class WindowMass:
             mixing_error,
             self.has_omitted_names or len(metrics) < len(self.values),
         )
+
+    def _estimate_peer_count(self) -> float:
+        coefficient = statistics.median(self.markers.values()) if self.markers else 0.0
+        return self.is_current.example_count / coefficient if coefficient else 0.0
 
 
 def _halve_weight(value: MetricValue) -> MetricValue:
