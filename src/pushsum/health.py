@@ -24,7 +24,12 @@ def describe_health(status: Status) -> Health:
     if status.group_id is not None:
         group = f"{status.group_id}, {format_count(status.group_size, 'member')}; "
         group += f"this peer owns {format_count(status.owned_stripe_count, 'stripe')}"
-    return Health(_describe_estimate(status), network, group, _describe_publish(status))
+    estimate = _describe_estimate(status)
+    if status.generation or status.pending_generation:
+        estimate += f"; generation {status.generation}"
+    if status.pending_generation:
+        estimate += f", downloading {status.pending_generation}"
+    return Health(estimate, network, group, _describe_publish(status))
 
 
 def format_count(count: int, noun: str) -> str:
@@ -39,6 +44,8 @@ def _describe_estimate(status: Status) -> str:
         return f"not current: no other peer is reachable{refusal}"
     if status.phase == "joining":
         return "not current: waiting for an estimate to adopt"
+    if status.pending_generation:
+        return "not current: the model has been replaced"
     if status.phase == "frozen":
         return "not current: its last group has not confirmed the restart"
     if status.is_stale:

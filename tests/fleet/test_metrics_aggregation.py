@@ -4,6 +4,7 @@ import pytest
 
 from pushsum.fleet.metrics_messages import MetricShare
 from pushsum.fleet.metrics_recorder import MAX_NAME_COUNT, MAX_NAME_LENGTH
+from pushsum.settings import SwarmSettings
 from tests.protocol.support import add_peer, create_swarm, get_router, restart_peer
 
 
@@ -104,6 +105,22 @@ def test_new_and_restarted_peers_serve_the_whole_history():
         windows = read_windows(swarm, name)
         assert windows[6].metrics["loss"].mean == pytest.approx(expected_mean, rel=1e-3)
         assert (windows[30].metrics["loss"].mean, windows[30].peer_count) == (9, 5)
+
+
+@pytest.mark.parametrize("period_s", [2.0, 25.0])
+def test_metrics_continue_through_a_new_generation_and_a_new_round_period(period_s):
+    swarm = create_fleet("abcd")
+    expected_mean = record_losses(swarm, "abcd")
+    run_until_round(swarm, 19)
+    swarm.publish_generation("a")
+    run_until_round(swarm, 27)
+    for device in swarm.devices.values():
+        device.call(lambda core, now: core.apply_settings(SwarmSettings(round_period_s=period_s), 1, now))
+    record_losses(swarm, "abcd")
+    swarm.scheduler.run_for(15.1 * period_s)
+    windows = read_windows(swarm, "b")
+    assert {end_round: window.peer_count for end_round, window in windows.items()} == dict.fromkeys(range(6, 31, 6), 4)
+    assert [windows[each].metrics["loss"].mean for each in (6, 30)] == pytest.approx([expected_mean] * 2, rel=1e-3)
 
 
 def test_each_side_of_a_partition_reports_itself_and_an_isolated_peer_reports_nothing():

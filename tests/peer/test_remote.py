@@ -13,10 +13,11 @@ from pushsum import (
     Shaping,
     fetch_estimate,
     fetch_fleet_metrics,
+    sign_generation,
 )
 from pushsum.identity.credentials import load_credentials
 from pushsum.network.audit_client import audit_swarm
-from tests.peer.support import is_near, wait_for_average
+from tests.peer.support import create_model, is_near, wait_for_average
 
 
 def test_an_export_skips_dead_seeds_and_changes_no_ledger(open_peer, credentials_path, unreachable_address):
@@ -51,6 +52,13 @@ def test_a_download_may_outlast_the_timeouts_of_both_ends(open_peer, credentials
     peer = open_peer(model=model, shaping=Shaping(bandwidth_bits_per_s=8e5))
     estimate = fetch_estimate(credentials=credentials_path, seeds=[peer.address], timeout_s=1)
     np.testing.assert_array_equal(estimate.tensors["w"], model["w"])
+
+
+def test_an_export_names_its_generation(open_peer, credentials_path, swarm):
+    peer = open_peer(value=1)
+    peer.install_generation(sign_generation(swarm.directory, create_model(2)))
+    estimate = fetch_estimate(credentials=credentials_path, seeds=[peer.address])
+    assert estimate.generation == 1 and is_near(estimate.tensors, 2)
 
 
 def test_a_peer_that_is_cut_off_refuses_an_export(open_peer, credentials_path, unreachable_seeds):

@@ -108,4 +108,4 @@ def _decode_export(reply: ExportReply) -> Estimate:
     values = np.empty(schema.size, schema.estimate_dtype)
     for stripe, data in zip(split_stripes(schema.bounds, stripe_count), reply.stripes, strict=True):
         stripe.select(values)[:] = decode_vector(data, stripe.bounds)
-    return Estimate(schema.unflatten(values), reply.swarm_round_index, is_current=True)
+    return Estimate(schema.unflatten(values), reply.swarm_round_index, True, reply.generation_number)
