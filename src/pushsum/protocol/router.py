@@ -13,6 +13,7 @@ from typing import Any
 
 from pushsum.errors import ProtocolError
 from pushsum.fleet.model_exchange import ModelExchange
+from pushsum.groups.configuration import Connectivity
 from pushsum.groups.mixer import Mixer
 from pushsum.ledger import records
 from pushsum.ledger.estate import Estate, decode_estate
@@ -80,7 +81,7 @@ class Router:
         other_seeds = [seed for seed in seeds if seed != address]
         self.membership = membership = Membership(writer, clock, connections, rng, other_seeds, self._complete_shuffle)
         self.reachability = Reachability(clock, connections, membership, address, alternate_address)
-        self.traversal: Traversal = Traversal(clock, connections, self.counters, rng)
+        self.traversal: Traversal = Traversal(state, clock, connections, self.counters, rng)
         self.forks = forks = ForkDetector(writer, clock, connections, membership, rng, self.renew_incarnation)
         self.joins = JoinReplication(writer, connections, membership)
         self._receiver = ShareReceiver(writer, clock, connections, self.counters, self._handle_share)
@@ -88,8 +89,10 @@ class Router:
             writer, clock, connections, self.counters, rng, settings.departure_timeout_s, self._receiver
         )
         self.adoption = Adoption(writer, clock, connections, membership, rng)
-        self.handover = Handover(writer, clock, connections, membership, transfers, rng, self.renew_incarnation)
         self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng, self._handle_switch)
+        self.handover = Handover(
+            writer, clock, connections, membership, transfers, rng, self.renew_incarnation, self.stop_mixing
+        )
         # None while the peer is joining or fenced.
         self.mixer: Mixer | None = None
         self._group_handlers: _Handlers = {}
@@ -133,6 +136,12 @@ class Router:
         """Whether most peers can get a direct connection to this one."""
         return self.reachability.is_public or (self.traversal.has_punched and not self.reachability.is_symmetric)
 
+    @property
+    def _connectivity(self) -> Connectivity:
+        if self.reachability.is_public:
+            return Connectivity.PUBLIC
+        return Connectivity.PUNCHING if self.traversal.has_punched else Connectivity.DEPENDENT
+
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
         self.connections.record_message(connection, is_ping=isinstance(message, messages.Ping))
         if not connection.can_mix:
@@ -157,6 +166,8 @@ class Router:
 
     def advance(self) -> None:
         self.clock.deadline = math.inf
+        if self.handover.is_finished:
+            return
         self.models.advance()
         self.connections.advance()
         self.reachability.advance()
@@ -168,6 +179,7 @@ class Router:
         self.joins.advance()
         if self.mixer is not None:
             self.mixer.is_reachable = self.is_reachable
+            self.mixer.connectivity = self._connectivity
             self.traversal.avoids_relaying = self.mixer.is_leaving or self.mixer.pace.is_slow
             if not (self.mixer.is_reachable or self.reachability.is_symmetric):
                 self.traversal.test_punching(self._state.recent_partners[: len(self._state.counted) - 1])
@@ -185,7 +197,6 @@ class Router:
         self.models.start_round()
         if self.mixer is None:
             return
-        self.transfers.start_round()
         self.mixer.start_round()
         if clock.now >= self._expire_at and self.handover.phase is None:
             self._expire_at = clock.now + _EXPIRY_PERIOD_S
@@ -205,9 +216,14 @@ class Router:
         """Start an incarnation in a running peer, which knows that it has not resumed an old disk."""
         self._start_incarnation(self._state.ledger.head.started_at)
         self.writer.write(records.RestartConfirmed())
+        self.forks.is_fenced = True
+        self.stop_mixing()
+
+    def stop_mixing(self) -> None:
+        """Drop the group and all connections. The next `advance` starts over as a group of one."""
         self.connections.close_all()
         self.handover.restart()
-        self.mixer, self._group_handlers, self.forks.is_fenced = None, {}, True
+        self.mixer, self._group_handlers = None, {}
         self.clock.schedule(self.clock.now)
 
     def _handle_switch(self) -> None:
@@ -233,7 +249,7 @@ class Router:
         writer.write(self.clock.build_record())
 
     def _activate_if_possible(self) -> None:
-        has_adopted = self._state.has_adopted and len(self._state.ledger.chain) == 1
+        has_adopted = self._state.has_adopted and len(self._state.ledger.chain) == 1 and self.forks.is_fenced
         if has_adopted:
             # The Hello on each open connection said that this peer had no weight.
             self.connections.close_all()
@@ -319,6 +335,7 @@ class Router:
             connection.can_mix = self.handshake.can_mix(hello, self.settings_version)
             if connection.can_mix:
                 self.clock.observe(hello.swarm_time)
+            self.traversal.targets.record_connection(connection)
             self.reachability.handle_hello(connection, hello)
             self.membership.add_partner(connection)
             self.transfers.resume_with(connection)
