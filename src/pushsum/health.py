@@ -1,4 +1,4 @@
-"""A peer's status in four phrases, for `pushsum status` and for an app's own diagnostics."""
+"""A peer's status in a few phrases, for `pushsum status` and for an app's own diagnostics."""
 
 from dataclasses import dataclass
 
@@ -14,6 +14,8 @@ class Health:
     network: str
     group: str
     last_publish: str
+    # None if the peer has no budget.
+    budget: str | None
 
 
 def describe_health(status: Status) -> Health:
@@ -29,7 +31,7 @@ def describe_health(status: Status) -> Health:
         estimate += f"; generation {status.generation}"
     if status.pending_generation:
         estimate += f", downloading {status.pending_generation}"
-    return Health(estimate, network, group, _describe_publish(status))
+    return Health(estimate, network, group, _describe_publish(status), _describe_budget(status))
 
 
 def format_count(count: int, noun: str) -> str:
@@ -39,6 +41,8 @@ def format_count(count: int, noun: str) -> str:
 def _describe_estimate(status: Status) -> str:
     if status.is_current:
         return "current" if status.connection_count else "current, as the only peer that it knows of"
+    if status.phase == "dormant":
+        return "not current: dormant to stay within the budget"
     if status.connection_count == 0:
         refusal = f"; last refusal: {status.last_refusal}" if status.last_refusal else ""
         return f"not current: no other peer is reachable{refusal}"
@@ -62,3 +66,12 @@ def _describe_publish(status: Status) -> str:
     if status.is_waiting_for_weight:
         publish += "; the group has too little weight to take updates"
     return publish
+
+
+def _describe_budget(status: Status) -> str | None:
+    if status.budget_remaining_s is None:
+        return None
+    remaining_bytes = {"send": status.budget_remaining_network_bytes, "write": status.budget_remaining_disk_bytes}
+    parts = [f"{count / 1e6:.1f} MB to {verb}" for verb, count in remaining_bytes.items() if count is not None]
+    state = "spent; " if status.is_budget_spent else "throttled; " if status.is_throttled else ""
+    return f"{state}{', '.join(parts)} and {status.budget_remaining_s:.0f} s remain"

@@ -23,6 +23,8 @@ _FIELDS_HIDDEN_IN_LIVE_VIEW = {
     *("address", "is_current", "is_stale", "rounds_since_mix", "is_waiting_for_weight"),
     *("group_id", "group_size", "owned_stripe_count", "reachability", "relayed_connection_count"),
     *("generation", "pending_generation"),
+    *("is_throttled", "is_budget_spent", "budget_remaining_s"),
+    *("budget_remaining_network_bytes", "budget_remaining_disk_bytes"),
 }
 
 
@@ -46,7 +48,7 @@ def command(socket_path: Path, watch: bool, interval_s: float) -> None:
 
 def summarize_health(status: Status) -> str:
     lines = dataclasses.asdict(describe_health(status))
-    return format_fields({f"{name.replace('_', ' ').capitalize()}:": text for name, text in lines.items()})
+    return format_fields({f"{name.replace('_', ' ').capitalize()}:": text for name, text in lines.items() if text})
 
 
 def build_live_view(status: Status) -> Group:
