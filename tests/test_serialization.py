@@ -27,7 +27,8 @@ MEMBER_NAMES = {
         GossipOffer GossipDecline GossipMean GossipRefinement EstimateRequest EstimateReply AuditRequest AuditReply
         Addresses DialBackRequest RouteRequest RouteReply IntroductionRequest Introduction Resignation
         ForwardedDelivery PieceInventory PieceRequest PieceReply UploadOffer UploadInvitation MaskedUpload
-        UploadOutcome""",
+        UploadOutcome
+        ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged

@@ -20,7 +20,12 @@ from pushsum.errors import (
 )
 
 if TYPE_CHECKING:
+    from pushsum.fleet.metrics_results import FleetMetrics as FleetMetrics
+    from pushsum.fleet.metrics_results import MetricsWindow as MetricsWindow
+    from pushsum.fleet.metrics_results import MetricValue as MetricValue
     from pushsum.fleet.signed_settings import SignedSettings as SignedSettings
+    from pushsum.health import Health as Health
+    from pushsum.health import describe_health as describe_health
     from pushsum.identity.authority import sign_certificate_request as sign_certificate_request
     from pushsum.identity.authority import sign_generation as sign_generation
     from pushsum.identity.authority import sign_settings as sign_settings
@@ -31,6 +36,8 @@ if TYPE_CHECKING:
     from pushsum.peer.holdings import read_holdings as read_holdings
     from pushsum.peer.interface import PeerInterface as PeerInterface
     from pushsum.peer.peer import Peer as Peer
+    from pushsum.peer.remote import fetch_estimate as fetch_estimate
+    from pushsum.peer.remote import fetch_fleet_metrics as fetch_fleet_metrics
     from pushsum.peer.run_budget import Budget as Budget
     from pushsum.results import AuditReport as AuditReport
     from pushsum.results import Estimate as Estimate
@@ -68,6 +75,9 @@ _LAZY_MODULES = {
     "read_holdings": "pushsum.peer.holdings",
     **dict.fromkeys(("sign_certificate_request", "sign_generation", "sign_settings"), "pushsum.identity.authority"),
     **dict.fromkeys(("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Receipt", "Status"), "pushsum.results"),
+    **dict.fromkeys(("FleetMetrics", "MetricsWindow", "MetricValue"), "pushsum.fleet.metrics_results"),
+    **dict.fromkeys(("Health", "describe_health"), "pushsum.health"),
+    **dict.fromkeys(("fetch_estimate", "fetch_fleet_metrics"), "pushsum.peer.remote"),
     **_OPTIONAL_MODULES,
 }
 

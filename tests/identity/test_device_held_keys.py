@@ -76,8 +76,10 @@ def test_der_files_work_and_only_the_key_is_taken_from_a_request(swarm, tmp_path
 
 
 @pytest.mark.skipif(not shutil.which("openssl"), reason="the openssl command is not installed")
-def test_key_and_request_from_openssl(swarm):
-    subprocess.run(["openssl", "ecparam", "-genkey", "-name", "prime256v1", "-out", "key"], check=True)
+@pytest.mark.parametrize("key_format", ["PEM", "DER"])
+def test_key_and_request_from_openssl(swarm, key_format):
+    options = ["-noout", "-outform", "DER"] if key_format == "DER" else []
+    subprocess.run(["openssl", "ecparam", "-genkey", "-name", "prime256v1", "-out", "key", *options], check=True)
     request = subprocess.check_output(["openssl", "req", "-new", "-key", "key", "-subj", "/CN=phone"])
     identity = install_certificate(sign_certificate_request(swarm.directory, "phone", request), "key", "credentials")
     assert load_credentials("credentials").identity == identity

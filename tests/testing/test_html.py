@@ -6,7 +6,8 @@ from xml.etree import ElementTree
 import pytest
 
 from pushsum.errors import InvalidInputError
-from pushsum.testing.reports.html import format_value, write_report
+from pushsum.reports.page import format_value
+from pushsum.testing.reports.html import write_report
 from pushsum.testing.reports.timeline import Timeline
 
 

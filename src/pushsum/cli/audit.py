@@ -4,11 +4,12 @@ from pathlib import Path
 
 import click
 
-from pushsum.cli.options import PATH_TYPE, seeds_option
+from pushsum.cli.options import PATH_TYPE, check_seed_options, credentials_option, seeds_option
 from pushsum.cli.output import convert_to_json, json_option, print_result
 from pushsum.identity.credentials import load_credentials
 from pushsum.ledger.audit import compute_audit
-from pushsum.network.audit_client import DEFAULT_REQUEST_TIMEOUT_S, audit_swarm
+from pushsum.network.audit_client import audit_swarm
+from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S
 from pushsum.peer.config import check_timeout
 from pushsum.peer.holdings import check_distinct_directories, count_replay_threads, read_ledger_report
 from pushsum.threads import map_in_threads
@@ -19,7 +20,7 @@ MISMATCH_EXIT_CODE = 3
 
 @click.command()
 @click.argument("data_directories", nargs=-1, type=PATH_TYPE, metavar="[DATA_DIRECTORY]...")
-@click.option("--credentials", "credentials_path", type=PATH_TYPE, help="Any enrolled device's file, for --seed.")
+@credentials_option
 @seeds_option
 @click.option("--timeout-s", default=DEFAULT_REQUEST_TIMEOUT_S, help="How long to wait for each running peer.")
 @json_option
@@ -33,8 +34,7 @@ def command(
     """
     if not seeds and not data_directories:
         raise click.UsageError("pass --seed with --credentials, or data directories, or both")
-    if bool(seeds) != bool(credentials_path):
-        raise click.UsageError("--seed and --credentials must be used together")
+    check_seed_options(credentials_path, seeds)
     check_timeout("--timeout-s", timeout_s)
     check_distinct_directories(data_directories)
     stopped_reports = map_in_threads(read_ledger_report, data_directories, count_replay_threads(data_directories))

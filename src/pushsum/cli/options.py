@@ -1,7 +1,7 @@
 """Arguments and options that several commands share."""
 
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +17,21 @@ socket_argument = click.argument("socket_path", metavar="SOCKET", type=PATH_TYPE
 seeds_option = click.option(
     "--seed", "seeds", multiple=True, metavar="HOST:PORT", help="Any peer of the swarm. May be repeated."
 )
+credentials_option = click.option(
+    "--credentials", "credentials_path", type=PATH_TYPE, help="Any enrolled device's file, for --seed."
+)
+
+
+def check_seed_options(credentials_path: Path | None, seeds: Sequence[str]) -> None:
+    if bool(seeds) != bool(credentials_path):
+        raise click.UsageError("--seed and --credentials must be used together")
+
+
+def check_peer_source(socket_paths: Sequence[Path], credentials_path: Path | None, seeds: Sequence[str]) -> None:
+    """Check the arguments of a command that reads either a local peer or a remote one."""
+    check_seed_options(credentials_path, seeds)
+    if len(socket_paths) + bool(seeds) != 1:
+        raise click.UsageError("pass either one SOCKET, or --seed with --credentials")
 
 
 def parse_assignments(assignments: Iterable[str]) -> dict[str, Any]:

@@ -170,6 +170,10 @@ class Gossip:
         if is_possible:
             self._observe(offer)
             self.add_partner(index, connection.contact, may_replace=False)
+        # Of two offers that cross, one is answered. If both were declined, their retries could keep crossing.
+        own_id = owned.exchange.exchange_id if owned and owned.exchange and not owned.exchange.partner_mean else 0
+        if owned is not None and own_id in connection.requests and own_id < offer.exchange_id:
+            owned.exchange = None
         # A mean must not overtake the share of the previous exchange.
         is_ready = self._budget.has_room and not self._transfers.count_unacknowledged(connection.contact)
         if owned is None or not is_possible or self._is_occupied(owned) or not is_ready:

@@ -25,6 +25,8 @@ from pushsum.private_files import create_private_directory, create_temporary_cop
 _MAX_KEY_SIZE_BYTES = 64 * 1024
 _PEM_KEY_PATTERN = re.compile(rb"-----BEGIN ((?:\w+ )?PRIVATE KEY)-----([\w+/=\s]+)-----END")
 _DER_SEQUENCE_TAG = b"\x30"
+# Version 1 and an octet string open a SEC 1 key, which is what OpenSSL writes as DER.
+_SEC1_PREFIX = b"\x02\x01\x01\x04"
 
 
 def install_certificate(
@@ -58,14 +60,14 @@ def install_certificate(
 
 
 def read_private_key(path: str | os.PathLike[str]) -> str:
-    """Return the key in a PEM file or a PKCS #8 DER file, as one PEM block."""
+    """Return the key in a PEM file or a PKCS #8 or SEC 1 DER file, as one PEM block."""
     data = read_small_file(path, _MAX_KEY_SIZE_BYTES)
     if (match := _PEM_KEY_PATTERN.search(data)) and not match[1].startswith(b"ENCRYPTED"):
         label, lines = match[1].decode(), match[2].decode().split()
         return "\n".join([f"-----BEGIN {label}-----", *lines, f"-----END {label}-----", ""])
     if data.startswith(_DER_SEQUENCE_TAG):
-        return format_pem("PRIVATE KEY", data)
-    raise CredentialsError(f"{path} is not an unencrypted private key in PEM or PKCS #8 DER")
+        return format_pem("EC PRIVATE KEY" if _SEC1_PREFIX in data[:8] else "PRIVATE KEY", data)
+    raise CredentialsError(f"{path} is not an unencrypted private key in PEM or DER")
 
 
 def _check_same_device(old: Credentials, new: Credentials) -> None:

@@ -7,7 +7,6 @@ because the weight that moves while it reads can only be bounded by a second pas
 
 import asyncio
 import itertools
-import math
 import random
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -17,13 +16,11 @@ from pushsum.errors import PeerUnavailableError
 from pushsum.identity.credentials import Credentials
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, ContactReport, LedgerReport, compute_running_audit
 from pushsum.network.addresses import parse_address
-from pushsum.network.events import Disconnected, FrameReceived
-from pushsum.network.transport import Transport
-from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, MESSAGE_SERIALIZER, AuditReply, AuditRequest
+from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S, RequestClient, run_requests
+from pushsum.protocol.messages import AuditReply, AuditRequest
 from pushsum.results import AuditReport
 from pushsum.serialization import DecodeError
 
-DEFAULT_REQUEST_TIMEOUT_S = 10.0
 _MAX_CONCURRENT_REQUEST_COUNT = 64
 _MAX_ROUTE_COUNT = 3
 _MAX_PEER_COUNT = 1_000_000
@@ -45,19 +42,18 @@ def audit_swarm(
     """
     for seed in seeds:
         parse_address(seed)
-    return asyncio.run(_audit_swarm(credentials, seeds, stopped_reports, timeout_s))
+    return run_requests(
+        lambda client: _audit_swarm(client, credentials, seeds, stopped_reports), credentials, timeout_s
+    )
 
 
 async def _audit_swarm(
-    credentials: Credentials, seeds: Sequence[str], stopped_reports: Sequence[LedgerReport], timeout_s: float
+    client: RequestClient, credentials: Credentials, seeds: Sequence[str], stopped_reports: Sequence[LedgerReport]
 ) -> AuditReport:
-    reader = _ReportReader(credentials, timeout_s)
-    try:
-        first_pass = await reader.discover_reports(seeds)
-        routes = _choose_distinct_routes(first_pass)
-        second_pass = await reader.read_reports(routes)
-    finally:
-        await reader.close()
+    reader = _ReportReader(client)
+    first_pass = await reader.discover_reports(seeds)
+    routes = _choose_distinct_routes(first_pass)
+    second_pass = await reader.read_reports(routes)
     # A peer that restarted during the first pass looked like two clones there.
     duplicates = second_pass.keys() - _choose_distinct_routes(second_pass)
     reports = {route: first_pass[route] for route in routes if route not in duplicates}
@@ -105,19 +101,10 @@ def _find_absent_contacts(reports: dict[_Route, LedgerReport], audited_ids: set[
 class _ReportReader:
     """Requests ledger reports, one connection each."""
 
-    def __init__(self, credentials: Credentials, timeout_s: float) -> None:
+    def __init__(self, client: RequestClient) -> None:
         # Why each address did not answer.
         self.failures: dict[str, str] = {}
-        self._timeout_s = timeout_s
-        self._transport = Transport(
-            credentials,
-            max_frame_size_bytes=MAX_SCALAR_MESSAGE_SIZE_BYTES,
-            max_first_frame_size_bytes=MAX_SCALAR_MESSAGE_SIZE_BYTES,
-            on_event=self._dispatch_events,
-            progress_period_s=math.inf,
-        )
-        self._connection_ids = itertools.count(1)
-        self._replies: dict[int, asyncio.Queue[FrameReceived | Disconnected]] = {}
+        self._client = client
         self._slots = asyncio.Semaphore(_MAX_CONCURRENT_REQUEST_COUNT)
 
     async def discover_reports(self, seeds: Sequence[str]) -> dict[_Route, LedgerReport]:
@@ -152,37 +139,11 @@ class _ReportReader:
         async def read_report(address: str, hops: tuple[int, ...]) -> None:
             try:
                 async with self._slots:
-                    reports[address, hops] = await self._request_report(address, hops)
-            except PeerUnavailableError as error:
+                    reply = await self._client.fetch_reply(address, AuditRequest(hops), AuditReply)
+                reports[address, hops] = LEDGER_REPORT_SERIALIZER.decode(reply.report)
+            except (PeerUnavailableError, DecodeError) as error:
                 if not hops:
                     self.failures[address] = str(error)
 
         await asyncio.gather(*itertools.starmap(read_report, routes))
         return reports
-
-    async def close(self) -> None:
-        await self._transport.close()
-
-    async def _request_report(self, address: str, hops: tuple[int, ...]) -> LedgerReport:
-        connection_id = next(self._connection_ids)
-        replies = self._replies[connection_id] = asyncio.Queue()
-        self._transport.dial(connection_id, address)
-        self._transport.send_frames([(connection_id, MESSAGE_SERIALIZER.encode(AuditRequest(hops)))])
-        try:
-            async with asyncio.timeout(self._timeout_s):
-                while isinstance(event := await replies.get(), FrameReceived):
-                    if isinstance(message := MESSAGE_SERIALIZER.decode(event.frame), AuditReply):
-                        return LEDGER_REPORT_SERIALIZER.decode(message.report)
-        except TimeoutError:
-            raise PeerUnavailableError(f"no answer within {self._timeout_s:g} s") from None
-        except DecodeError as error:
-            raise PeerUnavailableError(str(error)) from None
-        finally:
-            del self._replies[connection_id]
-            self._transport.close_connection(connection_id)
-        raise PeerUnavailableError(event.refusal or event.failure or "the connection failed")
-
-    def _dispatch_events(self) -> None:
-        for event in self._transport.take_events():
-            if isinstance(event, FrameReceived | Disconnected) and event.connection_id in self._replies:
-                self._replies[event.connection_id].put_nowait(event)

@@ -1,9 +1,10 @@
-"""The safetensors bodies of the local API, encoded by the server and decoded by `Client`."""
+"""The bodies of the local API, encoded by the server and decoded by `Client`."""
 
 import json
 from typing import Any
 
 from pushsum.arrays import Buffer, Tensors
+from pushsum.fleet.metrics_results import FleetMetrics, MetricsWindow, MetricValue
 from pushsum.results import Estimate, JoinReceipt
 from pushsum.tensors.safetensors_io import decode_safetensors, encode_safetensors
 
@@ -29,6 +30,14 @@ def encode_join_receipt(receipt: JoinReceipt) -> list[Buffer]:
 def decode_join_receipt(body: Buffer) -> JoinReceipt:
     tensors, fields = _decode_body(body)
     return JoinReceipt(fields["weight"], tensors or None, fields["generation"])
+
+
+def parse_fleet_metrics(fields: dict[str, Any]) -> FleetMetrics:
+    windows = (
+        MetricsWindow(**window | {"metrics": {name: MetricValue(**value) for name, value in window["metrics"].items()}})
+        for window in fields["windows"]
+    )
+    return FleetMetrics(fields["swarm_round"], fields["round_period_s"], tuple(windows))
 
 
 def _decode_body(body: Buffer) -> tuple[Tensors, dict[str, Any]]:

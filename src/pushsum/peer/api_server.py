@@ -8,12 +8,13 @@ from typing import Any
 from pushsum.errors import InvalidInputError
 from pushsum.fleet.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind
 from pushsum.fleet.generations import MAX_GENERATION_FILE_SIZE_BYTES
+from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER
 from pushsum.peer.api_formats import encode_estimate, encode_join_receipt
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes, create_json_response
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
-from pushsum.peer.metrics import CONTENT_TYPE, format_metrics
+from pushsum.peer.metrics import CONTENT_TYPE, format_fleet_metrics, format_metrics
 from pushsum.results import Estimate
 from pushsum.tensors.safetensors_io import decode_safetensors, get_max_encoded_size
 
@@ -46,6 +47,8 @@ class ApiServer:
             "GET /v1/receipt": Route(self._get_receipt, ("update_id",)),
             "GET /v1/join-receipt": Route(self._get_join_receipt),
             "GET /v1/checkpoint": Route(self._get_checkpoint),
+            "POST /v1/metrics": Route(self._record_metric, ("name", "value", "example_count")),
+            "GET /v1/fleet-metrics": Route(self._get_fleet_metrics, ("window_count",)),
             "GET /v1/ledger-report": Route(self._get_ledger_report),
             "PUT /v1/revocation-list": Route(self._install_revocation_list, (), MAX_DOCUMENT_SIZE_BYTES),
             "GET /v1/settings": Route(self._get_settings),
@@ -67,7 +70,19 @@ class ApiServer:
             "certificate_expiry_timestamp_s": self._driver.identity.expires_at.timestamp(),
             "revocation_list_number": self._driver.documents.get_number(DocumentKind.REVOCATION_LIST),
         }
-        return Response([format_metrics(await self._driver.get_status(), gauges).encode()], CONTENT_TYPE)
+        fleet_text = format_fleet_metrics(await self._driver.get_fleet_metrics(1))
+        text = format_metrics(await self._driver.get_status(), gauges) + fleet_text
+        return Response([text.encode()], CONTENT_TYPE)
+
+    async def _record_metric(self, request: Request) -> Response:
+        value, count = (_parse_parameter(request, name, float, int) for name in ("value", "example_count"))
+        await self._driver.record_metric(request.parameters.get("name", ""), value, 1 if count is None else count)
+        return _NO_CONTENT
+
+    async def _get_fleet_metrics(self, request: Request) -> Response:
+        window_count = _parse_parameter(request, "window_count", int)
+        metrics = await self._driver.get_fleet_metrics(MAX_WINDOW_COUNT if window_count is None else window_count)
+        return create_json_response(dataclasses.asdict(metrics))
 
     async def _get_status(self, _request: Request) -> Response:
         return create_json_response(dataclasses.asdict(await self._driver.get_status()))

@@ -7,7 +7,7 @@ import socket
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, SupportsFloat
 from urllib.parse import quote
 
 import h11
@@ -16,9 +16,11 @@ import numpy as np
 from pushsum import errors
 from pushsum.arrays import Buffer, Tensors
 from pushsum.errors import PeerUnavailableError
+from pushsum.fleet.metrics_recorder import convert_metric
+from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, check_window_count
 from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport
-from pushsum.peer.api_formats import decode_estimate, decode_join_receipt
+from pushsum.peer.api_formats import decode_estimate, decode_join_receipt, parse_fleet_metrics
 from pushsum.peer.config import check_path, check_step_weight, check_timeout, check_type, resolve_generation
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
 from pushsum.peer.unix_socket import connect_unix_socket
@@ -114,6 +116,17 @@ class Client(PeerInterface):
 
     def get_status(self) -> Status:
         return Status(**_parse_json(self._fetch_body("GET /v1/status")))
+
+    def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
+        metric = convert_metric(name, value, example_count)
+        parameters = {"name": name, "value": json.dumps(metric.mean), "example_count": json.dumps(metric.example_count)}
+        self._fetch_body("POST /v1/metrics", parameters)
+
+    def get_fleet_metrics(self, window_count: int = MAX_WINDOW_COUNT) -> FleetMetrics:
+        check_window_count(window_count)
+        return parse_fleet_metrics(
+            _parse_json(self._fetch_body("GET /v1/fleet-metrics", {"window_count": str(window_count)}))
+        )
 
     def get_ledger_report(self) -> LedgerReport:
         return LEDGER_REPORT_SERIALIZER.decode(self._fetch_body("GET /v1/ledger-report"))

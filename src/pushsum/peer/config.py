@@ -48,10 +48,7 @@ class PeerConfig:
         check_path("credentials", self.credentials)
         if self.weight is not None and not _is_number(self.weight):
             raise InvalidInputError(f"weight must be a positive number, got {self.weight!r:.100}")
-        if isinstance(self.seeds, str) or not isinstance(self.seeds, Sequence):
-            raise InvalidInputError(f'seeds must be a list of "host:port" addresses, got {self.seeds!r:.100}')
-        for seed in self.seeds:
-            parse_address(seed)
+        check_seeds(self.seeds)
         for address in (self.listen, self.advertise):
             if address is not None:
                 parse_address(address, allow_any_port=True)
@@ -78,6 +75,13 @@ def check_path(name: str, path: object) -> None:
     text = os.fspath(path) if isinstance(path, os.PathLike) else path
     if not isinstance(text, str) or not text or "\0" in text:
         raise InvalidInputError(f"{name} must be a path, got {path!r:.100}")
+
+
+def check_seeds(seeds: Sequence[str]) -> None:
+    if isinstance(seeds, str) or not isinstance(seeds, Sequence):
+        raise InvalidInputError(f'seeds must be a list of "host:port" addresses, got {seeds!r:.100}')
+    for seed in seeds:
+        parse_address(seed)
 
 
 def check_timeout(name: str, timeout_s: float) -> None:

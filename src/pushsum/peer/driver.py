@@ -8,11 +8,13 @@ import random
 import time
 from collections.abc import Callable, Container
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Self, SupportsFloat, TypeVar
 
 from pushsum.arrays import Buffer, Tensors
 from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, StaleUpdateError
 from pushsum.fleet.documents import DocumentKind
+from pushsum.fleet.metrics_recorder import convert_metric
+from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, check_window_count
 from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.forking import release_on_fork
 from pushsum.identity.credentials import Identity, load_credentials
@@ -196,6 +198,14 @@ class PeerDriver:
         counters = status.counters | self._transport.counters | self._store.counters
         return dataclasses.replace(status, counters=counters)
 
+    async def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
+        metric = convert_metric(name, value, example_count)
+        await self._batches.submit_call(lambda core, _: core.record_metric(name, metric.mean, metric.example_count))
+
+    async def get_fleet_metrics(self, window_count: int = MAX_WINDOW_COUNT) -> FleetMetrics:
+        check_window_count(window_count)
+        return await self._batches.submit_call(lambda core, now: core.poll_fleet_metrics(window_count, now) or PENDING)
+
     async def get_ledger_report(self) -> LedgerReport:
         return await self._batches.submit_call(PeerCore.get_ledger_report)
 
@@ -256,6 +266,7 @@ class PeerDriver:
             now=now,
             wall_time=time.time(),
             constants=config.constants,
+            get_bytes_sent=lambda: self._transport.counters["bytes_sent"],
             alternate_address=startup.get_alternate_address(listener)
             if listener and config.advertise is None
             else None,

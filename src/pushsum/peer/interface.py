@@ -1,8 +1,9 @@
 """The methods that `Peer` and `Client` share."""
 
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, Protocol, SupportsFloat
 
 from pushsum.arrays import Tensors
+from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 
 if TYPE_CHECKING:
@@ -62,6 +63,12 @@ class PeerInterface(Protocol):
 
     def get_status(self) -> Status:
         """Return the peer's phase, weights and counters."""
+
+    def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
+        """Add `value`, a mean over `example_count` examples, to the fleet's mean of `name`. It is not saved."""
+
+    def get_fleet_metrics(self, window_count: int = MAX_WINDOW_COUNT) -> FleetMetrics:
+        """Return the fleet's metrics for the last `window_count` finished windows."""
 
     def get_ledger_report(self) -> "LedgerReport":
         """Return the peer's part of an audit."""

@@ -6,12 +6,13 @@ import os
 import threading
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from concurrent.futures import Future, wait
-from typing import Any, Self, TypeVar
+from typing import Any, Self, SupportsFloat, TypeVar
 
 from pushsum.arrays import Tensors
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError
 from pushsum.escaping import escape_library_logs
 from pushsum.fleet.documents import DocumentKind
+from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics
 from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
@@ -151,6 +152,12 @@ class Peer(PeerInterface):
 
     def get_status(self) -> Status:
         return self._loop_thread.run(self._driver.get_status)
+
+    def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
+        self._loop_thread.run(lambda: self._driver.record_metric(name, value, example_count))
+
+    def get_fleet_metrics(self, window_count: int = MAX_WINDOW_COUNT) -> FleetMetrics:
+        return self._loop_thread.run(lambda: self._driver.get_fleet_metrics(window_count))
 
     def get_ledger_report(self) -> LedgerReport:
         return self._loop_thread.run(self._driver.get_ledger_report)

@@ -12,7 +12,7 @@ from pushsum.ledger.state import ADOPTED_BLOB_NAME
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.membership import Membership
-from pushsum.protocol.messages import EstimateReply, EstimateRequest
+from pushsum.protocol.messages import EstimateReply, EstimateRequest, ExportReply
 from pushsum.protocol.writer import StateWriter
 
 # Admission control for a seed that many peers join through. Those it refuses learn other contacts from it.
@@ -78,17 +78,18 @@ class Adoption:
                 self._connections.ask(self._rng.choice(connections), EstimateRequest(needs_current), _ESTIMATE)
 
     def handle_request(self, connection: Connection, *, is_suitable: bool, is_current: bool) -> None:
-        state, clock = self._state, self._clock
-        stripes: tuple[bytes, ...] = ()
-        if is_suitable and self._copy_count < max(
-            _MAX_COPIES_PER_ROUND, _MIN_COPIED_VALUES_PER_ROUND // state.schema.size
-        ):
-            self._copy_count += 1
-            stripes = tuple(
-                encode_exact(stripe.select(state.holding.estimate), stripe.bounds) for stripe in state.stripes
-            )
+        clock, stripes = self._clock, self._copy_estimate() if is_suitable else ()
         mixed_at = clock.to_swarm_time(clock.mixed_at) if is_current and clock.mixed_at is not None else None
         self._connections.send(connection, EstimateReply(stripes, mixed_at))
+
+    def handle_export_request(self, connection: Connection, refusal: str | None) -> None:
+        """`refusal` says why the estimate is not current, or is None if it is."""
+        clock, stripes = self._clock, () if refusal else self._copy_estimate()
+        if not (stripes or refusal):
+            refusal = "it has reached its limit of copies for this round"
+        round_index = int(clock.to_swarm_time(clock.mixed_at or 0.0) / clock.period_s)
+        reply = ExportReply(self._state.schema, stripes, round_index, self._state.generation_number, refusal)
+        self._connections.send(connection, reply)
 
     def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:
         state = self._state
@@ -108,3 +109,10 @@ class Adoption:
             self._writer.write(StripeRebased(index, data))
         self._writer.write(Adopted(has_estimate=True), sync=True)
         self.adopted_mixed_at = reply.mixed_at
+
+    def _copy_estimate(self) -> tuple[bytes, ...]:
+        state = self._state
+        if self._copy_count >= max(_MAX_COPIES_PER_ROUND, _MIN_COPIED_VALUES_PER_ROUND // state.schema.size):
+            return ()
+        self._copy_count += 1
+        return tuple(encode_exact(stripe.select(state.holding.estimate), stripe.bounds) for stripe in state.stripes)

@@ -254,8 +254,9 @@ class Connections:
             self.close(other)
         return True
 
-    def send(self, connection: Connection, message: Message) -> None:
-        connection.used_at = self._clock.now
+    def send(self, connection: Connection, message: Message, *, resets_idle_time: bool = True) -> None:
+        if resets_idle_time:
+            connection.used_at = self._clock.now
         self._effects.sends.append((connection.connection_id, message))
 
     def broadcast(self, message: Message, *, includes_dials: bool = False) -> None:
@@ -292,21 +293,20 @@ class Connections:
             connection.silent_since = min(connection.silent_since, max(silent_since, now - self.timeout_s / 2))
             connection.ping_sent_at = now
             connection.ping_number += 1
-            self._effects.sends.append((connection.connection_id, Ping(connection.ping_number, is_reply=False)))
+            self.send(connection, Ping(connection.ping_number, is_reply=False), resets_idle_time=False)
 
     def handle_ping(self, connection: Connection, ping: Ping) -> None:
         if not ping.is_reply:
-            self._effects.sends.append((connection.connection_id, Ping(ping.number, is_reply=True)))
+            self.send(connection, Ping(ping.number, is_reply=True), resets_idle_time=False)
         elif ping.number == connection.ping_number and (ping_sent_at := connection.ping_sent_at) is not None:
             connection.ping_sent_at = None
             connection.requests = {key: time for key, time in connection.requests.items() if time >= ping_sent_at}
             if connection.progressed_at < ping_sent_at:
                 self._observe_round_trip(min(self._clock.now - ping_sent_at, self.uptime_s))
 
-    def record_message(self, connection: Connection, *, is_ping: bool = False) -> None:
-        """A ping does not keep a connection from being closed as idle."""
+    def record_message(self, connection: Connection, *, resets_idle_time: bool = True) -> None:
         connection.heard_at = connection.silent_since = self._clock.now
-        if not is_ping:
+        if resets_idle_time:
             connection.used_at = self._clock.now
 
     def record_progress(self, connection: Connection, *, is_inbound: bool) -> None:

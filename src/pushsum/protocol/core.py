@@ -5,7 +5,7 @@ driver takes the effects, performs them in order, and only then reveals the call
 """
 
 import random
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import islice
 
 import numpy as np
@@ -13,6 +13,8 @@ import numpy as np
 from pushsum.arrays import Array, Buffer
 from pushsum.errors import PeerStateError
 from pushsum.fleet.generations import Generation
+from pushsum.fleet.metrics_results import FleetMetrics
+from pushsum.health import describe_health
 from pushsum.ledger import audit
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState
 from pushsum.ledger.weights import to_float, to_units
@@ -22,7 +24,7 @@ from pushsum.protocol.clock import Clock
 from pushsum.protocol.effects import Archive, Effects
 from pushsum.protocol.handover import Throttle
 from pushsum.protocol.hosts import join_address
-from pushsum.protocol.messages import AuditReply, AuditRequest, Message
+from pushsum.protocol.messages import AuditReply, AuditRequest, ExportRequest, Message
 from pushsum.protocol.router import Router
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
@@ -46,6 +48,7 @@ class PeerCore:
         alternate_address: str | None = None,
         constants: Mapping[str, str] | None = None,
         settings_version: int = 0,
+        get_bytes_sent: Callable[[], int] = lambda: 0,
     ) -> None:
         """Start a new incarnation on `state`, which must be durable. `address` is None for a dial-only peer."""
         if state.has_left:
@@ -66,6 +69,7 @@ class PeerCore:
             rng,
             self._clock,
             wall_time,
+            get_bytes_sent,
         )
         self._started_round = self._clock.swarm_round
         self.advance(now)
@@ -137,6 +141,10 @@ class PeerCore:
             return
         if isinstance(message, AuditRequest | AuditReply):
             route_audit_message(router.connections, connection, message, lambda: self.get_ledger_report(now))
+        elif isinstance(message, ExportRequest):
+            router.connections.record_message(connection)
+            refusal = None if router.is_current else describe_health(self.get_status(now)).estimate
+            router.adoption.handle_export_request(connection, refusal)
         else:
             router.handle_message(connection, message)
 
@@ -228,6 +236,13 @@ class PeerCore:
     def take_partner_estimate(self) -> Estimate | None:
         values = self._router.adoption.take_values()
         return None if values is None else self._build_estimate(values, self._clock.round_index, is_current=True)
+
+    def record_metric(self, name: str, value: float, example_count: float) -> None:
+        self._router.metrics.recorder.record_value(name, value, example_count)
+
+    def poll_fleet_metrics(self, window_count: int, now: float) -> FleetMetrics | None:
+        """Return None while the peer fetches windows from its neighbors, which takes a bounded time."""
+        return self._set_time(now).metrics.poll_metrics(window_count)
 
     def begin_handover(self, now: float, *, is_permanent: bool) -> None:
         """Start `leave` or `suspend`. It has finished when `phase` is "left" or "suspended"."""

@@ -69,6 +69,7 @@ class Handover:
         rng: random.Random,
         renew_incarnation: Callable[[], None],
         stop_mixing: Callable[[], None],
+        before_goodbye: Callable[[], None],
     ) -> None:
         self._writer = writer
         self._state = writer.state
@@ -79,6 +80,7 @@ class Handover:
         self._rng = rng
         self._renew_incarnation = renew_incarnation
         self._stop_mixing = stop_mixing
+        self._before_goodbye = before_goodbye
         self._stage = _Stage.IDLE
         self._goal = _Goal.SUSPEND
         # The updates that an earlier run saved, or that any incarnation of this run has seen published.
@@ -261,6 +263,7 @@ class Handover:
     def _finish(self) -> None:
         self._stage = _Stage.FINISHED
         self._writer.write(Left() if self._is_permanent else self._clock.build_record(), sync=True)
+        self._before_goodbye()
         self._connections.broadcast(
             Goodbye(self._successors[-1] if self._is_permanent else None, self._writer.sequence)
         )

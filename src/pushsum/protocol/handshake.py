@@ -9,6 +9,7 @@ from dataclasses import replace
 import xxhash
 
 from pushsum.errors import ProtocolError
+from pushsum.fleet.metrics_messages import MetricsMessage
 from pushsum.ledger.ledger import build_lineage
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import PeerState
@@ -40,6 +41,7 @@ _UNRESTRICTED_MESSAGES = (
     | messages.PieceInventory
     | messages.PieceRequest
     | messages.PieceReply
+    | MetricsMessage
 )
 _logger = logging.getLogger(__name__)
 

@@ -1,4 +1,4 @@
-"""Messages between peers. Each side of a connection starts with Hello; an auditor sends only AuditRequest.
+"""Messages between peers. Each side of a connection starts with Hello; a client that does not join sends none.
 
 Every request is answered at once, in the batch that reads it.
 """
@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from pushsum.arrays import Array, Buffer, Float32Array, Float64Array
 from pushsum.codec.batch_plan import SegmentDeclaration, SegmentFormat
+from pushsum.fleet.metrics_messages import MetricsMessage
 from pushsum.groups.configuration import GroupConfiguration, GroupSummary, Member
 from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Channel, Contact, Correction, Purpose, Share
@@ -452,6 +453,22 @@ class UploadOutcome:
     sequence: int
 
 
+@dataclass(frozen=True, slots=True)
+class ExportRequest:
+    """A client asks for a copy of the estimate, if it is current."""
+
+
+@dataclass(frozen=True, slots=True)
+class ExportReply:
+    schema: TensorSchema
+    stripes: tuple[Buffer, ...]
+    # The round of the sender's last mix.
+    swarm_round_index: int
+    generation_number: int
+    # Why there are no stripes.
+    refusal: str | None
+
+
 # A message's index is its tag on the wire, so new ones go at the end.
 Message = (
     Hello
@@ -495,6 +512,9 @@ Message = (
     | UploadInvitation
     | MaskedUpload
     | UploadOutcome
+    | ExportRequest
+    | ExportReply
+    | MetricsMessage
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES)
 

@@ -9,10 +9,12 @@ import random
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, get_args
 
 from pushsum.codec.masking import generate_inbox_key
 from pushsum.errors import ProtocolError
+from pushsum.fleet.metrics import MetricsAggregator
+from pushsum.fleet.metrics_messages import MetricsMessage, MetricsRequest
 from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.groups.configuration import Connectivity
 from pushsum.groups.mixer import Mixer
@@ -43,6 +45,8 @@ from pushsum.settings import SwarmSettings
 # Records expire by whole incarnations, so a peer that never restarts starts a new one after this many partners.
 MAX_CHANNEL_COUNT = 20_000
 _EXPIRY_PERIOD_S = 86400.0
+# These do not keep a connection from being closed as idle.
+_BACKGROUND_TYPES = (messages.Ping, *get_args(MetricsMessage))
 _Handlers = dict[type, Callable[[Connection, Any], object]]
 
 
@@ -60,6 +64,7 @@ class Router:
         rng: random.Random,
         clock: Clock,
         wall_time: float,
+        get_bytes_sent: Callable[[], int],
     ) -> None:
         self._state = state
         self.settings = settings
@@ -92,8 +97,19 @@ class Router:
         )
         self.adoption = Adoption(writer, clock, connections, membership, rng)
         self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng, self._handle_switch)
+        self.metrics = MetricsAggregator(
+            clock, connections, membership, self.counters, rng, lambda: self.is_current, get_bytes_sent
+        )
         self.handover = Handover(
-            writer, clock, connections, membership, transfers, rng, self.renew_incarnation, self.stop_mixing
+            writer,
+            clock,
+            connections,
+            membership,
+            transfers,
+            rng,
+            self.renew_incarnation,
+            self.stop_mixing,
+            self.metrics.hand_over,
         )
         # None while the peer is joining or fenced.
         self.mixer: Mixer | None = None
@@ -122,6 +138,7 @@ class Router:
             messages.PieceInventory: self.models.handle_inventory,
             messages.PieceRequest: self.models.handle_request,
             messages.PieceReply: self.models.handle_reply,
+            **dict.fromkeys(get_args(MetricsMessage), self.metrics.handle_message),
         }
         forks.announce_restart()
         if state.is_joining or len(state.ledger.chain) > 1:
@@ -145,7 +162,7 @@ class Router:
         return Connectivity.PUNCHING if self.traversal.has_punched else Connectivity.DEPENDENT
 
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
-        self.connections.record_message(connection, is_ping=isinstance(message, messages.Ping))
+        self.connections.record_message(connection, resets_idle_time=not isinstance(message, _BACKGROUND_TYPES))
         if not connection.can_mix:
             if (restricted := restrict_message(message)) is None:
                 return
@@ -160,6 +177,8 @@ class Router:
                 self._handle_hello(connection, message)
             elif isinstance(message, messages.ModelDescription):
                 self.handshake.refuse_model(connection, message)
+            elif isinstance(message, MetricsRequest | messages.Progress):
+                self._dispatch(connection, message)
             elif not isinstance(message, messages.Addresses):
                 raise ProtocolError(f"expected a Hello, got {type(message).__name__}")
         except ProtocolError as error:
@@ -188,6 +207,7 @@ class Router:
             self.mixer.advance()
             self.transfers.advance()
             self.mixer.publisher.send_reports()
+        self.metrics.advance()
         self.handover.advance(self.mixer)
 
     def start_round(self) -> None:

@@ -16,6 +16,7 @@ from pushsum.peer.peer import Peer
 from pushsum.results import Estimate, Receipt
 from pushsum.tensors.schema import TensorSchema
 from pushsum.training.interruption import Waiter
+from pushsum.training.metric_buffer import MetricBuffer
 from pushsum.training.rounding import compute_total_norm
 
 POLL_INTERVAL_ROUNDS = 0.1
@@ -39,6 +40,7 @@ class PeerMonitor:
         self._peer = peer
         self._waiter = waiter
         self._counters = counters
+        self.metrics = MetricBuffer(peer, waiter, lambda: self.status.round_period_s)
         self.unpublished: list[UnpublishedUpdate] = []
         self._has_timed_out = False
         self.app_settings: dict[str, Any] = {}
@@ -102,6 +104,7 @@ class PeerMonitor:
     def refresh_state(self, *, must_read_estimate: bool = False, estimate: Estimate | None = None) -> None:
         """Read the status, and the estimate if it has changed and the caller has not just read it."""
         self._read_status()
+        self.metrics.flush_values()
         has_changed = (
             self.status.is_current != self.estimate.is_current
             or self.status.generation != self.estimate.generation

@@ -11,7 +11,7 @@ import os
 import threading
 from collections import Counter
 from collections.abc import Collection, Iterator, MutableMapping, Sequence
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Generic, Self, SupportsFloat, TypeVar
 
 from pushsum.arrays import Array, Tensors
 from pushsum.errors import (
@@ -207,6 +207,11 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             self._finish_interval()
         elif self._waiter.read_clock() >= self._next_poll_time and not self.is_interrupted:
             self._poll_peer()
+
+    def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
+        """Add `value`, a mean over `example_count` examples, to the fleet's mean of `name`. It suits every step."""
+        self._check_process()
+        self._monitor.metrics.record_value(name, value, example_count)
 
     def synchronize(self) -> bool:
         """Submit the progress so far, wait until it is published, and load the estimate. Return whether it was saved.

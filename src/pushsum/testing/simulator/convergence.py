@@ -21,7 +21,7 @@ from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.simulator.swarm_checks import measure_errors
 from pushsum.testing.simulator.tracking import measure_tracking
-from pushsum.testing.simulator.traffic import TRAFFIC_KINDS
+from pushsum.testing.simulator.traffic import TRAFFIC_KINDS, count_bytes_sent
 from pushsum.testing.workloads import create_workload
 
 _STATE_SAMPLE_COUNT = 100
@@ -201,7 +201,7 @@ def measure_convergence(
         on_round(len(errors), error)
     totals, peer_rounds = sum(growth, Counter[str]()), len(growth) * round_count
     with_churn = sum(_read_counters(swarm, before_churn).values(), Counter[str]())
-    bytes_sent = [sum(counters[f"{kind}_bytes"] for kind in TRAFFIC_KINDS) for counters in growth]
+    bytes_sent = [count_bytes_sent(counters) for counters in growth]
     sample = states[:: max(1, len(states) // _STATE_SAMPLE_COUNT)]
     return ConvergenceResult(
         peer_count=len(growth),

@@ -17,6 +17,7 @@ from pushsum.testing.simulator.history import require
 from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.testing.simulator.network import Host, Network, Socket, format_address
 from pushsum.testing.simulator.scheduler import Scheduler
+from pushsum.testing.simulator.traffic import count_bytes_sent
 
 T = TypeVar("T")
 # More timer batches than this within one round are a busy loop.
@@ -82,6 +83,7 @@ class Node:
         self._wake_time = math.inf
         self._slow_period_s = config.slowdown * world.settings.round_period_s if config.slowdown > 1 else 0.0
         self._earliest_round_time = self.now + world.rng.random() * self._slow_period_s
+        earlier_byte_count = count_bytes_sent(config.host.counters)
         self.core = PeerCore(
             state,
             world.settings,
@@ -91,6 +93,7 @@ class Node:
             rng=random.Random(world.rng.getrandbits(64)),
             now=self.now,
             wall_time=wall_time,
+            get_bytes_sent=lambda: count_bytes_sent(config.host.counters) - earlier_byte_count,
         )
         config.host.is_powered, config.host.listener = True, None if config.is_dial_only else self
 

@@ -1,9 +1,15 @@
 """Which part of a message is model data, and what that data is for."""
 
+from collections import Counter
+
 from pushsum.ledger.shares import CodedBlock, MassShare, PublishShare, Purpose, Share, WeightShare
 from pushsum.protocol import messages
 
 TRAFFIC_KINDS = ("upload", "gossip", "publish", "sync", "handover", "relay", "control")
+
+
+def count_bytes_sent(counters: Counter[str]) -> int:
+    return sum(counters[f"{kind}_bytes"] for kind in TRAFFIC_KINDS)
 
 
 def list_payloads(message: messages.Message) -> list[tuple[str, int]]:
