@@ -121,6 +121,11 @@ class Gossip:
             last_round = self._clock.swarm_round + 1 + tuning.STREAMING_ROUNDS * (purpose is Purpose.COARSE_UPDATE)
             self._busy_until = max(self._busy_until, (last_round + tuning.UPLOAD_END_PHASE) * self._clock.period_s)
 
+    def resume_stripe(self, index: int) -> None:
+        """The stripe's mean has changed, so this round's agreements no longer hold."""
+        if (owned := self._owned.get(index)) is not None:
+            owned.started_count, owned.unconfirmed_count = 0, max(1, owned.unconfirmed_count)
+
     def take_distances(self, index: int) -> Float64Array | None:
         """Return the distances to the last partner, or None if the stripe has had none since the previous call."""
         owned, self._swarm = self._owned[index], None
@@ -167,6 +172,10 @@ class Gossip:
         if is_possible:
             self._observe(connection, offer)
             self.add_partner(index, connection.contact, may_replace=False)
+        # Of two offers that cross, one is answered. If both were declined, their retries could keep crossing.
+        own_id = owned.exchange.exchange_id if owned and owned.exchange and not owned.exchange.partner_mean else 0
+        if owned is not None and own_id in connection.requests and own_id < offer.exchange_id:
+            owned.exchange = None
         # A mean must not overtake the share of the previous exchange.
         is_ready = self._budget.has_room and not self._transfers.count_unacknowledged(connection.contact)
         if owned is None or not is_possible or self._is_occupied(owned) or not is_ready:

@@ -9,14 +9,18 @@ import random
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, get_args
 
+from pushsum.codec.masking import generate_inbox_key
 from pushsum.errors import ProtocolError
+from pushsum.fleet.metrics import MetricsAggregator
+from pushsum.fleet.metrics_messages import MetricsMessage, MetricsRequest
 from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.groups.configuration import Connectivity
 from pushsum.groups.mixer import Mixer
 from pushsum.ledger import records
 from pushsum.ledger.estate import Estate, decode_estate
+from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share
 from pushsum.ledger.state import PeerState
@@ -41,6 +45,8 @@ from pushsum.settings import SwarmSettings
 # Records expire by whole incarnations, so a peer that never restarts starts a new one after this many partners.
 MAX_CHANNEL_COUNT = 20_000
 _EXPIRY_PERIOD_S = 86400.0
+# These do not keep a connection from being closed as idle.
+_BACKGROUND_TYPES = (messages.Ping, *get_args(MetricsMessage))
 _Handlers = dict[type, Callable[[Connection, Any], object]]
 
 
@@ -58,6 +64,7 @@ class Router:
         rng: random.Random,
         clock: Clock,
         wall_time: float,
+        get_bytes_sent: Callable[[], int],
     ) -> None:
         self._state = state
         self.settings = settings
@@ -90,8 +97,19 @@ class Router:
         )
         self.adoption = Adoption(writer, clock, connections, membership, rng)
         self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng, self._handle_switch)
+        self.metrics = MetricsAggregator(
+            clock, connections, membership, self.counters, rng, lambda: self.is_current, get_bytes_sent
+        )
         self.handover = Handover(
-            writer, clock, connections, membership, transfers, rng, self.renew_incarnation, self.stop_mixing
+            writer,
+            clock,
+            connections,
+            membership,
+            transfers,
+            rng,
+            self.renew_incarnation,
+            self.stop_mixing,
+            self.metrics.hand_over,
         )
         # None while the peer is joining or fenced.
         self.mixer: Mixer | None = None
@@ -120,6 +138,7 @@ class Router:
             messages.PieceInventory: self.models.handle_inventory,
             messages.PieceRequest: self.models.handle_request,
             messages.PieceReply: self.models.handle_reply,
+            **dict.fromkeys(get_args(MetricsMessage), self.metrics.handle_message),
         }
         forks.announce_restart()
         if state.is_joining or len(state.ledger.chain) > 1:
@@ -143,7 +162,7 @@ class Router:
         return Connectivity.PUNCHING if self.traversal.has_punched else Connectivity.DEPENDENT
 
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
-        self.connections.record_message(connection, is_ping=isinstance(message, messages.Ping))
+        self.connections.record_message(connection, resets_idle_time=not isinstance(message, _BACKGROUND_TYPES))
         if not connection.can_mix:
             if (restricted := restrict_message(message)) is None:
                 return
@@ -158,6 +177,8 @@ class Router:
                 self._handle_hello(connection, message)
             elif isinstance(message, messages.ModelDescription):
                 self.handshake.refuse_model(connection, message)
+            elif isinstance(message, MetricsRequest | messages.Progress):
+                self._dispatch(connection, message)
             elif not isinstance(message, messages.Addresses):
                 raise ProtocolError(f"expected a Hello, got {type(message).__name__}")
         except ProtocolError as error:
@@ -186,6 +207,7 @@ class Router:
             self.mixer.advance()
             self.transfers.advance()
             self.mixer.publisher.send_reports()
+        self.metrics.advance()
         self.handover.advance(self.mixer)
 
     def start_round(self) -> None:
@@ -245,7 +267,8 @@ class Router:
         # The archive defers the deletion until the log, whose saved state may still name those blobs, is synced.
         writer.archive.retain_blobs(state.list_blob_names())
         blob_name = writer.save_blocks(state.list_blocks()) if state.ledger.chain else None
-        writer.write(records.Started(self._rng.getrandbits(63), started_at, blob_name), sync=True)
+        inbox_key = generate_inbox_key()
+        writer.write(records.Started(self._rng.getrandbits(63), started_at, blob_name, inbox_key), sync=True)
         writer.write(self.clock.build_record())
 
     def _activate_if_possible(self) -> None:
@@ -280,6 +303,10 @@ class Router:
             messages.GossipDecline: mixer.gossip.handle_decline,
             messages.GossipMean: mixer.gossip.handle_mean,
             messages.GossipRefinement: mixer.gossip.handle_refinement,
+            messages.UploadOffer: mixer.batches.handle_offer,
+            messages.UploadInvitation: mixer.handle_invitation,
+            messages.MaskedUpload: mixer.batches.handle_upload,
+            messages.UploadOutcome: mixer.masking.handle_outcome,
         }
 
     def _dispatch(self, connection: Connection, message: messages.Message) -> None:
@@ -368,6 +395,10 @@ class Router:
             self.forks.handle_announcement(connection, announcement)
 
     def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
+        if is_upload_channel(delivery.channel) and self.mixer is not None:
+            acknowledgment = self.transfers.uploads.build_acknowledgment(delivery.channel, delivery.first_number)
+            self.connections.send(connection, acknowledgment)
+            return
         self.transfers.forwarder.record_delivery(delivery)
         self._receiver.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
 
