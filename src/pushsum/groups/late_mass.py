@@ -127,6 +127,10 @@ class LateMass:
             correction = correction.mark_late()
         self.add_pending(index, correction)
 
+    def has_heavy_correction(self, index: int) -> bool:
+        weight = self._accounts[index].pending.weight + self._accounts[index].pending.late_weight
+        return weight > 0 and weight > tuning.STALE_WEIGHT_FRACTION * to_float(self._configuration.weight)
+
     def take_pending(self, index: int, fraction: float) -> Correction:
         """Return what an upload of `fraction` of the pending mass carries."""
         account = self._accounts[index]

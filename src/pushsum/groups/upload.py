@@ -233,18 +233,21 @@ class Uploader:
     def advance(self, is_stripe_synced: Callable[[int], bool]) -> None:
         clock, configuration = self._clock, self._configuration
         due = self._changed if self.is_flushing else self._changed & self._turn
+        if len(due) < len(self._changed) and clock.now < self._turn_end:
+            due = due | set(filter(self._is_urgent, self._changed))
         if not due or not (self.is_flushing or (clock.now < self._turn_end and self._budget.has_room)):
             return
         is_in_phase = self.is_flushing or clock.now < clock.get_time(clock.swarm_round + tuning.UPLOAD_END_PHASE)
         for index in sorted(due):
             stripe, owner, purpose = self._state.stripes[index], self._get_owner(index), self._choose_purpose(index)
-            is_due = purpose.has_update or index in self._rebased or not self._is_streaming
+            is_urgent = self._is_urgent(index)
+            is_due = is_urgent or purpose.has_update or index in self._rebased or not self._is_streaming
             if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
                 continue
             if self._masking.needs_invitation(index, len(configuration.members)):
                 self._masking.offer_stripe(stripe, owner, purpose, self.is_flushing, self._compute_fine_steps)
                 self._extend_turn(index)
-            elif is_in_phase or self._stripes[index].swarm_size <= len(configuration.members):
+            elif is_in_phase or is_urgent or self._stripes[index].swarm_size <= len(configuration.members):
                 self._upload(stripe, UploadInvitation(index, is_exposed=True))
 
     @property
@@ -253,6 +256,10 @@ class Uploader:
         previous, last = self._update_turns
         is_recent = self._turn_count - last <= tuning.STREAMING_ROUNDS
         return is_recent and last - previous <= tuning.STREAMING_ROUNDS and not self.is_flushing
+
+    def _is_urgent(self, index: int) -> bool:
+        """A heavy correction may cancel mass that is already in the owner's sum, so it must not miss the publish."""
+        return self._stripes[index].installment_at is None and self._late_mass.has_heavy_correction(index)
 
     def _extend_turn(self, index: int) -> None:
         """Waiting for a batch, or repeating one, must not cost a slow peer its turn."""
