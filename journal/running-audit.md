@@ -34,6 +34,9 @@ refuted that.
 | First five fixes | 71 | 0 |
 | All six | 0 | 0 |
 
+One later failure was the test's. The audit rightly counted a join whose last record was on a leaver's disk, and the reference
+did not read such disks. The reference now reads the same disks, and its live weight must equal the oracle's.
+
 ## Options not taken
 
 - Repeat until no peer changes its incarnation between two passes. With 10% of 20,000 phones leaving each hour, that never ends.

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from pushsum.ledger.audit import build_ledger_report, compute_running_audit
+from pushsum.ledger.audit import build_ledger_report, compute_audit, compute_running_audit
 from pushsum.testing.simulator.faults import FaultSchedule
 from pushsum.testing.simulator.swarm_checks import check_audit
 from tests.protocol.support import create_swarm
@@ -32,7 +32,9 @@ def record_samples(fault_rates, seed):
             if device.state and (device.history.is_live or device.state.has_left)
         }
         if not samples or reports != samples[-1][0]:
-            samples.append((reports, check_audit(swarm)))
+            # The oracle's audit omits leavers, whose disks can hold the last record of a join.
+            samples.append((reports, audit := compute_audit(list(reports.values()))))
+            assert audit.is_balanced and audit.live_weight == check_audit(swarm).live_weight
     return samples
 
 
