@@ -73,9 +73,11 @@ def test_signal_during_a_transfer_is_a_clean_exit(start_peer, run_command, tmp_p
     for process in (first_process, second_process):
         process.send_signal(signal_number)
         assert process.wait() == 0
-        # The second peer outlives its seed, and may report that.
-        lines = [line for line in process.stderr if f"Cannot reach seed {first['address']}" not in line]
-        assert {json.loads(line)["level"] for line in lines} == {"info"}
+        entries = [json.loads(line) for line in process.stderr]
+        problems = [(each["level"], each["message"].split(": ")[0]) for each in entries if each["level"] != "info"]
+        # The second peer outlives its seed, and may report that once.
+        allowed = [("warning", f"Cannot reach seed {first['address']}")] if process is second_process else []
+        assert len(entries) > len(problems) and problems in ([], allowed)
     assert not list(tmp_path.glob("*.sock"))
     assert run_command("audit", tmp_path / "first", tmp_path / "second")["live_weight"] == 2
 

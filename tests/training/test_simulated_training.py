@@ -105,7 +105,12 @@ def test_a_peer_back_from_a_long_absence_hardly_pulls_the_average_back(swarm, op
     phone = open_phone("f", rebase=rebase)
     phone.take_steps(20, 0.0)
     assert phone.trainer.counters["rebases"] == rebase
-    assert min_value <= read_settled_value(swarm) <= max_value
+    settled_value = read_settled_value(swarm)
+    assert min_value <= settled_value <= max_value
+    start_training(phone)
+    phone.take_steps(5)
+    assert_converges_to(swarm, settled_value + 5)
+    assert phone.trainer.counters["rebases"] == rebase
 
 
 def test_the_next_update_is_weighted_by_the_new_amount_of_data(swarm, open_phone):

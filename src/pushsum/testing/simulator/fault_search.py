@@ -19,6 +19,7 @@ from pushsum.testing.simulator.network import LinkModel
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.simulator.swarm_checks import (
+    accept_own_average,
     check_audit,
     complete_handover,
     compute_broadcast_rounds,
@@ -187,12 +188,7 @@ def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
     swarm.scheduler.log_event("swarm", epilogue, names)
     if epilogue == "long_partition":
         count = rng.randrange(1, len(names))
-        swarm.network.set_partition(names[:count])
-        for side in (names[:count], names[count:]):
-            swarm.submit_update(side[0])
-            if listeners.intersection(side):
-                wait_for_convergence(swarm, side)
-        swarm.network.heal()
+        _check_long_partition(swarm, [names[:count], names[count:]], listeners)
     else:
         if len(listeners - {names[0], names[1]}) > 0 and rng.random() < 0.5:
             swarm.submit_update(names[1])
@@ -203,3 +199,20 @@ def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
             swarm.submit_update(names[0])
         complete_handover(swarm, names[0], is_permanent=epilogue == "final_leave")
     wait_for_convergence(swarm, before_round=repair_swarm)
+
+
+def _check_long_partition(swarm: Swarm, sides: list[list[str]], listeners: set[str]) -> None:
+    def accept_averages() -> None:
+        for side in () if is_healed else sides:
+            accept_own_average(swarm, side)
+
+    is_healed = False
+    swarm.network.set_partition(sides[0])
+    # The timeout of one side also runs while the other is being checked.
+    swarm.scheduler.call_later(swarm.config.settings.departure_timeout_s - swarm.period_s, accept_averages)
+    for side in sides:
+        swarm.submit_update(side[0])
+        if listeners.intersection(side):
+            wait_for_convergence(swarm, side)
+    is_healed = True
+    swarm.network.heal()

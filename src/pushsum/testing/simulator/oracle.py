@@ -134,6 +134,9 @@ class Oracle:
         forks = {fork for each in self.histories for fork in each.current.rollbacks if fork[0] is client}
         details = f"{name} makes {len(forks)} rollbacks for {client.started_copy_count} copies of a disk"
         require(len(forks) <= client.started_copy_count, "honest restart", details)
+        # Same model exempts the repayment of a debt, which can contain any update so far.
+        for delta in (delta for each in self.histories for delta in each.client.updates.values()):
+            self.raise_marker_limits(np.where(delta, np.inf, 0))
 
     def check_handover(self, history: History, *, is_permanent: bool) -> None:
         """Check a disk whose `suspend` or `leave` has returned."""
@@ -150,9 +153,9 @@ class Oracle:
 
     def check_markers(self, name: str, estimate: Array) -> None:
         """Check that no update counts in `estimate` for more than its own size, or than it has in the target."""
-        # An undetected copy of a disk counts its updates again, and the promise exempts the repayment of a debt.
+        # An undetected copy of a disk counts its updates again.
         sizes = np.abs(estimate[self._marker_indexes]) / (1 + self.copy_count) - _MARKER_TOLERANCE
-        if (sizes > self._marker_limits).any() and not self.record_counts["RolledBack"]:
+        if (sizes > self._marker_limits).any():
             if (total := self.compute_total(self.list_live())).weight > 0:
                 self.raise_marker_limits(total.mass * (UNITS_PER_WEIGHT / total.weight))
             index = int(np.argmax(sizes - self._marker_limits))

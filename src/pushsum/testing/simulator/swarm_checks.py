@@ -62,9 +62,7 @@ def wait_for_convergence(
     while passed_count < _STABLE_ROUND_COUNT:
         before_round()
         if names is not None and (round_count + 1) * swarm.period_s >= swarm.config.settings.departure_timeout_s:
-            # The other side's weight now counts as departed, so this side's own average is its target.
-            side = oracle.compute_total([swarm.devices[name].history for name in names])
-            oracle.raise_marker_limits(side.mass * (UNITS_PER_WEIGHT / side.weight if side.weight > 0 else 0))
+            accept_own_average(swarm, names)
         rounds.run_round()
         round_count += 1
         devices = [swarm.devices[name] for name in names or swarm.devices]
@@ -77,7 +75,7 @@ def wait_for_convergence(
             passed_count += 1
         except PromiseViolationError:
             passed_count = 0
-            if round_count >= MAX_CONVERGENCE_ROUNDS / 2 and _lacks_weight(devices):
+            if round_count >= MAX_CONVERGENCE_ROUNDS / 2 and _lacks_weight(swarm, devices):
                 max_rounds = MAX_CONVERGENCE_ROUNDS + swarm.config.settings.departure_timeout_s / swarm.period_s
             if rounds.count >= max_rounds:
                 for device in devices:
@@ -92,6 +90,12 @@ def compute_broadcast_rounds(swarm: Swarm) -> float:
     slowdown = min((each.slowdown for each in configs if each.is_public), default=1)
     byte_count = 8 * swarm.schema.size * links.model_scale * max(1, len(configs) - 1)
     return byte_count * slowdown / links.bytes_per_s / swarm.period_s
+
+
+def accept_own_average(swarm: Swarm, names: Sequence[str]) -> None:
+    """After the departure timeout, all other weight counts as departed, so the average of `names` is their target."""
+    side = swarm.oracle.compute_total([swarm.devices[name].history for name in names])
+    swarm.oracle.raise_marker_limits(side.mass * (UNITS_PER_WEIGHT / side.weight if side.weight > 0 else 0))
 
 
 def complete_handover(swarm: Swarm, name: str, *, is_permanent: bool) -> None:
@@ -133,9 +137,13 @@ def measure_errors(swarm: Swarm, estimate: Array, total: Amount) -> tuple[float,
     return float(np.sqrt(distances.sum() / norms.sum())), float(np.sqrt((distances / norms).max()))
 
 
-def _lacks_weight(devices: list[Device]) -> bool:
-    """Return whether weight is really missing, and a peer says that its updates wait for it."""
-    is_missing = sum(device.history.current.held.weight - device.history.client.units for device in devices) < 0
+def _lacks_weight(swarm: Swarm, devices: list[Device]) -> bool:
+    """Return whether `devices` together hold too little weight for some update, and a peer says that it waits."""
+    held = sum(device.history.current.held.weight for device in devices)
+    own_joins = [device.history.client.units for device in devices]
+    # A delayed share can be meant for the weight of peers that are gone.
+    joined = sum({history.client.index: history.client.units for history in swarm.oracle.histories}.values())
+    is_missing = held < sum(own_joins) and (held < max(own_joins) or 2 * held < max(joined, sum(own_joins)))
     return is_missing and any((status := each.get_status()) and status.is_waiting_for_weight for each in devices)
 
 
