@@ -78,8 +78,6 @@ class Sender:
         """Return the shares that are sent after `duration_s`."""
         self.clock.now, self.clock.deadline, self.connections.sent = self.clock.now + duration_s, math.inf, []
         self.state.clock = self.clock.build_record()
-        if duration_s >= ROUND_PERIOD_S:
-            self.transfers.start_round()
         self.transfers.advance()
         return [share for each in self.connections.sent if isinstance(each, Delivery) for share in each.shares]
 

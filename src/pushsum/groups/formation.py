@@ -59,6 +59,11 @@ class Formation:
         self.may_merge = True
         self.restart()
 
+    @property
+    def is_settled(self) -> bool:
+        """Whether the configuration comes from the coordinator that this peer follows now."""
+        return not isinstance(self._leader, Contact) or self._leader.peer_id == self.configuration.coordinator.peer_id
+
     def restart(self) -> None:
         """Become a group of one."""
         self._coordinate([], [None] * self._writer.state.stripe_count)
@@ -102,10 +107,7 @@ class Formation:
                 self.observe_group(connection, report.merge_candidate)
             return
         # A fellow member may know sooner than this peer that it is to coordinate, after a split or a failure.
-        is_settled = (
-            isinstance(self._leader, Contact) and self._leader.peer_id == self.configuration.coordinator.peer_id
-        )
-        may_be_early = is_settled and connection.contact.peer_id in self.configuration.by_peer_id
+        may_be_early = self.is_settled and connection.contact.peer_id in self.configuration.by_peer_id
         leader = self._leader if isinstance(self._leader, Contact) and not may_be_early else None
         self._connections.send(connection, Redirect(leader))
 

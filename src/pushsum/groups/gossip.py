@@ -167,6 +167,7 @@ class Gossip:
             may_gossip
             and configuration.weight > 0
             and offer.group_id != configuration.group_id
+            and offer.heaviest_member_id not in configuration.by_peer_id
             and connection.contact.peer_id not in configuration.by_peer_id
         )
         if is_possible:
@@ -310,6 +311,7 @@ class Gossip:
             stripe.index,
             exchange_id,
             self._configuration.group_id,
+            max(self._configuration.members, key=lambda each: each.weight).contact.peer_id,
             summary,
             sketch.compute_sketch(self._compute_mean(stripe), stripe.bounds, exchange_id),
             thresholds,

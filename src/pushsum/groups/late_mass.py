@@ -15,10 +15,11 @@ from dataclasses import dataclass, replace
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.ledger.records import LateMassNoted
 from pushsum.ledger.shares import Correction
+from pushsum.ledger.state import HeaviestPeer
 from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
-from pushsum.protocol.messages import HeaviestPeer, MeanSummary
+from pushsum.protocol.messages import MeanSummary
 from pushsum.protocol.writer import StateWriter
 
 
@@ -66,14 +67,10 @@ class LateMass:
         ]
         # By incarnation, since when each member has been counted with at least its present weight.
         self._counted_at = {state.ledger.head.incarnation: clock.now}
-        self._heaviest = HeaviestPeer(0.0, clock.swarm_time)
+        self._heaviest = state.heaviest_peer
         # In a large swarm few exchanges reach the heaviest peer, but its updates are a small part of the average.
         self._is_diluting = False
         self.is_estimate_unverified = state.has_late_mass
-        observations = state.ledger.observations.values() if state.has_late_mass else ()
-        offset_s = clock.swarm_time - max((each.seen_at for each in observations), default=0.0)
-        for each in observations:
-            self.observe_heaviest(HeaviestPeer(to_float(each.joined_weight), each.seen_at + offset_s))
 
     def find_heaviest(self) -> HeaviestPeer:
         """A peer counts for at most its group's weight, so that some group is heavy enough while it is connected."""
@@ -109,10 +106,8 @@ class LateMass:
     def start_round(self) -> None:
         for index in range(len(self._accounts)) - self._state.holding.sums.keys():
             self.clear_sum(index)
-        if self._state.has_late_mass and not any(
-            each.late_weight + each.pending.late_weight for each in self._accounts
-        ):
-            self._writer.write(LateMassNoted(is_held=False))
+        is_held = any(each.late_weight + each.pending.late_weight for each in self._accounts)
+        self._writer.write(LateMassNoted(is_held, self.find_heaviest()))
 
     def add_pending(self, index: int, correction: Correction) -> None:
         self._accounts[index].pending += correction
@@ -211,4 +206,4 @@ class LateMass:
 
     def _save_flag(self, late_weight: float) -> None:
         if late_weight and not self._state.has_late_mass:
-            self._writer.write(LateMassNoted(is_held=True))
+            self._writer.write(LateMassNoted(True, self._heaviest))

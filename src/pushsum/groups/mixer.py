@@ -350,7 +350,8 @@ class Mixer:
         has_waited = (
             self._stale_since is None or clock.now > self._stale_since + tuning.MAX_STALE_ROUNDS * clock.period_s
         )
-        return self._is_mixing and (has_waited or self.publisher.is_awaiting_gossip) and clock.is_due(self._gossip_at)
+        is_ready = self.formation.is_settled and (has_waited or self.publisher.is_awaiting_gossip)
+        return self._is_mixing and is_ready and clock.is_due(self._gossip_at)
 
     def _count_served_members(self) -> float:
         """Return how many members' worth of traffic shares this peer's link with its uploads."""

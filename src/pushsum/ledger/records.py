@@ -8,7 +8,7 @@ from pushsum.codec.updates import LoggedUpdate
 from pushsum.fleet.generations import Generation
 from pushsum.ledger.ledger import PeerObservation, ResumedMass
 from pushsum.ledger.shares import ArchivedShares, Block, Channel, Contact, MassShare, Publish, Share
-from pushsum.ledger.state import CountedMember, SavedClock, SavedContacts
+from pushsum.ledger.state import CountedMember, HeaviestPeer, SavedClock, SavedContacts
 from pushsum.results import Receipt
 
 
@@ -95,6 +95,7 @@ class MembersCounted:
 @dataclass(frozen=True, slots=True)
 class LateMassNoted:
     is_held: bool
+    heaviest_peer: HeaviestPeer
 
 
 @dataclass(frozen=True, slots=True)

@@ -61,6 +61,14 @@ class SavedContacts:
 
 
 @dataclass(frozen=True, slots=True)
+class HeaviestPeer:
+    """The largest joined weight that a peer knows of, and the swarm time at which it was last in a group."""
+
+    weight: float = 0.0
+    seen_at: float = 0.0
+
+
+@dataclass(frozen=True, slots=True)
 class CountedMember:
     """A peer for which this one keeps its sums, this one included."""
 
@@ -113,6 +121,7 @@ class PeerState:
     clock: SavedClock = field(default_factory=SavedClock)
     # Whether an update may count more than once in the peer's mass. See `groups/late_mass.py`.
     has_late_mass: bool = False
+    heaviest_peer: HeaviestPeer = field(default_factory=HeaviestPeer)
     # None in generation 0. The archive has all its pieces.
     generation: Generation | None = None
     download: Download | None = None

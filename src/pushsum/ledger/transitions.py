@@ -107,6 +107,10 @@ def _count_members(state: PeerState, record: records.MembersCounted) -> None:
     state.recent_partners = (*partners.values(), *older[: max(0, _RECENT_PARTNER_COUNT - len(partners))])
 
 
+def _note_late_mass(state: PeerState, record: records.LateMassNoted) -> None:
+    state.has_late_mass, state.heaviest_peer = record.is_held, record.heaviest_peer
+
+
 def _archive_outbox(state: PeerState, record: records.OutboxArchived) -> None:
     outbox = state.outboxes[record.channel]
     outbox.archived, outbox.shares = record.archived, []
@@ -192,7 +196,7 @@ _TRANSITIONS: dict[type, Callable[[PeerState, Any], object]] = {
     records.StripeRebased: _rebase_stripe,
     records.StripePublished: share_transitions.publish_stripe,
     records.MembersCounted: _count_members,
-    records.LateMassNoted: lambda state, record: setattr(state, "has_late_mass", record.is_held),
+    records.LateMassNoted: _note_late_mass,
     records.ShareCommitted: share_transitions.commit_share,
     records.PendingCommitted: share_transitions.commit_pending,
     records.ShareCredited: share_transitions.credit_share,

@@ -11,6 +11,7 @@ from pushsum.fleet.metrics_messages import MetricsMessage
 from pushsum.groups.configuration import GroupConfiguration, GroupSummary, Member
 from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Channel, Contact, Correction, Purpose, Share
+from pushsum.ledger.state import HeaviestPeer
 from pushsum.serialization import Serializer
 from pushsum.tensors.schema import TensorSchema
 
@@ -203,14 +204,6 @@ class Resignation:
 
 
 @dataclass(frozen=True, slots=True)
-class HeaviestPeer:
-    """The largest joined weight that the sender knows of, and the swarm time at which it was last in a group."""
-
-    weight: float
-    seen_at: float
-
-
-@dataclass(frozen=True, slots=True)
 class MeanSummary:
     """The weight behind a group's mean on one stripe. `groups/late_mass.py` defines the rest."""
 
@@ -261,6 +254,8 @@ class GossipOffer:
     stripe_index: int
     exchange_id: int
     group_id: int
+    # Two groups that both count this peer, one of them wrongly, must not average.
+    heaviest_member_id: int
     summary: MeanSummary
     # Of the group's mean, seeded with `exchange_id`, and for each segment the distance that is not worth an exchange.
     sketch: Float32Array

@@ -12,6 +12,7 @@ from pushsum.groups.census import GROUP_ID_BIT_COUNT
 from pushsum.groups.configuration import GroupConfiguration, Member
 from pushsum.ledger.estate import Estate, decode_estate
 from pushsum.ledger.shares import Correction, EstateShare, MassShare, PublishShare, Share, WeightShare, get_weight
+from pushsum.ledger.state import HeaviestPeer
 from pushsum.ledger.weights import MAX_UNITS, to_float
 from pushsum.protocol import messages, tuning
 
@@ -118,7 +119,7 @@ def _check_summary(summary: messages.MeanSummary) -> None:
     _check_heaviest(summary.heaviest)
 
 
-def _check_heaviest(peer: messages.HeaviestPeer) -> None:
+def _check_heaviest(peer: HeaviestPeer) -> None:
     _check_range("the heaviest peer's weight", peer.weight, 0, _MAX_WEIGHT)
     _check_time("seen_at", peer.seen_at)
 

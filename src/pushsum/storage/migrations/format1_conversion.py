@@ -14,7 +14,7 @@ from pushsum.arrays import Buffer
 from pushsum.ledger.holding import Holding
 from pushsum.ledger.ledger import Account, Incarnation, Ledger
 from pushsum.ledger.shares import BLOCKS_SERIALIZER, EMPTY_SHARE, Inbox, Outbox, RawBlock, StagedShare
-from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState, SavedClock, SavedContacts, StagedMass
+from pushsum.ledger.state import ADOPTED_BLOB_NAME, HeaviestPeer, PeerState, SavedClock, SavedContacts, StagedMass
 from pushsum.ledger.weights import to_float
 from pushsum.protocol.tuning import VIEW_SIZE
 from pushsum.storage.migrations import format1_state as format1
@@ -44,6 +44,8 @@ def convert_state(old: format1.State, old_blobs: BlobLoaders) -> tuple[PeerState
     )
     _convert_holding(old, state)
     _convert_times(old, state)
+    heaviest_weight = max((each.joined_weight for each in state.ledger.observations.values()), default=0)
+    state.heaviest_peer = HeaviestPeer(to_float(heaviest_weight), state.clock.swarm_time)
     _convert_contacts(old.addresses, state)
     _convert_outgoing_shares(old, state)
     blobs = _convert_incoming_shares(old, state) | _convert_resumed_mass(old, state, old_blobs)
