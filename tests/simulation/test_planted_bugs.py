@@ -121,11 +121,6 @@ BUGS = {
         ("lost_disk", "update"),
         "handover progress",
     ),
-    "no part returned to an uncounted member": (
-        skip_function(Publisher, "_return_parts"),
-        ("role_failure",),
-        "same model",
-    ),
     "current for ever": (
         (Mixer, "is_current", property(lambda mixer: mixer._clock.mixed_at is not None)),
         ("sleep",),
@@ -154,7 +149,22 @@ def test_planted_bug_is_caught(name, monkeypatch):
     pytest.fail(f"no seed below {MAX_SEED_COUNT} failed the check {expected_failure!r}")
 
 
-def test_a_skipped_can_take_updates_is_caught(monkeypatch):
-    monkeypatch.setattr(*skip_function(GroupConfiguration, "can_take_updates", True))
+# Random faults reach these too rarely: whether any of the first seeds does changes with every protocol change.
+@pytest.mark.parametrize(
+    ("replacement", "run_story"),
+    [
+        (
+            skip_function(GroupConfiguration, "can_take_updates", True),
+            same_model_stories.test_a_group_that_lacks_weight_keeps_an_update_pending_visibly,
+        ),
+        (
+            skip_function(Publisher, "_return_parts"),
+            same_model_stories.test_an_owner_that_loses_a_heavy_member_does_not_magnify_its_upload,
+        ),
+    ],
+    ids=["skipped can_take_updates", "no part returned to an uncounted member"],
+)
+def test_planted_bug_is_caught_in_a_story(replacement, run_story, monkeypatch):
+    monkeypatch.setattr(*replacement)
     with pytest.raises(PromiseViolationError, match="same model"):
-        same_model_stories.test_a_group_that_lacks_weight_keeps_an_update_pending_visibly()
+        run_story()
