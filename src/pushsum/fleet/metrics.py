@@ -62,8 +62,6 @@ class MetricsAggregator:
         self._opened_at = clock.now
         self._closed_round = self._opening_byte_count = 0
         self._push_at = clock.now
-        # When each connection last carried a share of this peer.
-        self._pushed_at: dict[Connection, float] = {}
 
     def advance(self) -> None:
         clock, mixing_rounds = self._clock, MIXING_WINDOW_COUNT * self._window_rounds
@@ -161,28 +159,24 @@ class MetricsAggregator:
         is_settled = (
             mass.moved_round < mass.end_round_index + (MIXING_WINDOW_COUNT - _SETTLED_WINDOWS) * self._window_rounds
         )
-        if has_mixed and is_settled and (window := mass.estimate_window(self._names)):
+        window = mass.estimate_window(self._names) if has_mixed and is_settled else None
+        # A result for far fewer peers than are connected is this peer's own mass, returned by new neighbors.
+        if window is not None and 2 * window.peer_count > len(self._connections):
             self._history.add_windows((window,))
         del self._masses[mass.end_round_index]
         self._prune_names()
 
     def _push_share(self) -> None:
         end_rounds = sorted(each for each in self._masses if each <= self._clock.swarm_round)[-MIXING_WINDOW_COUNT:]
-        if not end_rounds or (connection := self._choose_receiver()) is None:
+        if not end_rounds or not self._connections:
             return
         for end_round_index in end_rounds:
             self._masses[end_round_index].halve_mass()
-        self._pushed_at[connection] = self._clock.now
-        self._send_message(connection, MetricShare(tuple(self._masses[each].encode() for each in end_rounds)))
-
-    def _choose_receiver(self) -> Connection | None:
-        """Take the connections in turn. One that has been silent since its last share is skipped, as it may be dead."""
-        self._pushed_at = {each: self._pushed_at.get(each, -math.inf) for each in self._connections}
-        candidates = [each for each, pushed_at in self._pushed_at.items() if each.heard_at > pushed_at]
         # A tunnel costs its relay as many bytes again.
-        return min(
-            candidates, key=lambda each: (each.is_relayed, self._pushed_at[each], self._rng.random()), default=None
+        connection = self._rng.choice(
+            [each for each in self._connections if not each.is_relayed] or [*self._connections]
         )
+        self._send_message(connection, MetricShare(tuple(self._masses[each].encode() for each in end_rounds)))
 
     def _list_held_hashes(self) -> set[int]:
         return {key for mass in self._masses.values() for key in mass.values}
