@@ -191,6 +191,10 @@ class GroupConfiguration:
         if other.size < min_size or not other.capability:
             return False
         can_add_weight = other.weight > other.joined_weight > 0 or other.weight > 2 * max(0, own.weight)
+        has_most_weight = 2 * other.weight > other.joined_weight > 0
+        if has_most_weight and own.size + other.size <= get_max_starved_size(max_size):
+            needed_weight = max(each.joined_weight for each in self.members)
+            can_add_weight |= own.weight + other.weight >= needed_weight or other.weight >= other.joined_weight
         is_as_current = other.is_current >= own.is_current or own.capability <= Capability.LEAVING
         is_more_capable = (
             other.capability > own.capability and is_as_current
@@ -211,6 +215,11 @@ class GroupConfiguration:
 
 def get_min_size(max_size: int) -> int:
     return (max_size + 1) // 2
+
+
+def get_max_starved_size(max_size: int) -> int:
+    """Return the size above which a group splits even if a half then lacks weight."""
+    return 2 * max_size + tuning.VIEW_SIZE
 
 
 def list_eligible(members: Sequence[Member]) -> list[Member]:

@@ -17,6 +17,7 @@ from pushsum.groups.configuration import (
     Member,
     assign_owners,
     assign_target_weights,
+    get_max_starved_size,
     list_eligible,
     split_members,
 )
@@ -207,7 +208,7 @@ class Coordinator:
             2 * each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
         )
         lacks_weight |= any(GroupConfiguration(0, 0, tuple(half), (), False).is_starved for half in halves)
-        return not lacks_weight or len(members) > 2 * self._max_size + tuning.VIEW_SIZE
+        return not lacks_weight or len(members) > get_max_starved_size(self._max_size)
 
     def _build(self, group_id: int, members: list[Member], is_current: bool) -> GroupConfiguration:
         version = 1 if self._configuration is None else self._configuration.version + 1
