@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from pushsum.ledger.shares import Contact, WeightShare
@@ -272,3 +273,27 @@ def test_symmetric_nats_spread_over_the_groups_of_public_peers_and_then_stay():
     join_count = sum_counter(swarm, "groups_joined")
     swarm.run_rounds(10)
     assert sum_counter(swarm, "groups_joined") == join_count
+
+
+def test_phones_become_punchable_after_their_first_punches_have_failed():
+    swarm = create_swarm(["public"])
+    swarm.traversal.punch_failure_fraction = 1.0
+    for name in "ab":
+        add_peer(swarm, name, nat_kind="home")
+    swarm.run_rounds(5)
+    swarm.traversal.punch_failure_fraction = 0.0
+    swarm.run_rounds(10)
+    assert {swarm.devices[name].get_status().reachability for name in "ab"} == {"punchable"}
+
+
+def test_overloaded_public_peers_are_not_taken_for_slow():
+    swarm = create_nat_swarm("symmetric", 14, "ab", stripe_count=30, size=9000)
+    # One member's upload takes a third of a round of its owner's link.
+    swarm.network.links = replace(swarm.network.links, model_scale=800.0)
+    rng = np.random.default_rng(0)
+    for name in swarm.devices:
+        submit_update(swarm, name, rng.normal(size=9000))
+    for _ in range(20):
+        swarm.run_rounds(1)
+        assert not any(swarm.devices[name].get_status().is_leaf for name in "ab")
+    assert wait_for_convergence(swarm) <= 10

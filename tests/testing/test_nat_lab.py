@@ -2,9 +2,12 @@
 
 import contextlib
 import itertools
+import time
 
+import numpy as np
 import pytest
 
+from pushsum.cluster import Cluster
 from pushsum.network.addresses import format_address, parse_address
 from pushsum.testing.benchmark.config import BenchmarkConfig
 from pushsum.testing.benchmark.runner import run_benchmark
@@ -15,6 +18,8 @@ from tests.testing.nat_endpoint import RemoteEndpoint
 RELAY_CONNECTION_ID = 1
 # A punch that is expected to fail gets this long. Any other wait ends with its event.
 FAILURE_TIMEOUT_S = 0.3
+# Enough stripes for every reachable peer of a small swarm to own one.
+PARAMETER_COUNT = 200_000
 
 
 @pytest.fixture(scope="module")
@@ -115,3 +120,51 @@ def test_fifty_peers_of_the_nat_mix_converge(require_lab, tmp_path):
     print(result.figures)
     assert not result.failures
     assert result.figures["convergence"]["total_relay_bytes_sent"] > 0
+
+
+@pytest.fixture
+def open_cluster(require_lab, tmp_path):
+    def open_one(kinds):
+        lab = stack.enter_context(NatLab(kinds))
+        cluster = stack.enter_context(Cluster(tmp_path, network=lab, round_period_s=0.5))
+        for index in range(len(kinds)):
+            cluster.start_peer(index, model={"w": np.ones(PARAMETER_COUNT)})
+        return lab, cluster
+
+    with contextlib.ExitStack() as stack:
+        yield open_one
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def submit_and_wait(cluster, expected_value):
+    """Raise the running peers' average by 1, with an update on the last of them."""
+    clients = [cluster.get_client(index) for index in cluster.get_running_indexes()]
+    clients[-1].submit_update({"w": np.full(PARAMETER_COUNT, float(len(clients)))}, update_id=str(expected_value))
+    wait_until(lambda: all(np.allclose(each.get_estimate().tensors["w"], expected_value, 0.005) for each in clients))
+
+
+def test_punchable_phones_keep_averaging_after_the_last_public_peer_dies(open_cluster):
+    _, cluster = open_cluster(["public", "home", "home_ipv6", "shared", "shared", "double"])
+    wait_until(lambda: all(cluster.get_client(index).get_status().reachability == "punchable" for index in range(1, 6)))
+    submit_and_wait(cluster, 2)
+    cluster.destroy_peer(0)
+    submit_and_wait(cluster, 3)
+
+
+def test_a_swarm_recovers_from_router_faults_and_the_loss_of_a_relay(open_cluster):
+    lab, cluster = open_cluster(["public", "public", "home", "double", "symmetric"])
+    submit_and_wait(cluster, 2)
+    lab.expire_mappings(2)
+    lab.change_address(3)
+    lab.change_address(4)
+    submit_and_wait(cluster, 3)
+    wait_until(lambda: cluster.get_client(4).get_status().relayed_connection_count)
+    cluster.destroy_peer(max((0, 1), key=lambda index: cluster.get_client(index).get_status().relay_count))
+    wait_until(lambda: cluster.get_client(4).get_status().group_size == 4)
+    submit_and_wait(cluster, 4)

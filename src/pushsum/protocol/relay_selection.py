@@ -31,9 +31,12 @@ class RelaySelection:
         self._rng = rng
         self._reviewed_at: dict[Connection, float] = {}
 
-    def sample_neighbors(self, target: Contact, count: int) -> list[Connection]:
+    def sample_neighbors(self, target: Contact, count: int, carrier: Connection | None) -> list[Connection]:
         """Return `count` direct neighbors, preferably members only if `target` is one, and some public ones."""
         neighbors, member_ids = [each for each in self._connections if not each.is_relayed], self._list_member_ids()
+        if carrier is not None and carrier.load < FULL_LOAD:
+            # By their last known loads. Once those are even, a review sends nothing to them.
+            neighbors = [each for each in neighbors if self.is_better(each, carrier, target)]
         self._rng.shuffle(neighbors)
         neighbors.sort(key=lambda each: (each.contact.peer_id in member_ids) != (target.peer_id in member_ids))
         return neighbors[:count] + [each for each in neighbors if each.contact.address][: tuning.SAMPLE_COUNT]

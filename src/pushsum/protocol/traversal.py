@@ -88,11 +88,12 @@ class Traversal:
         clock = self._clock
         if self._attempts or not clock.is_due(self._test_at):
             return
-        untried = [each for each in contacts if each.address is None and each.peer_id not in self._unpunchable_ids]
-        if untried := [each for each in untried if self._connections.find(each.peer_id) is None]:
-            self._test_count += 1
+        if candidates := [each for each in contacts if not (each.address or self._connections.find(each.peer_id))]:
+            untried = [each for each in candidates if each.peer_id not in self._unpunchable_ids]
+            # Repeats back off faster, since a host gets few attempts until one has succeeded.
+            self._test_count += 1 if untried else 2
             self._test_at = clock.now + clock.retry_s * 1.5 ** min(self._test_count, 24)
-            self.connect(self._rng.choice(untried), may_relay=False)
+            self.connect(self._rng.choice(untried or candidates), may_relay=False)
 
     def advance(self) -> None:
         if self._clock.now >= self._review_at:
@@ -225,12 +226,12 @@ class Traversal:
     def _start_search(self, attempt: _Attempt, stage: _Stage) -> None:
         self._set_stage(attempt, stage)
         attempt.token, attempt.connection = 0, None
-        count = tuning.SAMPLE_COUNT * (3 if stage is _Stage.FINDING_RELAY else 1)
+        count = tuning.SAMPLE_COUNT * (2 if stage is _Stage.FINDING_RELAY else 1)
         candidates = [each for each in self._connections if attempt.contact.peer_id in each.named_ids][-count:]
         if (carrier := self._find_replaced_carrier(attempt)) is not None:
             candidates = [carrier]
         if not candidates or stage is _Stage.FINDING_RELAY:
-            candidates += self._selection.sample_neighbors(attempt.contact, count)
+            candidates += self._selection.sample_neighbors(attempt.contact, count, carrier)
         for connection in candidates:
             self._ask_for_route(attempt, connection)
         self._clock.schedule(self._clock.now)
