@@ -77,11 +77,7 @@ def test_processes_are_killed_during_the_download_and_at_the_switch(tmp_path):
         cluster.kill_peer(1)
         cluster.kill_peer(0)
         cluster.restart_peer(0)
-        wait_until(
-            lambda: (
-                "switched to generation 1" in cluster.get_log_path(2).read_text() or clients[2].get_status().generation
-            )
-        )
+        wait_until(lambda: clients[2].get_status().generation)
         cluster.kill_peer(2)
         for index in (1, 2):
             cluster.restart_peer(index)

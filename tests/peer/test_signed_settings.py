@@ -1,10 +1,12 @@
 """Signed settings among running peers."""
 
 import re
+import shutil
 
 import pytest
 
 from pushsum import CredentialsError, InvalidInputError, sign_settings
+from pushsum.cluster import Cluster
 from tests.peer.support import create_model, wait_for_average, wait_until
 
 
@@ -46,14 +48,52 @@ def test_round_period_changes_on_a_running_swarm(swarm, open_peer, period_s):
     assert open_peer("offline").settings.round_period_s == period_s
 
 
-def test_app_values_spread_without_a_new_incarnation_and_a_replay_has_no_effect(swarm, open_peer):
+def test_processes_are_killed_while_the_settings_change(tmp_path):
+    with Cluster(tmp_path, round_period_s=0.05) as cluster:
+        for index in range(4):
+            cluster.start_peer(index, model=create_model(1, 400))
+        clients = [cluster.get_client(index) for index in range(4)]
+        texts = (
+            "round_period_s = 0.2\ngroup_size = 3",
+            "round_period_s = 0.03\nmixing = 'pairs'",
+            "round_period_s = 0.1\nshare_encoding = 'float32'",
+        )
+        for index, text in enumerate(texts):
+            clients[index + 1].submit_update(create_model(4, 400), update_id="one")
+            (cluster.swarm_directory / "swarm.toml").write_text(text)
+            clients[index].install_settings(sign_settings(cluster.swarm_directory))
+            for killed_index in (index + 1, index):
+                cluster.kill_peer(killed_index)
+                cluster.restart_peer(killed_index)
+        wait_for_version(clients, 4)
+        wait_for_average(clients, 4)
+        audit = cluster.audit()
+        assert (audit.is_balanced, audit.live_weight) == (True, 4)
+
+
+def test_two_different_versions_with_one_number_are_reported_and_a_higher_one_heals(swarm, open_peer, tmp_path):
+    first, second_path = open_peer(value=1), swarm.enroll_device()
+    copy_directory = shutil.copytree(swarm.directory, tmp_path / "copy")
+    (copy_directory / "swarm.toml").write_text("round_period_s = 0.1")
+    first.install_settings(sign_text(swarm, "round_period_s = 0.04"))
+    with open_peer("second", credentials=second_path, value=3) as second:
+        second.install_settings(sign_settings(copy_directory))
+    second = open_peer("second", credentials=second_path, seeds=[first.address])
+    wait_until(lambda: "version 2 has another round_period_s" in (first.get_status().last_refusal or ""))
+    first.install_settings(sign_settings(swarm.directory, number=3))
+    wait_for_average([first, second], 2)
+
+
+def test_app_values_spread_without_a_new_group_and_a_replay_has_no_effect(swarm, open_peer):
     first = open_peer()
     second = open_peer(seeds=[first.address])
+    wait_until(lambda: second.get_status().is_current)
+    group_id = second.get_status().group_id
     old_data, data = (sign_text(swarm, f"round_period_s = 0.05\n[app]\nrate = {rate}") for rate in (0.1, 0.2))
     assert first.install_settings(data) == first.install_settings(old_data) == 3
     wait_for_version([second], 3)
     assert second.get_settings().app == {"rate": 0.2}
-    assert len(second.get_ledger_report().incarnations) == 1
+    assert second.get_status().group_id == group_id
 
 
 def test_device_cannot_edit_its_own_limit(swarm, swarm_factory, open_peer):

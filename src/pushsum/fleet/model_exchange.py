@@ -86,11 +86,13 @@ class ModelExchange:
                 self._save_piece(state.download, index, data)
         self._clock.schedule(self._clock.now)
 
+    def switch_if_complete(self) -> None:
+        download = self._state.download
+        if download is not None and download.piece_mask.bit_count() == download.generation.piece_count:
+            self._switch_generation(download.generation)
+
     def advance(self) -> None:
         if (download := self._state.download) is None:
-            return
-        if download.piece_mask.bit_count() == download.generation.piece_count:
-            self._switch_generation(download.generation)
             return
         self._request_pieces(download)
         if download.piece_mask and self._clock.is_due(self._inventory_at):
@@ -154,14 +156,13 @@ class ModelExchange:
         if len(requested) >= tuning.MAX_PIECE_DOWNLOAD_COUNT:
             return
         masks = {each: self._get_piece_mask(each, generation) & ~download.piece_mask for each in self._connections}
-        holders = [
-            each
-            for each, mask in masks.items()
-            if mask and _DOWNLOAD not in each.requests and self._clock.is_due(self._partners[each].retry_at)
-        ]
+        holders = [each for each, mask in masks.items() if mask]
+        # A tunnel costs its relay as many bytes as the holder, and relays are few.
+        holders = [each for each in holders if not each.is_relayed] or holders
         self._rng.shuffle(holders)
-        # A tunnel costs its relay as many bytes as the holder.
-        for connection in sorted(holders, key=lambda each: each.is_relayed):
+        for connection in holders:
+            if _DOWNLOAD in connection.requests or not self._clock.is_due(self._partners[connection].retry_at):
+                continue
             indexes = [i for i in range(generation.piece_count) if masks[connection] >> i & 1 and i not in requested]
             if not indexes:
                 continue
@@ -194,5 +195,6 @@ class ModelExchange:
             if outbox.archived:
                 shares = load_shares(outbox, writer.archive.load_blob)
                 writer.write(records.OutboxRestored(channel, [convert_share(state, each, pieces) for each in shares]))
+        writer.archive.retain_blobs(state.list_blob_names())
         _logger.info("switched to generation %d", generation.number, extra={"generation_number": generation.number})
         self._on_switched()

@@ -17,22 +17,26 @@ def check_saved_schema(config: PeerConfig, state: PeerState, schema: TensorSchem
         )
 
 
-def needs_switch(core: PeerCore, schema: TensorSchema | None, *, is_new: bool) -> bool:
-    """Return whether opening waits for a later generation: that of a new peer's swarm, or one with a new `schema`."""
-    state = core.state
-    if not is_new and schema in (None, state.schema):
+def check_opening_peer(config: PeerConfig, core: PeerCore, schema: TensorSchema | None, *, is_new: bool) -> bool:
+    """Raise if the peer cannot open with `schema`. Return False while opening waits for a later generation.
+
+    A new peer waits for its swarm's generation, and a resumed one only for a generation that has its new schema.
+    """
+    state, download = core.state, core.state.download
+    if is_new and (mismatch := core.find_model_mismatch()):
+        raise InvalidInputError(f"model does not match the swarm's at {mismatch}")
+    if is_new and core.has_newer_partner:
+        if download is not None:
+            check_schema(download.generation.number, download.generation.schema, schema)
         return False
-    if is_new or state.download is None:
-        return core.has_newer_partner
-    return state.download.generation.schema == schema
-
-
-def check_new_peer(core: PeerCore, schema: TensorSchema | None) -> None:
-    """Refuse a model that the swarm has replaced, if possible before the download."""
-    state = core.state
-    generation = state.download.generation if state.download and core.has_newer_partner else state.generation
-    if generation is not None and (state.download or not core.has_newer_partner):
-        check_schema(generation.number, generation.schema, schema)
+    if schema in (None, state.schema):
+        return True
+    if download.generation.schema == schema if download else core.has_newer_partner:
+        return False
+    check_saved_schema(config, state, schema)
+    if is_new:
+        check_schema(state.generation_number, state.schema, schema)
+    return True
 
 
 def check_schema(generation: int, swarm_schema: TensorSchema, schema: TensorSchema | None) -> None:

@@ -83,11 +83,14 @@ class Handshake:
             settings_version,
         )
 
-    def can_mix(self, hello: Hello, settings_version: int) -> bool:
+    def can_mix(self, connection: Connection, hello: Hello, settings_version: int) -> bool:
         """Swarm times in different round periods are not comparable, but nothing would reconcile unsigned settings."""
         has_same_period = (
             hello.round_period_s == self._clock.period_s or hello.settings_version == settings_version == 0
         )
+        if not has_same_period and hello.settings_version == settings_version:
+            reason = f"its settings version {settings_version} has another round_period_s, {hello.round_period_s:g}"
+            self.record_refusal(connection, f"{reason}; sign a higher version with `pushsum configure --number`")
         return has_same_period and hello.generation_number == self._state.generation_number
 
     def has_compatible_model(self, hello: Hello) -> bool:
