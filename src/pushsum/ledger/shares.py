@@ -76,18 +76,22 @@ class Correction:
 
     weight: float = 0.0
     late_weight: float = 0.0
+    # The part of `late_weight` that is over K rounds old.
+    stale_weight: float = 0.0
     # Of the estimate that a member's part of a sum starts from.
     base_digest: int | None = None
 
     def __add__(self, other: "Correction") -> "Correction":
         """Corrections that are in time continue each other."""
-        return Correction(max(self.weight, other.weight), self.late_weight + other.late_weight)
+        late_weight, stale_weight = self.late_weight + other.late_weight, self.stale_weight + other.stale_weight
+        return Correction(max(self.weight, other.weight), late_weight, stale_weight)
 
     def __mul__(self, factor: float) -> "Correction":
-        return Correction(self.weight * factor, self.late_weight * factor)
+        return Correction(self.weight * factor, self.late_weight * factor, self.stale_weight * factor)
 
-    def mark_late(self) -> "Correction":
-        return Correction(0.0, self.weight + self.late_weight)
+    def mark_late(self, *, is_stale: bool = False) -> "Correction":
+        late_weight = self.weight + self.late_weight
+        return Correction(0.0, late_weight, late_weight if is_stale else self.stale_weight)
 
 
 @dataclass(frozen=True, slots=True)
@@ -186,6 +190,8 @@ class Outbox:
     acknowledger_incarnation: int = 0
     # The local clock when the outbox last made progress. In an estate, it is relative to the present.
     waiting_since: float = 0.0
+    # On an upload channel: the key with which a leaver encrypts the share, or None while the share is encrypted.
+    sealing_key: bytes | None = None
 
     @property
     def last_number(self) -> int:
@@ -214,6 +220,8 @@ class Inbox:
     audit_cursors: dict[int, int] = field(default_factory=dict)
     # For each leaver that has passed it on: its last incarnation -> the `holder_incarnation` on its disk.
     former_holders: dict[int, int] = field(default_factory=dict)
+    # The secret from which the `Outbox.sealing_key` of each upload channel to the incarnation is derived.
+    key: int = field(default=0, repr=False)
 
 
 # It carries nothing, but its outbox makes the sender keep trying to reach the receiver.
