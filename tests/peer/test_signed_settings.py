@@ -89,7 +89,9 @@ def test_app_values_spread_without_a_new_group_and_a_replay_has_no_effect(swarm,
     second = open_peer(seeds=[first.address])
     wait_until(lambda: second.get_status().is_current)
     group_id = second.get_status().group_id
-    old_data, data = (sign_text(swarm, f"round_period_s = 0.05\n[app]\nrate = {rate}") for rate in (0.1, 0.2))
+    old_data, data = (
+        sign_text(swarm, f"round_period_s = 0.05\nmax_update_norm = 9\n[app]\nrate = {rate}") for rate in (0.1, 0.2)
+    )
     assert first.install_settings(data) == first.install_settings(old_data) == 3
     wait_for_version([second], 3)
     assert second.get_settings().app == {"rate": 0.2}

@@ -84,6 +84,22 @@ def test_share_in_doubt_counts_for_its_weight_times_the_new_model(share_type, is
     assert check_audit(swarm).live_weight == 4
 
 
+def test_leaver_that_switches_after_committing_its_estate_still_leaves():
+    swarm = create_swarm("abcd")
+    device = swarm.devices["d"]
+    device.hand_over(1000, is_permanent=True)
+    wait_until(swarm, lambda: not device.state.ledger.inboxes)
+    swarm.network.set_offline("d", True)
+    publish_model(swarm, "d")
+    wait_for_generation(swarm, "d")
+    assert device.state.ledger.head.incarnation in device.state.ledger.inboxes
+    swarm.install_generation("a")
+    swarm.network.heal()
+    wait_until(swarm, lambda: "d" not in swarm.devices)
+    assert_converges_to(swarm, MODEL_VALUE)
+    assert check_audit(swarm).live_weight == 4
+
+
 def test_archived_shares_are_converted_and_skip_a_generation():
     swarm = create_swarm("abcd")
     submit_update(swarm, "a", POISON)
