@@ -1,6 +1,7 @@
 """Swarms that pushsum 0.1.0 left with open shares keep running after the upgrade."""
 
 import contextlib
+import itertools
 import json
 import random
 import struct
@@ -15,7 +16,7 @@ from pushsum.cluster.ports import PortAllocator
 from pushsum.errors import PeerStateError, StaleUpdateError
 from pushsum.protocol.core import PeerCore
 from pushsum.storage.frames import FrameFile
-from pushsum.storage.store import STATE_NAME, read_state
+from pushsum.storage.store import STATE_NAME, Store, read_state
 from pushsum.testing.simulator.disk import SimulatedDisk
 from tests.peer.support import wait_until
 from tests.storage.simulated_swarm import SimulatedSwarm
@@ -215,3 +216,24 @@ def test_round_index_continues_and_an_old_estimate_is_stale_offline():
         assert not estimate.is_current
         with pytest.raises(StaleUpdateError):
             core.submit_update(np.ones(peer.state.schema.size), "offline", now, base_round_index=estimate.round_index)
+
+
+@pytest.mark.parametrize("name", ["in_flight", "stripes", "suspended"])
+def test_an_update_that_the_release_magnified_is_never_served_as_current(name, monkeypatch):
+    def recover_with_update(store):
+        """As in 0.1, an update enters its peer's estimate divided by the weight that the peer holds."""
+        state = recover(store)
+        if state.holding.weight:
+            state.holding.estimate[next(indexes)] += 1e6 * state.joined_weight / state.holding.weight
+            vars(state.holding).pop("_digests", None)
+        return state
+
+    recover, indexes, swarm = Store.recover, itertools.count(), SimulatedSwarm()
+    monkeypatch.setattr(Store, "recover", recover_with_update)
+    peers = start_peers(swarm, *load_archive(name)).values()
+    assert max(peer.get_estimate().max() for peer in peers) > 1.9e6
+    for _ in range(200):
+        swarm.run_rounds(0.1)
+        current_peers = [peer for peer in peers if peer.node.run_batch(PeerCore.get_estimate).is_current]
+        assert all(peer.get_estimate().max() < 1.01e6 for peer in current_peers)
+    assert len(current_peers) == len(peers)
