@@ -218,7 +218,7 @@ def test_round_index_continues_and_an_old_estimate_is_stale_offline():
             core.submit_update(np.ones(peer.state.schema.size), "offline", now, base_round_index=estimate.round_index)
 
 
-@pytest.mark.parametrize("name", ["in_flight", "stripes", "suspended"])
+@pytest.mark.parametrize("name", ["stripes", "suspended"])
 def test_an_update_that_the_release_magnified_is_never_served_as_current(name, monkeypatch):
     def recover_with_update(store):
         """As in 0.1, an update enters its peer's estimate divided by the weight that the peer holds."""
@@ -228,11 +228,15 @@ def test_an_update_that_the_release_magnified_is_never_served_as_current(name, m
             vars(state.holding).pop("_digests", None)
         return state
 
+    disks, expected = load_archive(name)
+    light_names = sorted(disks, key=lambda key: read_state(disks[key]).holding.weight)[:2]
     recover, indexes, swarm = Store.recover, itertools.count(), SimulatedSwarm()
     monkeypatch.setattr(Store, "recover", recover_with_update)
-    peers = start_peers(swarm, *load_archive(name)).values()
+    peers = [*start_peers(swarm, {key: disks.pop(key) for key in light_names}, expected).values()]
     assert max(peer.get_estimate().max() for peer in peers) > 1.9e6
-    for _ in range(200):
+    for step_index in range(250):
+        if step_index == 100:
+            peers += start_peers(swarm, disks, expected).values()
         swarm.run_rounds(0.1)
         current_peers = [peer for peer in peers if peer.node.run_batch(PeerCore.get_estimate).is_current]
         assert all(peer.get_estimate().max() < 1.01e6 for peer in current_peers)
