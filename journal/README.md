@@ -21,6 +21,7 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | | [Running audit](running-audit.md) | How does an audit balance while peers leave and restart? |
 | | [Staleness](staleness.md), *partly replaced* | How old is a share, without a wall clock? |
 | Convergence | [Persistent groups](persistent-groups.md) | Who holds mass between an upload and a publish? |
+| | [Late mass](late-mass.md) | Why did an update count twice, although mass was exact? |
 | | [Group formation](group-formation.md) | Which faults kept groups from forming or mixing? |
 | | [NAT traversal](nat-traversal.md) | Who introduces two phones, and at which addresses? |
 | | [Membership](membership.md), *partly replaced* | Whom does a peer know, and how does a partition heal? |

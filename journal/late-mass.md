@@ -1,0 +1,46 @@
+# Late mass
+
+## The problem
+
+Three failures of the [independent check](independent-check.md) had been written up as limits: an update of a heavy peer counted
+1.66 times, a heavy stale peer pulled a current estimate from 0.63 to 0.14, and an estimate migrated from 0.1 was current at 3.7.
+The general fault search hit the first in 11 of 16,000 seeds, too rarely to work with. A search with eight peers, groups of three or
+four, one peer with up to 95% of the weight that updates in every round, and a fault in three rounds of four hit it in
+**31 of 200 seeds** at ddbb0a9. `test_faults_never_magnify_the_updates_of_a_dominant_peer` is a small version of it.
+
+All three have one cause. Every zero-weight share is a difference, `weight * (new - old)`, and is an average only for a receiver
+that still holds `old`. No protocol can make the two ends agree that a share has arrived, so either one end blocks or a share is
+sometimes credited late.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Shares that carry their weight, as in plain push-sum | Always an average, but a destroyed owner takes its group's weight ([persistent groups](persistent-groups.md)). |
+| The receiver returns a late share | The sender has moved on too, so the excess only changes sides. |
+| Forward late mass to the heaviest peer | Loses it if that peer is uninstalled. A rebase and the publish that cancels it would travel apart. Does nothing for a migrated estimate. |
+| Hold late mass until the departure timeout | Breaks Convergence for an hour after the heaviest peer is uninstalled. |
+| A flag that spreads by gossip until it meets a heavy group | With many light groups it spreads faster than it is cleared. |
+| **Credit it, track its weight, and withhold the publish** | Chosen. It moves no mass, so Conservation does not depend on it. |
+
+Only the last was built. Withholding for *any* unspread late mass, not only stale mass, was built too and removed: a sum that
+changed owner counted with its whole group's weight however small its values were, and delayed a `suspend` past six rounds.
+
+## What each change gained
+
+| Change | Failing seeds of the dominant-peer search |
+|---|---|
+| None | 31 of 200 |
+| Track late weight, and withhold | 8 of 200 |
+| Dissolve a sum into its members' pending mass when they must rebase. Forwarded whole, it arrived a round before the rebases that cancel it. | 18 of 1,800 |
+| Ask the owner again after any share that was not installed, and judge a share by its base digest instead of by its sender | 1 of 500 |
+| Upload a heavy correction at once, outside the upload phase | 4 in under 800, so no gain by itself |
+
+A member that its owner had dropped and counted again uploaded a returned part without the rebase that cancels it. That was six of
+fifteen traced failures, and also bounced one upload between the two until the owner counted the member again.
+
+## Absent peers
+
+If the heaviest peer vanishes while a light group holds late mass, the connected peers' own average can exceed the update. If that
+peer is destroyed, this average is the target and must be reached within 60 rounds; if it is only asleep, the average is a
+magnification. Nobody can tell which. The wait is therefore 30 rounds.
