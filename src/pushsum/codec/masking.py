@@ -59,7 +59,8 @@ class BatchCodec:
             coordinates.clip(-limit * each.step, limit * each.step, out=coordinates)
             coordinates *= 1 / each.step
             if each.rounding is Rounding.FINE:
-                coordinates += rng.random(len(coordinates), np.float32) - 0.5
+                words = rng.bit_generator.random_raw(len(coordinates) // 4 + 1).view(np.int16)
+                coordinates += words[: len(coordinates)] * np.float32(2**-16)
             indexes = np.rint(coordinates, out=coordinates).astype(np.int32 if each.is_rotated else np.int64)
             # A limit above 2 ** 53 is not exact as a float.
             segments.append(indexes.clip(-limit, limit, out=indexes))

@@ -14,7 +14,7 @@ from pushsum.codec.random_bits import generate_random_words
 
 _MAX_ORDER = 4096
 # The transform is a Kronecker product of matrices of this order. Larger ones cost more than the passes that they save.
-_FACTOR_ORDER = 16
+_FACTOR_ORDER = 8
 _MAX_PADDING_FRACTION = 1 / 32
 
 
@@ -45,7 +45,10 @@ def _apply_hadamard(values: Float64Array, order: int, scale: float) -> Float64Ar
     block_count = 1
     while True:
         factor_order = min(_FACTOR_ORDER, order // block_count)
-        values = (scale * _build_hadamard(factor_order)) @ values.reshape(block_count, factor_order, -1)
+        # The first pass is cut into several products, which are then too small for BLAS to start threads.
+        shape = block_count, factor_order, min(_FACTOR_ORDER, order // factor_order) if block_count == 1 else 1, -1
+        source, values = values.reshape(shape), np.empty(values.size).reshape(shape)
+        np.matmul(scale * _build_hadamard(factor_order), source.swapaxes(1, 2), out=values.swapaxes(1, 2))
         block_count, scale = block_count * factor_order, 1.0
         if block_count == order:
             return values.ravel()
