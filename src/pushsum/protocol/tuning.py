@@ -96,13 +96,24 @@ PARTNER_REPLACEMENT_PROBABILITY = 1 / 4
 STALE_WEIGHT_FRACTION = 1 / 8
 MAX_STALE_ROUNDS = 8
 # A publish waits while late mass could magnify an update by more than the first fraction, or while the second fraction
-# of the mean is late mass that gossip has not spread.
+# of the mean is stale mass that gossip has not spread.
 MAX_LATE_FRACTION = 1 / 128
 MAX_UNSPREAD_FRACTION = 1 / 4
 # A swarm with this multiple of its heaviest peer's weight dilutes that peer's updates without an exchange with it.
 DILUTION_FACTOR = 8
 # How long a publish can wait for an absent peer. The other half of the promised 60 rounds is for convergence.
 HEAVIEST_PEER_EXPIRY_ROUNDS = 30
+
+# Masks
+
+# The phases at which an owner forms a batch, unless all members have offered sooner. Only a lone group uses the second.
+BATCH_PHASES = (0.35, 0.75)
+# How much longer it waits for slow members once all others have offered.
+SLOW_OFFER_WAIT_ROUNDS = 0.05
+# How long offers wait for `min_aggregation_count` updates: normally, and if that many members are training. A member
+# that is handing over halves the second.
+AGGREGATION_WAIT_ROUNDS = 1
+TRAINING_AGGREGATION_WAIT_ROUNDS = 4
 
 # Precision
 
