@@ -213,3 +213,24 @@ def test_update_waits_longer_for_members_that_are_training():
             submit_update(swarm, name, -1.0, as_step=True)
         swarm.run_rounds(3.5)
     assert (sum_counter(swarm, "aggregated_uploads"), sum_counter(swarm, "exposed_uploads")) == (9, 0)
+
+
+@pytest.mark.parametrize("as_step", [False, True])
+def test_stripe_that_steps_change_little_stays_pending_for_a_limited_time(as_step):
+    workload = FixedWorkload({"w": np.full(4096, -1.0)})
+    swarm = create_swarm(NAMES, workload=workload, upload_mode="masked", min_aggregation_count=3)
+    rng, changed_rounds = np.random.default_rng(0), []
+    for round_index in range(20):
+        previous = swarm.devices["a"].get_estimate().tensors["w"]
+        for name in NAMES:
+            swarm.submit_update(
+                name, {"w": np.append(rng.standard_normal(2048), np.full(2048, -0.03))}, as_step=as_step
+            )
+        swarm.run_rounds(1)
+        change = swarm.devices["a"].get_estimate().tensors["w"] - previous
+        assert change[:2048].std() > 0.2
+        changed_rounds += [round_index] if abs(change[2048:].mean()) > 0.02 else []
+    assert (len(changed_rounds) < 6) == as_step
+    assert max(changed_rounds) > 10
+    wait_for_convergence(swarm)
+    assert sum_counter(swarm, "exposed_uploads") == 0

@@ -21,6 +21,8 @@ from pushsum.codec.masking import BatchCodec, derive_sealing_key
 from pushsum.groups.configuration import Capability, GroupConfiguration
 from pushsum.groups.gossip import Gossip
 from pushsum.groups.late_mass import LateMass
+from pushsum.groups.masked_deferral import should_defer
+from pushsum.groups.masked_upload import is_worth_waiting
 from pushsum.groups.publish import Publisher
 from pushsum.ledger.masked_uploads import build_upload_channel, get_cursor
 from pushsum.ledger.records import BatchSummed
@@ -88,13 +90,16 @@ class BatchCollector:
         self._publisher = publisher
         self._gossip = gossip
         self._late_mass = late_mass
+        self._settings = settings
         self._min_count = settings.min_aggregation_count
         self._may_expose = settings.small_batch_policy == "upload"
         self._rng = rng
         self._on_own_invitation = on_own_invitation
-        # By stripe index, and by batch id.
-        self._queues: dict[int, _OfferQueue] = {}
+        # By batch id.
         self._batches: dict[int, _Batch] = {}
+        # Both by stripe index.
+        self._queues: dict[int, _OfferQueue] = {}
+        self._deferred_since: dict[int, float] = {}
         self._open_channels: set[Channel] = set()
 
     def is_in_open_batch(self, channel: Channel) -> bool:
@@ -194,13 +199,23 @@ class BatchCollector:
         if is_exposed and not self._has_waited(index, queue, all_offers, configuration):
             return
         queue.offers = {}
-        if len(offers) > 1:
+        is_deferral = len(offers) > 1 and self._defer_offers(index, list(offers.values()), queue.own_offer)
+        if len(offers) > 1 and not is_deferral:
             for part in self._separate_slow_members(offers):
                 self._open_batch(index, part, is_exposed)
             return
+        invitation = UploadInvitation(index, is_exposed=not is_deferral, is_deferral=is_deferral)
         for connection in offers:
-            self._connections.send(connection, UploadInvitation(index, is_exposed=True))
-        self._invite_self(index, is_exposed=True)
+            self._connections.send(connection, invitation)
+        self._invite_self(invitation)
+
+    def _defer_offers(self, index: int, offers: list[UploadOffer], own_offer: UploadOffer | None) -> bool:
+        """Return whether the stripe stays pending, and track for how long it has."""
+        since = self._deferred_since.pop(index, self._clock.now)
+        is_in_time = self._clock.now - since < tuning.MAX_DEFERRAL_ROUNDS * self._clock.period_s
+        if is_in_time and (own_offer is None or own_offer.tensor_ratios) and should_defer(offers):
+            self._deferred_since[index] = since
+        return index in self._deferred_since
 
     def _hides_updates(self, offers: list[UploadOffer]) -> bool:
         """Remainders hide each other, but not a new update."""
@@ -216,7 +231,7 @@ class BatchCollector:
         if sum(each.is_training for each in configuration.members) >= self._min_count:
             wait_rounds = tuning.TRAINING_AGGREGATION_WAIT_ROUNDS // (1 + any(each.is_urgent for each in offers))
         waited_s = self._clock.now - queue.waiting_since
-        return len(configuration.members) < self._min_count or waited_s >= wait_rounds * self._clock.period_s
+        return waited_s >= wait_rounds * self._clock.period_s or not is_worth_waiting(self._state, self._settings)
 
     def _separate_slow_members(self, offers: _Offers) -> list[_Offers]:
         """A batch takes as long as its slowest member, so as few others as possible share one with slow members."""
@@ -256,7 +271,7 @@ class BatchCollector:
             self._publisher.record_masked_upload(connection.contact, purpose)
         self._gossip.resume_stripe(index)
         self._end_batch(batch)
-        self._invite_self(index, batch.is_exposed)
+        self._invite_self(UploadInvitation(index, batch.is_exposed))
 
     def _abort_batch(self, batch: _Batch) -> None:
         """Close the connection of one missing upload: one whose request has ended, if there is any."""
@@ -272,10 +287,10 @@ class BatchCollector:
             if arrival is not None:
                 self._send_outcome(connection, batch.stripe_index, arrival.number, arrival.duration_s)
 
-    def _invite_self(self, index: int, is_exposed: bool) -> None:
-        if (queue := self._queues.get(index)) is not None and queue.own_offer is not None:
+    def _invite_self(self, invitation: UploadInvitation) -> None:
+        if (queue := self._queues.get(invitation.stripe_index)) is not None and queue.own_offer is not None:
             queue.own_offer = None
-            self._on_own_invitation(None, UploadInvitation(index, is_exposed))
+            self._on_own_invitation(None, invitation)
 
     def _send_outcome(self, connection: Connection, index: int, number: int, duration_s: float) -> None:
         if number and self._connections.get(connection.connection_id) is connection:

@@ -19,11 +19,13 @@ from pushsum.codec.masking import BatchCodec, MaskKeys
 from pushsum.codec.rotation import rotate_segment
 from pushsum.codec.vectors import STEP_EXACT, STEP_FLOAT32, STEP_OMITTED, encode_rounded
 from pushsum.groups.budget import ByteBudget
+from pushsum.groups.masked_deferral import compute_tensor_ratios, measure_pending_tensors
 from pushsum.groups.pace import Pace
 from pushsum.groups.precision import MIN_COARSE_SIZE, Precision
 from pushsum.ledger.masked_uploads import build_upload_channel
 from pushsum.ledger.records import StripeDeclassified, UploadCommitted
 from pushsum.ledger.shares import Channel, CodedBlock, Contact, Correction, MassShare, Purpose
+from pushsum.ledger.state import PeerState
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.messages import Acknowledgment, MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
@@ -39,11 +41,17 @@ _COARSE_PEAK_RATIO = 2.2
 _UNROTATED_STEP_RATIOS = {STEP_EXACT: 2.0**-56, STEP_FLOAT32: 2.0**-24}
 
 
+def is_worth_waiting(state: PeerState, settings: SwarmSettings) -> bool:
+    """Return whether more offers may come. In a large swarm, a small group is about to merge."""
+    max_group_size = 1 if settings.mixing == "pairs" else min(settings.group_size, len(state.ledger.observations) + 1)
+    return max_group_size >= settings.min_aggregation_count or settings.small_batch_policy == "hold"
+
+
 class _SentOffer(NamedTuple):
     # None if this peer owns the stripe.
     connection: Connection | None
-    # The offer is replaced when any of these changes: the update count, the purpose and the urgency.
-    version: tuple[int, Purpose, bool]
+    # The offer is replaced when any of these changes: the update count, `purpose`, `is_urgent` and `may_defer`.
+    version: tuple[int, Purpose, bool, bool]
     sent_at: float
 
 
@@ -70,12 +78,15 @@ class MaskedSender:
         self._precision = precision
         self._budget = budget
         self._pace = pace
+        self._settings = settings
         self._is_enabled = settings.upload_mode == "masked"
         self._may_expose = settings.small_batch_policy == "upload"
         self._counters = counters
         self._on_own_offer = on_own_offer
         self._rng = rng
         self._keys = MaskKeys()
+        # Measured once for each update, so that all stripes are compared with the same values.
+        self._measured_update_count, self._tensor_magnitudes = -1, np.zeros(0)
         # By stripe index.
         self._offers: dict[int, _SentOffer] = {}
 
@@ -86,8 +97,8 @@ class MaskedSender:
         return [index for index in self._state.holding.pending if self.is_private(index)]
 
     def needs_invitation(self, index: int, member_count: int) -> bool:
-        """Masks need two members other than the owner."""
-        return self.is_private(index) and (member_count > 2 or not self._may_expose)
+        """Masks need two members other than the owner, so a smaller group can only wait to grow."""
+        return self.is_private(index) and (member_count > 2 or is_worth_waiting(self._state, self._settings))
 
     def is_in_doubt(self, index: int, owner: Contact) -> bool:
         """Return whether the outcome of the stripe's last masked upload to `owner` is unknown."""
@@ -102,6 +113,7 @@ class MaskedSender:
         owner: Contact,
         purpose: Purpose,
         is_urgent: bool,
+        may_defer: bool,
         compute_fine_steps: Callable[[Stripe], Float64Array],
     ) -> None:
         """Offer the stripe, unless the same offer is recent. An owner may drop one without notice."""
@@ -109,13 +121,14 @@ class MaskedSender:
         connection, previous = self._connections.find(owner.peer_id), self._offers.get(stripe.index)
         if not is_own and (connection is None or connection.contact.incarnation != owner.incarnation):
             return
-        sent = _SentOffer(connection, (self._state.receipts.count, purpose, is_urgent), clock.now)
+        sent = _SentOffer(connection, (self._state.receipts.count, purpose, is_urgent, may_defer), clock.now)
         interval_s = max(clock.period_s, self._connections.timeout_s)
         if previous is not None and previous[:2] == sent[:2] and not clock.is_due(previous.sent_at + interval_s):
             return
         self._offers[stripe.index] = sent
         declarations = () if is_own else self._declare_segments(stripe, purpose, compute_fine_steps(stripe))
-        offer = UploadOffer(stripe.index, purpose, declarations, self._keys.public_key, is_urgent, self._pace.is_slow)
+        ratios, key = self._compute_tensor_ratios(stripe) if may_defer else (), self._keys.public_key
+        offer = UploadOffer(stripe.index, purpose, declarations, key, is_urgent, self._pace.is_slow, ratios)
         if connection is None:
             self._on_own_offer(offer)
         else:
@@ -129,8 +142,8 @@ class MaskedSender:
         if index not in self._offers or self._offers[index].connection is not connection:
             return False
         del self._offers[index]
-        is_exposed = invitation.is_exposed or (invitation.batch_id is None and connection is not None)
-        return self.is_private(index) and (self._may_expose or not is_exposed)
+        is_unmasked = invitation.batch_id is None and connection is not None and not invitation.is_deferral
+        return self.is_private(index) and (self._may_expose or not (invitation.is_exposed or is_unmasked))
 
     def forget_offer(self, index: int) -> None:
         self._offers.pop(index, None)
@@ -188,12 +201,20 @@ class MaskedSender:
 
     def blind_remainder(self, stripe: Stripe, fine_steps: Float64Array, scale: float, receiver: Contact) -> None:
         """Commit noise of one step to `receiver`. A remainder alone equals the updates modulo the step."""
+        self._counters["exposed_uploads"] += self.is_private(stripe.index)
         if self._is_enabled and self._state.receipts.count and stripe.index in self._state.holding.pending:
             signs = 2.0 * self._create_generator().integers(2, size=stripe.size) - 1
             steps = np.where(self._precision.find_exact_segments(stripe), STEP_OMITTED, fine_steps)
             noise = signs * fine_steps.repeat(np.diff(stripe.bounds))
             if data := encode_rounded(noise, stripe.bounds, steps, factor=1 / scale):
                 self._transfers.commit(receiver, MassShare(Purpose.RETURN, CodedBlock(stripe.index, scale, data)))
+
+    def _compute_tensor_ratios(self, stripe: Stripe) -> tuple[float, ...]:
+        state = self._state
+        if self._measured_update_count != state.receipts.count:
+            self._measured_update_count, self._tensor_magnitudes = state.receipts.count, measure_pending_tensors(state)
+        magnitudes = compute_rms(state.holding.pending[stripe.index], stripe.bounds)
+        return compute_tensor_ratios(self._tensor_magnitudes[stripe.tensor_range], magnitudes)
 
     def _create_generator(self) -> np.random.Generator:
         return np.random.default_rng(self._rng.getrandbits(128))
