@@ -14,6 +14,7 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | Exactness | [Exchange protocol](exchange-protocol.md), *replaced* | How does a share arrive exactly once? |
 | | [Number formats](number-formats.md), *partly replaced* | How are weight and mass represented? |
 | | [Channels](channels.md) | Why does the sender commit alone, and how do shares settle after a leave or a fork? |
+| | [Masking](masking.md) | How does an owner get the sum of its members' updates, and none of them? |
 | | [Storage](storage.md) | What is logged, and how is damage told from a torn tail? |
 | | [Migration](migration.md) | How does a directory of format 1 open whole? |
 | | [Ledger and old disks](ledger-and-old-disks.md), *partly replaced* | How is weight audited, and a restored backup caught? |

@@ -45,10 +45,10 @@ class SwarmSettings:
     relay_bytes_per_parameter: float = _declare(
         16.0, "Mean bytes per parameter that a peer may relay each round, for peers that cannot connect directly."
     )
-    # "masked" hides each update in a sum, for about 4.5 MB more in each upload of 5M parameters. It is off until the
-    # whole test suite passes with it. Turn it on unless all devices trust each other; see journal/masking.md.
+    # "plain" saves about 4 MB in each upload of 5M parameters, and the wait for other members' updates, but shows each
+    # update to the owners of its stripes. Choose it only if all devices trust each other; see journal/masking.md.
     upload_mode: str = _declare(
-        "plain",
+        "masked",
         "Whether a stripe's owner sees only the sum of its members' updates, or each one.",
         ("masked", "plain"),
     )

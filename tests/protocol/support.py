@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from pushsum.protocol.messages import Delivery
+from pushsum.protocol.messages import Delivery, MaskedUpload
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import SnapshotPolicy
 from pushsum.testing.simulator.marked_workload import MarkedWorkload
@@ -74,7 +74,7 @@ def wait_for_delivery(swarm, kind, *, is_lost):
     ends = []
 
     def watch_message(sender, receiver, message):
-        if not ends and isinstance(message, Delivery) and kind in dict(list_payloads(message)):
+        if not ends and isinstance(message, Delivery | MaskedUpload) and kind in dict(list_payloads(message)):
             ends.extend([sender, receiver])
             return None if is_lost else message
         return message

@@ -50,8 +50,9 @@ def test_adopting_peers_do_not_multiply_an_unmixed_update(group_size):
         assert 1.4 <= device.get_estimate().tensors["w"].mean() <= 2.01
 
 
-def test_an_owner_that_loses_a_heavy_member_does_not_magnify_its_upload():
-    swarm = create_swarm("abc", stripe_count=1)
+@pytest.mark.parametrize("upload_mode", ["plain", "masked"])
+def test_an_owner_that_loses_a_heavy_member_does_not_magnify_its_upload(upload_mode):
+    swarm = create_swarm("abc", stripe_count=1, upload_mode=upload_mode)
     heavy = add_peer(swarm, "heavy", weight=997.0, is_dial_only=True)
     wait_for_convergence(swarm)
     owner = swarm.devices[list_owners(swarm)[0]]
@@ -112,8 +113,9 @@ def test_a_stale_group_gossips_before_it_is_current_again():
     assert all(device.get_estimate().is_current for device in swarm.devices.values())
 
 
-def test_an_owner_returns_an_upload_if_its_group_has_since_lost_the_weight():
-    swarm = create_swarm("a", stripe_count=1)
+@pytest.mark.parametrize("upload_mode", ["plain", "masked"])
+def test_an_owner_returns_an_upload_if_its_group_has_since_lost_the_weight(upload_mode):
+    swarm = create_swarm("a", stripe_count=1, upload_mode=upload_mode)
     holder = add_peer(swarm, "holder", weight=8.0, is_dial_only=True)
     heavy = add_peer(swarm, "heavy", weight=90.0, is_dial_only=True)
     add_peer(swarm, "b", is_dial_only=True)
@@ -132,7 +134,8 @@ def test_an_owner_returns_an_upload_if_its_group_has_since_lost_the_weight():
     wait_until(swarm, lambda: swarm.devices[owner].get_status().group_size == 3)
     submit_update(swarm, "heavy", 1.0)
     swarm.run_rounds(0.05)
-    assert heavy.get_status().counters["upload_bytes_sent"]
+    # With masks, the owner already drops the offer.
+    assert ("upload_bytes_sent" in heavy.get_status().counters) == (upload_mode == "plain")
     swarm.network.intercept = None
     swarm.run_rounds(4)
     assert heavy.get_status().is_waiting_for_weight

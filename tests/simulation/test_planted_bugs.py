@@ -159,7 +159,7 @@ def test_planted_bug_is_caught(name, monkeypatch):
         ),
         (
             skip_function(Publisher, "_return_parts"),
-            same_model_stories.test_an_owner_that_loses_a_heavy_member_does_not_magnify_its_upload,
+            lambda: same_model_stories.test_an_owner_that_loses_a_heavy_member_does_not_magnify_its_upload("plain"),
         ),
     ],
     ids=["skipped can_take_updates", "no part returned to an uncounted member"],

@@ -323,7 +323,9 @@ class Mixer:
         weight, group = abs(block.scale), self.configuration
         if purpose not in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM):
             return {}
-        if self._would_magnify(weight, group.weight):
+        # The configuration may still count weight that this peer has just handed over.
+        released_weight = max(0, group.by_peer_id[self._contact.peer_id].weight - self._state.holding.weight)
+        if self._would_magnify(weight, group.weight - released_weight):
             if parts := self.heavy_shares.divide_share(weight, group):
                 return parts
             if self.heavy_shares.defer_share():

@@ -182,7 +182,14 @@ class Uploader:
             self._rebased.update([index] if settlement.refund else [])
 
     def accept_invitation(self, invitation: UploadInvitation) -> None:
-        self._upload(self._state.stripes[invitation.stripe_index], invitation)
+        index, uploads = invitation.stripe_index, self._stripes[invitation.stripe_index]
+        if not invitation.is_deferral:
+            self._upload(self._state.stripes[index], invitation)
+        elif self._is_streaming:
+            # It counts as a coarse upload in which every value was rounded to zero.
+            self._turn.discard(index)
+            uploads.uploaded_count, uploads.has_refund = self._state.receipts.count, False
+            uploads.unpublished.append((0, uploads.uploaded_count))
 
     def blind_remainders(self, receiver: Contact) -> None:
         for stripe in self._state.stripes:
@@ -245,7 +252,11 @@ class Uploader:
             if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
                 continue
             if self._masking.needs_invitation(index, len(configuration.members)):
-                self._masking.offer_stripe(stripe, owner, purpose, self.is_flushing, self._compute_fine_steps)
+                is_training = configuration.by_peer_id[self._state.ledger.peer_id].is_training
+                may_defer = is_training and self._is_streaming and not (is_urgent or index in self._rebased)
+                self._masking.offer_stripe(
+                    stripe, owner, purpose, self.is_flushing, may_defer, self._compute_fine_steps
+                )
                 self._extend_turn(index)
             elif is_in_phase or is_urgent or self._stripes[index].swarm_size <= len(configuration.members):
                 self._upload(stripe, UploadInvitation(index, is_exposed=True))

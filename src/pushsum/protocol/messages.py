@@ -413,6 +413,8 @@ class UploadOffer:
     # Whether the sender is handing over.
     is_urgent: bool
     is_slow: bool
+    # For each segment, the RMS of its whole tensor over its own. Empty unless the upload may be deferred.
+    tensor_ratios: tuple[float, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -428,6 +430,8 @@ class UploadInvitation:
     previous_key: bytes = b""
     next_key: bytes = b""
     sealing_key: bytes = b""
+    # Whether to upload nothing until the next update.
+    is_deferral: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -114,6 +114,9 @@ SLOW_OFFER_WAIT_ROUNDS = 0.05
 # that is handing over halves the second.
 AGGREGATION_WAIT_ROUNDS = 1
 TRAINING_AGGREGATION_WAIT_ROUNDS = 4
+# While training, a stripe stays pending if its RMS is below this fraction of its tensor's, for a limited time.
+DEFERRAL_RATIO = 0.97
+MAX_DEFERRAL_ROUNDS = 12
 
 # Precision
 

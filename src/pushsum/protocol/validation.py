@@ -10,6 +10,7 @@ from pushsum.codec.key_agreement import KEY_SIZE_BYTES
 from pushsum.errors import ProtocolError
 from pushsum.groups.census import GROUP_ID_BIT_COUNT
 from pushsum.groups.configuration import GroupConfiguration, Member
+from pushsum.groups.masked_deferral import MAX_TENSOR_RATIO
 from pushsum.ledger.estate import Estate, decode_estate
 from pushsum.ledger.shares import Correction, EstateShare, MassShare, PublishShare, Share, WeightShare, get_weight
 from pushsum.ledger.state import HeaviestPeer
@@ -67,6 +68,8 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             _check_summary(message.summary)
         case messages.UploadOffer():
             _check_range("the size of public_key", len(message.public_key), KEY_SIZE_BYTES, KEY_SIZE_BYTES)
+            for ratio in message.tensor_ratios:
+                _check_range("a tensor ratio", ratio, 0, MAX_TENSOR_RATIO)
         case messages.UploadInvitation(batch_id=int(batch_id)):
             _check_range("batch_id", batch_id, 0, 2**127)
             for key in (message.previous_key, message.next_key, message.sealing_key):

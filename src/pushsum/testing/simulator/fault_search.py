@@ -101,6 +101,8 @@ def _draw_swarm(seed: int, scheduler: Scheduler) -> Swarm:
         share_encoding=rng.choice(("lattice",) * 5 + ("float32",)),
         mixing=rng.choice(("groups",) * 7 + ("pairs",)),
         group_size=rng.choice((3, 3, 4, 5, 48)),
+        upload_mode="masked" if seed % 4 else "plain",
+        min_aggregation_count=3 if seed % 3 else 8,
     )
     # Tensors of up to 64 values are exact, and segments of over 1,024 are rounded coarsely. 9,000 need parity coding.
     sizes = {f"tensor{index}": rng.choice((1, 3, 16, 70, 300, 300)) for index in range(rng.randint(1, 2))}
