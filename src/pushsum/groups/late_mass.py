@@ -10,7 +10,7 @@ come by both paths, and count twice. Late mass is credited and gossiped like any
 """
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.ledger.records import LateMassNoted
@@ -38,6 +38,8 @@ class _StripeAccount:
     corrected_weight: float = 0.0
     # The estimate that a share has last corrected. A member that two owners have counted gets a part from each.
     corrected_digest: int | None = None
+    # By incarnation, when each owner got a heavy correction that it has neither published nor returned.
+    unsettled_at: dict[int, float] = field(default_factory=dict)
 
     def record_exchange(self, time: float) -> None:
         self.exchanged_at, self.corrected_weight = time, 0.0
@@ -51,6 +53,7 @@ class LateMass:
         self._writer = writer
         self._state = state = writer.state
         self._clock = clock
+        self._max_wait_s = tuning.MAX_WITHHOLDING_ROUNDS * clock.period_s
         self._configuration = configuration
         self._held_weight = state.holding.weight
         weight = abs(to_float(state.holding.weight))
@@ -79,8 +82,13 @@ class LateMass:
         self.observe_heaviest(HeaviestPeer(to_float(max(0, weight)), self._clock.swarm_time))
         return self._heaviest
 
+    @property
+    def is_group_at_risk(self) -> bool:
+        """Whether one peer's update can be over half of the group's mean, so that counting it twice magnifies it."""
+        return self._may_withhold and 2 * self.find_heaviest().weight > to_float(self._configuration.weight)
+
     def observe_heaviest(self, peer: HeaviestPeer) -> None:
-        cutoff = self._clock.swarm_time - tuning.HEAVIEST_PEER_EXPIRY_ROUNDS * self._clock.period_s
+        cutoff = self._clock.swarm_time - self._max_wait_s
         self._heaviest = max(peer, self._heaviest, key=lambda each: (each.seen_at > cutoff, each.weight, each.seen_at))
 
     def reconfigure(self, new: GroupConfiguration, moved_stripes: list[int]) -> None:
@@ -91,7 +99,7 @@ class LateMass:
             for each in new.members
             for key in [each.contact.incarnation]
         }
-        for index in moved_stripes:
+        for index in moved_stripes - self._state.holding.sums.keys():
             self._accounts[index].record_exchange(-math.inf)
         for index in new.stripes_by_owner.get(self._state.ledger.peer_id, ()):
             self._accounts[index].sum_weight = abs(to_float(new.weight))
@@ -126,9 +134,27 @@ class LateMass:
         weight = self._accounts[index].pending.weight + self._accounts[index].pending.late_weight
         return weight > 0 and weight > tuning.STALE_WEIGHT_FRACTION * to_float(self._configuration.weight)
 
-    def take_pending(self, index: int, fraction: float) -> Correction:
+    def is_awaiting_owner(self, index: int, owner_incarnation: int) -> bool:
+        """Return whether late mass must stay pending, because a former owner may hold the mass that cancels it."""
+        account, cutoff = self._accounts[index], self._clock.now - self._max_wait_s
+        if not (account.pending.late_weight and account.unsettled_at and self.has_heavy_correction(index)):
+            return False
+        account.unsettled_at = {key: time for key, time in account.unsettled_at.items() if time > cutoff}
+        return bool(account.unsettled_at.keys() - {owner_incarnation})
+
+    def record_settlement(self, index: int, owner_incarnation: int) -> None:
+        self._accounts[index].unsettled_at.pop(owner_incarnation, None)
+
+    def take_pending(self, index: int, fraction: float, owner_incarnation: int) -> Correction:
         """Return what an upload of `fraction` of the pending mass carries."""
         account = self._accounts[index]
+        is_dominant = self._may_withhold and 2 * self._state.joined_weight > self._configuration.weight
+        if (
+            is_dominant
+            and self.has_heavy_correction(index)
+            and owner_incarnation != self._state.ledger.head.incarnation
+        ):
+            account.unsettled_at[owner_incarnation] = self._clock.now
         correction, account.pending = account.pending * fraction, account.pending * (1 - fraction)
         return correction if fraction == 1 else correction.mark_late(is_stale=True)
 

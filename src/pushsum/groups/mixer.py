@@ -1,4 +1,4 @@
-"""Wires formation, upload, gossip and publish together, and decides where each received share goes."""
+"""Wires formation, upload, gossip and publish together."""
 
 import math
 import random
@@ -10,7 +10,7 @@ from pushsum.groups.budget import ByteBudget
 from pushsum.groups.configuration import Capability, Connectivity, GroupConfiguration, Member, get_min_size
 from pushsum.groups.formation import Formation
 from pushsum.groups.gossip import Gossip
-from pushsum.groups.heavy_shares import MAX_MAGNIFICATION, HeavyShares
+from pushsum.groups.heavy_shares import HeavyShares
 from pushsum.groups.late_mass import LateMass
 from pushsum.groups.masked_batches import BatchCollector
 from pushsum.groups.masked_upload import MaskedSender
@@ -18,11 +18,11 @@ from pushsum.groups.pace import Pace
 from pushsum.groups.precision import Precision
 from pushsum.groups.publish import Publisher
 from pushsum.groups.replica import Replica
+from pushsum.groups.share_router import ShareRouter
 from pushsum.groups.upload import Uploader
 from pushsum.groups.weight_sender import WeightSender
 from pushsum.ledger.records import Location, PendingMerged
-from pushsum.ledger.shares import Block, Contact, Correction, MassShare, PublishShare, Purpose
-from pushsum.ledger.weights import to_float
+from pushsum.ledger.shares import Contact, MassShare, PublishShare
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
@@ -131,6 +131,19 @@ class Mixer:
         )
         transfers.uploads.is_in_open_batch = self.batches.is_in_open_batch
         transfers.uploads.on_settled = self._handle_settlement
+        self._shares = ShareRouter(
+            state,
+            transfers,
+            self.uploader,
+            self.gossip,
+            self.publisher,
+            self.replica,
+            self.heavy_shares,
+            late_mass,
+            counters,
+            group,
+            may_magnify=settings.mixing == "pairs",
+        )
         self._reconfigure(group)
 
     @property
@@ -257,55 +270,7 @@ class Mixer:
             self.masking.decline_invitation(connection, invitation)
 
     def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
-        sender, is_direct, (block,) = origin.deliverer, origin.is_direct, self._state.list_share_blocks(share)
-        purpose = share.purpose if isinstance(share, MassShare) else Purpose.RETURN
-        is_publish, weight = isinstance(share, PublishShare), abs(block.scale)
-        own_weight = max(abs(self._state.holding.weight), 0 if self.is_releasing else self._state.joined_weight)
-        # `can_take_updates` guards pending mass only up to this peer's own weight.
-        location = Location.SUM if self._would_magnify(weight, own_weight) else Location.PENDING
-        index, late_mass = block.stripe_index, self._late_mass
-        correction = (
-            share.correction
-            if isinstance(share, MassShare)
-            else Correction(weight, base_digest=share.publish.base_digest)
-        )
-        if is_publish and location is Location.SUM:
-            credit(Location.PENDING)
-            self._transfers.commit(self._contact, MassShare(Purpose.RETURN, block, correction))
-            self._counters["stale_shares_limited"] += origin.is_stale
-            return
-        if isinstance(share, PublishShare) and sender and is_direct and self.replica.can_install(sender, share.publish):
-            with self.uploader.install_publish(share):
-                credit(Location.ESTIMATE)
-            return
-        self._counters["stale_shares_limited"] += origin.is_stale
-        if parts := self._divide_share(origin, purpose, block):
-            credit(location)
-            for receiver, fraction in parts.items():
-                part = replace(block, scale=fraction * block.scale)
-                self._transfers.commit(
-                    receiver, MassShare(Purpose.RETURN, part, correction.mark_late() * fraction), location
-                )
-            correction = correction.mark_late() * max(0.0, 1 - sum(parts.values()))
-        elif sender is None or purpose is Purpose.RETURN:
-            credit(location)
-        elif purpose is Purpose.GOSSIP:
-            credit(location := Location.SUM)
-            is_in_time = self.gossip.handle_share(origin.sender_incarnation, index)
-            correction = Correction() if is_in_time else correction.mark_late()
-        elif is_direct and not origin.is_stale and self.publisher.accepts_upload(sender, index):
-            credit(location := Location.SUM)
-            self.publisher.record_upload(purpose)
-        else:
-            # Without its sender's weight, this group could magnify the upload.
-            credit(Location.PENDING)
-            self._transfers.commit(sender, MassShare(Purpose.RETURN, block, correction.mark_late()))
-            return
-        if location is Location.SUM:
-            late_mass.add_to_sum(index, correction, origin.sender_incarnation)
-        else:
-            late_mass.add_share(index, correction)
-            self.replica.invalidate_stripe(index)
+        self._shares.handle_share(origin, share, credit, is_leaving=self.is_leaving, is_releasing=self.is_releasing)
 
     def _offer_to_self(self, offer: UploadOffer) -> None:
         self.batches.handle_offer(None, offer)
@@ -317,24 +282,6 @@ class Mixer:
         elif refund is not None:
             # It was meant for the leaver's weight, so it takes the path of any other returned share.
             self._transfers.commit(self._contact, refund)
-
-    def _divide_share(self, origin: Origin, purpose: Purpose, block: Block) -> dict[Contact, float]:
-        """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""
-        weight, group = abs(block.scale), self.configuration
-        if purpose not in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM):
-            return {}
-        # The configuration may still count weight that this peer has just handed over.
-        released_weight = max(0, group.by_peer_id[self._contact.peer_id].weight - self._state.holding.weight)
-        if self._would_magnify(weight, group.weight - released_weight):
-            if parts := self.heavy_shares.divide_share(weight, group):
-                return parts
-            if self.heavy_shares.defer_share():
-                return {self._contact: 1.0}
-        is_heavy = weight > tuning.STALE_WEIGHT_FRACTION * to_float(group.weight) > 0
-        return {self._contact: 0.5} if origin.is_stale and is_heavy and not self.is_leaving else {}
-
-    def _would_magnify(self, weight: float, available_units: int) -> bool:
-        return self._settings.mixing != "pairs" and weight > MAX_MAGNIFICATION * to_float(available_units)
 
     @property
     def _is_mixing(self) -> bool:
@@ -400,6 +347,7 @@ class Mixer:
             self._starved_since = None
         elif self._starved_since is None or len(old.members) == 1 < len(new.members) or has_lost_weight:
             self._starved_since = self._clock.now
+        self._shares.configuration = new
         self.publisher.reconfigure(new)
         self._late_mass.reconfigure(new, moved_stripes)
         self.batches.reconfigure()
@@ -408,7 +356,11 @@ class Mixer:
         self.gossip.reconfigure(new)
         # Until the previous owner's sum has arrived, the group's mean lacks what that owner got by gossip.
         if any(new.owner_ids[index] == own_id and old.owner_ids[index] in new.by_peer_id for index in moved_stripes):
-            self._gossip_at = self._clock.now + self._connections.timeout_s / 4
+            self._gossip_at = max(self._gossip_at, self._clock.now + self._connections.timeout_s / 4)
+        # Until a timeout, the previous group of a new member may count it too, and gossip in its name.
+        new_weight = sum(each.weight for each in new.members if each.contact.peer_id not in old.by_peer_id)
+        if new_weight > tuning.STALE_WEIGHT_FRACTION * new.weight and self._late_mass.is_group_at_risk:
+            self._gossip_at = self._clock.now + 1.25 * self._connections.min_timeout_s
         has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
         if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):
             self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)

@@ -218,6 +218,7 @@ class Uploader:
         uploads.swarm_weight, uploads.swarm_size = swarm_weight, swarm_size
         if included_number is not None and included_number >= (uploads.merge_number or 0):
             uploads.merge_number = None
+            self._late_mass.record_settlement(index, self._get_owner(index).incarnation)
         while included_number is not None and uploads.unpublished and uploads.unpublished[0][0] <= included_number:
             uploads.mixed_count = uploads.unpublished.popleft()[1]
 
@@ -250,6 +251,8 @@ class Uploader:
             is_urgent = self._is_urgent(index)
             is_due = is_urgent or purpose.has_update or index in self._rebased or not self._is_streaming
             if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
+                continue
+            if not self.is_flushing and self._late_mass.is_awaiting_owner(index, owner.incarnation):
                 continue
             if self._masking.needs_invitation(index, len(configuration.members)):
                 is_training = configuration.by_peer_id[self._state.ledger.peer_id].is_training
@@ -295,7 +298,7 @@ class Uploader:
         if not is_own and not (connection is not None and is_connected and self._connections.confirm_alive(connection)):
             return
         purpose, fraction = self._choose_purpose(stripe.index), self._take_installment(uploads)
-        correction = self._late_mass.take_pending(stripe.index, fraction)
+        correction = self._late_mass.take_pending(stripe.index, fraction, owner.incarnation)
         # Only after the departure timeout does a group take an update that outweighs it.
         if purpose.has_update and (missing_weight := state.joined_weight - self._configuration.weight) > 0:
             correction += Correction(late_weight=to_float(missing_weight))

@@ -140,6 +140,8 @@ class Handover:
             self._stage = _Stage.DRAINING
 
     def advance(self, mixer: Mixer | None) -> None:
+        if mixer is not None and self._settled_update_count < self._state.receipts.count:
+            self._settled_update_count = max(self._settled_update_count, mixer.uploader.mixed_update_index)
         if self._stage is _Stage.DRAINING and not self._is_permanent and self._has_nothing_to_hand_over(mixer):
             self._finish()
         if self._stage is _Stage.DRAINING and mixer is not None:
@@ -166,7 +168,6 @@ class Handover:
     def _drain(self, mixer: Mixer) -> str | None:
         """Take the next step, and return what the peer is waiting for."""
         state, uploader, configuration = self._state, mixer.uploader, mixer.configuration
-        self._settled_update_count = max(self._settled_update_count, uploader.mixed_update_index)
         if not mixer.is_leaving:
             mixer.is_leaving = uploader.is_flushing = True
             uploader.find_coarse_remainders()

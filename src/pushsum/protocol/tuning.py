@@ -102,7 +102,7 @@ MAX_UNSPREAD_FRACTION = 1 / 4
 # A swarm with this multiple of its heaviest peer's weight dilutes that peer's updates without an exchange with it.
 DILUTION_FACTOR = 8
 # How long a publish can wait for an absent peer. The other half of the promised 60 rounds is for convergence.
-HEAVIEST_PEER_EXPIRY_ROUNDS = 30
+MAX_WITHHOLDING_ROUNDS = 30
 
 # Masks
 

@@ -106,6 +106,7 @@ def _check_share(share: Share, stripe_count: int) -> None:
         _check_stripes([share.publish.stripe_index], stripe_count)
         _check_range("counted_weight", share.counted_weight, -_MAX_MEMBER_UNITS, _MAX_MEMBER_UNITS)
     elif isinstance(share, MassShare):
+        _check_stripes([share.block.stripe_index], stripe_count)
         _check_correction(share.correction)
     elif isinstance(share, WeightShare):
         _check_range("the number of digests", len(share.digests), stripe_count, stripe_count)

@@ -1,0 +1,123 @@
+"""Decides where each received share of mass goes: the estimate, the pending mass, a sum, or another peer."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+
+from pushsum.groups.configuration import GroupConfiguration
+from pushsum.groups.gossip import Gossip
+from pushsum.groups.heavy_shares import MAX_MAGNIFICATION, HeavyShares
+from pushsum.groups.late_mass import LateMass
+from pushsum.groups.publish import Publisher
+from pushsum.groups.replica import Replica
+from pushsum.groups.upload import Uploader
+from pushsum.ledger.records import Location
+from pushsum.ledger.shares import Contact, Correction, MassShare, PublishShare, Purpose
+from pushsum.ledger.state import PeerState
+from pushsum.ledger.weights import to_float
+from pushsum.protocol import tuning
+from pushsum.protocol.share_receiver import Origin
+from pushsum.protocol.transfers import Transfers
+
+_Credit = Callable[[Location], None]
+
+
+@dataclass(slots=True)
+class ShareRouter:
+    state: PeerState
+    transfers: Transfers
+    uploader: Uploader
+    gossip: Gossip
+    publisher: Publisher
+    replica: Replica
+    heavy_shares: HeavyShares
+    late_mass: LateMass
+    counters: Counter[str]
+    configuration: GroupConfiguration
+    may_magnify: bool
+
+    def handle_share(
+        self, origin: Origin, share: MassShare | PublishShare, credit: _Credit, *, is_leaving: bool, is_releasing: bool
+    ) -> None:
+        sender, (block,) = origin.deliverer, self.state.list_share_blocks(share)
+        own_weight = max(abs(self.state.holding.weight), 0 if is_releasing else self.state.joined_weight)
+        # `can_take_updates` guards pending mass only up to this peer's own weight.
+        location = Location.SUM if self._would_magnify(abs(block.scale), own_weight) else Location.PENDING
+        is_installable = origin.is_direct and location is Location.PENDING
+        if (
+            isinstance(share, PublishShare)
+            and sender
+            and is_installable
+            and self.replica.can_install(sender, share.publish)
+        ):
+            with self.uploader.install_publish(share):
+                credit(Location.ESTIMATE)
+            return
+        self.counters["stale_shares_limited"] += origin.is_stale
+        self.late_mass.record_settlement(block.stripe_index, origin.sender_incarnation)
+        if isinstance(share, PublishShare):
+            correction = Correction(abs(block.scale), base_digest=share.publish.base_digest)
+            share = MassShare(Purpose.RETURN, block, correction)
+            if location is Location.SUM:
+                credit(Location.PENDING)
+                self.transfers.commit(self._own_contact, share)
+                return
+        if parts := self._divide_share(share, is_limited=origin.is_stale and not is_leaving):
+            credit(location)
+            self._pass_on(origin, share, parts, location)
+        else:
+            self._take_whole(origin, share, credit, location)
+
+    @property
+    def _own_contact(self) -> Contact:
+        return Contact(self.state.ledger.peer_id, self.state.ledger.head.incarnation, None)
+
+    def _take_whole(self, origin: Origin, share: MassShare, credit: _Credit, location: Location) -> None:
+        sender, index, correction = origin.deliverer, share.block.stripe_index, share.correction
+        if sender is None or share.purpose is Purpose.RETURN:
+            credit(location)
+        elif share.purpose is Purpose.GOSSIP:
+            credit(location := Location.SUM)
+            is_in_time = self.gossip.handle_share(origin.sender_incarnation, index)
+            correction = Correction() if is_in_time else correction.mark_late()
+        elif origin.is_direct and not origin.is_stale and self.publisher.accepts_upload(sender, index):
+            credit(location := Location.SUM)
+            self.publisher.record_upload(share.purpose)
+        else:
+            # Without its sender's weight, this group could magnify the upload.
+            credit(Location.PENDING)
+            self.transfers.commit(sender, MassShare(Purpose.RETURN, share.block, correction.mark_late()))
+            return
+        self._record_credit(origin, index, correction, location)
+
+    def _pass_on(self, origin: Origin, share: MassShare, parts: dict[Contact, float], location: Location) -> None:
+        block, correction = share.block, share.correction.mark_late()
+        for receiver, fraction in parts.items():
+            part = MassShare(Purpose.RETURN, replace(block, scale=fraction * block.scale), correction * fraction)
+            self.transfers.commit(receiver, part, location)
+        self._record_credit(origin, block.stripe_index, correction * max(0.0, 1 - sum(parts.values())), location)
+
+    def _record_credit(self, origin: Origin, index: int, correction: Correction, location: Location) -> None:
+        if location is Location.SUM:
+            self.late_mass.add_to_sum(index, correction, origin.sender_incarnation)
+        else:
+            self.late_mass.add_share(index, correction)
+            self.replica.invalidate_stripe(index)
+
+    def _divide_share(self, share: MassShare, *, is_limited: bool) -> dict[Contact, float]:
+        """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""
+        weight, group = abs(share.block.scale), self.configuration
+        if share.purpose not in (Purpose.RETURN, Purpose.GOSSIP, Purpose.SUM):
+            return {}
+        # The configuration may still count weight that this peer has just handed over.
+        released_weight = max(0, group.by_peer_id[self.state.ledger.peer_id].weight - self.state.holding.weight)
+        if self._would_magnify(weight, group.weight - released_weight):
+            if parts := self.heavy_shares.divide_share(weight, group):
+                return parts
+            if self.heavy_shares.defer_share():
+                return {self._own_contact: 1.0}
+        is_heavy = weight > tuning.STALE_WEIGHT_FRACTION * to_float(group.weight) > 0
+        return {self._own_contact: 0.5} if is_limited and is_heavy else {}
+
+    def _would_magnify(self, weight: float, available_units: int) -> bool:
+        return not self.may_magnify and weight > MAX_MAGNIFICATION * to_float(available_units)
