@@ -85,7 +85,8 @@ class Publisher:
         self._gossip.record_upload(purpose)
 
     def record_rebase(self, index: int) -> None:
-        if index in self._state.holding.sums:
+        """Returning a sum costs a copy for each member, so it is forwarded wherever that cannot magnify an update."""
+        if index in self._state.holding.sums and self._late_mass.is_group_at_risk:
             self._dissolve_sum(self._state.stripes[index])
 
     def record_masked_upload(self, sender: Contact, purpose: Purpose) -> None:
