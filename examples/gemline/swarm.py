@@ -218,6 +218,10 @@ class Swarm:
             self.run.max_peer_counters |= counters
         for worker in self.workers:
             worker.join()
+            if worker.exitcode:
+                raise RuntimeError(
+                    f"a training process exited with code {worker.exitcode}, so its phones are not scored"
+                )
         self.results.put(None)
         collector.join()
         return self.run

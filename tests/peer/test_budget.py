@@ -11,9 +11,11 @@ from pushsum import Budget, BudgetError, InvalidInputError, PeerTimeoutError, St
 from pushsum.peer.run_budget import BudgetSchedule
 from pushsum.protocol.handover import Throttle
 from pushsum.settings import SwarmSettings
-from pushsum.storage.store import STATE_NAME
+from pushsum.storage.files import LocalDirectory
+from pushsum.storage.store import STATE_NAME, Store
 from pushsum.tensors.schema import TensorSchema
 from tests.peer.support import TIMEOUT_S, wait_until
+from tests.storage.test_store import FREQUENT_SNAPSHOTS, apply_update, populate_directory
 
 PARAMETER_COUNT = 25_000
 MIN_NETWORK_BYTES, MIN_DISK_BYTES = 1_000_000, 4_500_000
@@ -147,6 +149,16 @@ def test_requests_from_other_peers_cannot_exceed_the_network_limit(open_peer, mo
         for _ in range(3):
             other.fetch_partner_estimate(timeout_s=1)
     assert phone.get_status().counters["bytes_sent"] <= MIN_NETWORK_BYTES
+
+
+def test_a_snapshot_above_the_limit_is_left_to_the_next_run(tmp_path):
+    state = populate_directory(LocalDirectory(tmp_path))
+    for limit_bytes, snapshot_count in ((100, 0), (10**6, 1)):
+        with contextlib.closing(Store(LocalDirectory(tmp_path), FREQUENT_SNAPSHOTS)) as store:
+            assert store.recover().receipts.count == state.receipts.count
+            store.snapshot_limit_bytes = limit_bytes
+            store.save(apply_update(state), state)
+            assert store.counters["snapshots"] == snapshot_count
 
 
 def test_a_write_above_the_disk_limit_stops_the_peer_and_loses_nothing_saved(open_peer):

@@ -92,6 +92,12 @@ def read_saved_value(tmp_path, credentials_path):
     return read_value
 
 
+def test_training_stops_once_the_trainer_is_interrupted(create_callback, train_model, read_saved_value, monkeypatch):
+    monkeypatch.setattr(pushsum.TorchTrainer, "is_interrupted", property(lambda trainer: trainer.step_count >= 2))
+    train_model(CountingModel(), create_callback(), 7)
+    assert read_saved_value() == pytest.approx(2)
+
+
 def test_each_optimizer_step_is_counted_and_saved(create_callback, train_model, read_saved_value):
     callback = create_callback()
     train_model(CountingModel(), callback, 7)

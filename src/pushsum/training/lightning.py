@@ -24,6 +24,7 @@ class LightningCallback(BaseCallback, Callback):
         if trainer.global_step != self._global_step:
             self._global_step = trainer.global_step
             self.trainer.step()
+            trainer.should_stop |= self.trainer.is_interrupted
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._finish_training()

@@ -17,6 +17,7 @@ class TransformersCallback(BaseCallback, TrainerCallback):
 
     def on_step_end(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:
         self.trainer.step()
+        control.should_training_stop |= self.trainer.is_interrupted
 
     def on_epoch_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
