@@ -27,6 +27,7 @@ from pushsum.testing.simulator.history import (
     PromiseViolationError,
     ShareId,
     Version,
+    list_crediting_channels,
     require,
 )
 from pushsum.testing.simulator.scheduler import Scheduler
@@ -133,6 +134,9 @@ class Oracle:
         forks = {fork for each in self.histories for fork in each.current.rollbacks if fork[0] is client}
         details = f"{name} makes {len(forks)} rollbacks for {client.started_copy_count} copies of a disk"
         require(len(forks) <= client.started_copy_count, "honest restart", details)
+        # Same model exempts the repayment of a debt, which can contain any update so far.
+        for delta in (delta for each in self.histories for delta in each.client.updates.values()):
+            self.raise_marker_limits(np.where(delta, np.inf, 0))
 
     def check_handover(self, history: History, *, is_permanent: bool) -> None:
         """Check a disk whose `suspend` or `leave` has returned."""
@@ -149,9 +153,9 @@ class Oracle:
 
     def check_markers(self, name: str, estimate: Array) -> None:
         """Check that no update counts in `estimate` for more than its own size, or than it has in the target."""
-        # An undetected copy of a disk counts its updates again, and the promise exempts the repayment of a debt.
+        # An undetected copy of a disk counts its updates again.
         sizes = np.abs(estimate[self._marker_indexes]) / (1 + self.copy_count) - _MARKER_TOLERANCE
-        if (sizes > self._marker_limits).any() and not self.record_counts["RolledBack"]:
+        if (sizes > self._marker_limits).any():
             if (total := self.compute_total(self.list_live())).weight > 0:
                 self.raise_marker_limits(total.mass * (UNITS_PER_WEIGHT / total.weight))
             index = int(np.argmax(sizes - self._marker_limits))
@@ -170,22 +174,29 @@ class Oracle:
         """Return a share to credit. Where there are disks, a copy of one may credit it again."""
         return self.shares[share_id] if self._has_disks else self.shares.pop(share_id)
 
+    def list_restartable(self) -> list[History]:
+        """Return every disk that has run. Without disks there is no need, since `take_share` forgets a share."""
+        return self.histories if self._has_disks else []
+
     def list_live(self) -> list[History]:
         return [history for history in self.histories if history.is_live]
 
     def list_in_flight(self, histories: Sequence[History]) -> list[ShareId]:
         """Return the uncredited shares for both of whose ends one of `histories` answers."""
         holders = [history.current.obligations for history in histories]
-        everyone = [history.current.obligations for history in self.histories if self._has_disks]
+        everyone = [history.current.obligations for history in self.list_restartable()]
         in_flight: list[ShareId] = []
         while True:
             receivers = {receiver for each in holders for receiver in each.inboxes}
             found = [
                 (channel, number)
                 for channel, number in sorted({key for each in holders for key in each.outbox}.difference(in_flight))
-                if channel[1] in receivers
-                and (channel, number) in self.shares
-                and not any(channel[1] in each.inboxes and each.cursors.get(channel, 0) >= number for each in everyone)
+                if (channel, number) in self.shares
+                and all(
+                    key[1] in receivers
+                    and not any(key[1] in each.inboxes and each.cursors.get(key, 0) >= number for each in everyone)
+                    for key in list_crediting_channels(channel)
+                )
             ]
             in_flight += found
             # An estate in flight has inboxes and outboxes, which decide what else is in flight.
