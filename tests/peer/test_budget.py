@@ -45,6 +45,11 @@ def has_converged(peer, expected):
 
 
 @pytest.fixture
+def swarm(swarm_factory):
+    return swarm_factory(group_size=10)
+
+
+@pytest.fixture
 def open_pair(open_peer):
     """Return a function that opens a swarm of three, and returns a peer with no budget and the one with one."""
 

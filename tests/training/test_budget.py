@@ -5,6 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 from pushsum import Budget, Client, Trainer, TrainerSettings
 from pushsum.cluster import Cluster
@@ -23,6 +24,11 @@ def train_until_interrupted(trainer, model, seed):
     while not trainer.is_interrupted:
         model["w"] += 0.02 * rng.standard_normal(PARAMETER_COUNT, np.float32)
         trainer.step()
+
+
+@pytest.fixture
+def swarm(swarm_factory):
+    return swarm_factory(group_size=4)
 
 
 def test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that(join_trainer, caplog):
@@ -65,7 +71,7 @@ def test_peers_with_different_budgets_spend_them_and_every_update_counts(tmp_pat
             assert counters["disk_bytes_written"] <= (budget.disk_bytes or np.inf)
             assert trainer.suspend(TIMEOUT_S)
 
-    with Cluster(tmp_path, round_period_s=0.1) as cluster, ThreadPoolExecutor() as executor:
+    with Cluster(tmp_path, round_period_s=0.1, group_size=10) as cluster, ThreadPoolExecutor() as executor:
         for index in range(5):
             cluster.start_peer(index, model=create_model(), budget=budgets.get(index))
         list(executor.map(run_phone, budgets))

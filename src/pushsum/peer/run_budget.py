@@ -20,8 +20,8 @@ from pushsum.results import Status
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import TensorSchema
 
-# Handshakes, control messages and ledger records do not shrink with the model.
-_OVERHEAD_PARAMETER_COUNT = 100_000
+# For each member of a group. Handshakes, control messages and the publish of one stripe do not shrink with the model.
+_OVERHEAD_PARAMETER_COUNT = 10_000
 _FLOAT32_ENCODING_FACTOR = 4
 # Everything is released by this fraction of the duration, so that the last burst ends in time.
 _RELEASE_FRACTION = 0.9
@@ -181,4 +181,4 @@ def _compute_cost_scale(schema: TensorSchema, settings: SwarmSettings) -> int:
     """Return the factor that converts `_Costs` to bytes."""
     is_uncompressed = settings.share_encoding == "float32"
     factor = _FLOAT32_ENCODING_FACTOR if is_uncompressed else np.dtype(schema.estimate_dtype).itemsize // 4
-    return factor * (schema.size + _OVERHEAD_PARAMETER_COUNT)
+    return factor * (schema.size + settings.group_size * _OVERHEAD_PARAMETER_COUNT)
