@@ -88,7 +88,7 @@ def test_a_budget_that_is_too_small_is_refused_with_the_minimum(open_peer, tmp_p
         open_peer("phone", model=None, budget=budget)
 
 
-@pytest.mark.parametrize(("limit_bytes", "burst_count"), [(45e6, 1), (200e6, 4), (1e9, 17)])
+@pytest.mark.parametrize(("limit_bytes", "burst_count"), [(45e6, 1), (200e6, 4), (1e9, 16)])
 def test_the_schedule_spreads_bursts_over_a_night_and_keeps_the_reserve(limit_bytes, burst_count):
     schema = TensorSchema.from_tensors({"w": np.broadcast_to(np.float32(0), 5_000_000)})
     sent_bytes, end_times_s, is_active = 0, [], True

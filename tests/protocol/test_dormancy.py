@@ -1,0 +1,72 @@
+"""Throttled peers in the simulator. All peers join with a weight of 1."""
+
+import numpy as np
+import pytest
+
+from pushsum.protocol.handover import Throttle
+from tests.protocol.support import (
+    FixedWorkload,
+    assert_converges_to,
+    create_swarm,
+    get_router,
+    submit_update,
+    sum_counter,
+    wait_until,
+)
+
+
+def set_throttle(swarm, names, throttle):
+    for name in names:
+        swarm.devices[name].node.throttle = throttle
+        swarm.devices[name].node.run_batch()
+
+
+def make_dormant(swarm, names, throttle=Throttle.HAND_OVER):
+    set_throttle(swarm, names, throttle)
+    wait_until(swarm, lambda: all(swarm.devices[name].get_status().phase == "dormant" for name in names))
+
+
+@pytest.mark.parametrize(("throttle", "dormant_weight"), [(Throttle.HAND_OVER, 0), (Throttle.DISCONNECT, 1)])
+def test_a_dormant_peer_takes_no_part_and_loses_no_update(throttle, dormant_weight):
+    swarm = create_swarm("abcd")
+    submit_update(swarm, "d", 4)
+    make_dormant(swarm, "d", throttle)
+    counters = swarm.devices["d"].get_status().counters
+    submit_update(swarm, "a", 8)
+    swarm.run_rounds(50)
+    status = swarm.devices["d"].get_status()
+    assert (status.weight, status.is_current, status.counters) == (dormant_weight, False, counters)
+    set_throttle(swarm, "d", Throttle.NONE)
+    assert_converges_to(swarm, 4)
+
+
+def test_members_that_hand_over_together_do_not_move_all_stripes_to_the_last_one():
+    swarm = create_swarm("abcdef", size=12, stripe_count=6)
+    for name in "bcdef":
+        submit_update(swarm, name, 6)
+    set_throttle(swarm, "bcdef", Throttle.HAND_OVER)
+    while not swarm.devices["b"].get_status().mixed_update_index:
+        assert swarm.devices["a"].get_status().owned_stripe_count <= 2
+        swarm.run_rounds(0.01)
+
+
+@pytest.mark.parametrize(("has_budget", "expected_fraction"), [(False, 1 / 2), (True, 1 / 6)])
+def test_with_a_budget_dormant_peers_count_in_the_mean_of_the_steps(has_budget, expected_fraction):
+    swarm = create_swarm("abcdef")
+    make_dormant(swarm, "cdef")
+    swarm.run_rounds(1)
+    scale = get_router(swarm, "a").mixer.take_step_scale(swarm.devices["a"].state.joined_weight, has_budget=has_budget)
+    assert scale / 6 == pytest.approx(expected_fraction)
+
+
+def test_a_larger_coarse_step_ratio_sends_fewer_bytes_while_updates_keep_coming():
+    def measure_payload_bytes(ratio):
+        rng = np.random.default_rng(0)
+        workload = FixedWorkload({"w": rng.standard_normal(4000)})
+        swarm = create_swarm("abc", workload=workload, coarse_step_ratio=ratio)
+        for index in range(20):
+            swarm.devices["a"].submit_update(rng.standard_normal(4000), str(index))
+            swarm.run_rounds(1)
+        return sum_counter(swarm, "payload_bytes_sent")
+
+    assert measure_payload_bytes(2.4) < 0.75 * measure_payload_bytes(1.2)
