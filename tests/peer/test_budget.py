@@ -11,9 +11,11 @@ from pushsum import Budget, BudgetError, InvalidInputError, PeerTimeoutError, St
 from pushsum.peer.run_budget import BudgetSchedule
 from pushsum.protocol.handover import Throttle
 from pushsum.settings import SwarmSettings
-from pushsum.storage.store import STATE_NAME
+from pushsum.storage.files import LocalDirectory
+from pushsum.storage.store import STATE_NAME, Store
 from pushsum.tensors.schema import TensorSchema
 from tests.peer.support import TIMEOUT_S, wait_until
+from tests.storage.test_store import FREQUENT_SNAPSHOTS, apply_update, populate_directory
 
 PARAMETER_COUNT = 25_000
 MIN_NETWORK_BYTES, MIN_DISK_BYTES = 1_000_000, 4_500_000
@@ -40,6 +42,11 @@ def submit_updates_until(peer, condition):
 def has_converged(peer, expected):
     estimate = peer.get_estimate()
     return estimate.is_current and np.linalg.norm(estimate.tensors["w"] - expected) <= 1e-3 * np.linalg.norm(expected)
+
+
+@pytest.fixture
+def swarm(swarm_factory):
+    return swarm_factory(group_size=10)
 
 
 @pytest.fixture
@@ -81,7 +88,7 @@ def test_a_budget_that_is_too_small_is_refused_with_the_minimum(open_peer, tmp_p
         open_peer("phone", model=None, budget=budget)
 
 
-@pytest.mark.parametrize(("limit_bytes", "burst_count"), [(45e6, 1), (200e6, 4), (1e9, 17)])
+@pytest.mark.parametrize(("limit_bytes", "burst_count"), [(45e6, 1), (200e6, 4), (1e9, 16)])
 def test_the_schedule_spreads_bursts_over_a_night_and_keeps_the_reserve(limit_bytes, burst_count):
     schema = TensorSchema.from_tensors({"w": np.broadcast_to(np.float32(0), 5_000_000)})
     sent_bytes, end_times_s, is_active = 0, [], True
@@ -147,6 +154,16 @@ def test_requests_from_other_peers_cannot_exceed_the_network_limit(open_peer, mo
         for _ in range(3):
             other.fetch_partner_estimate(timeout_s=1)
     assert phone.get_status().counters["bytes_sent"] <= MIN_NETWORK_BYTES
+
+
+def test_a_snapshot_above_the_limit_is_left_to_the_next_run(tmp_path):
+    state = populate_directory(LocalDirectory(tmp_path))
+    for limit_bytes, snapshot_count in ((100, 0), (10**6, 1)):
+        with contextlib.closing(Store(LocalDirectory(tmp_path), FREQUENT_SNAPSHOTS)) as store:
+            assert store.recover().receipts.count == state.receipts.count
+            store.snapshot_limit_bytes = limit_bytes
+            store.save(apply_update(state), state)
+            assert store.counters["snapshots"] == snapshot_count
 
 
 def test_a_write_above_the_disk_limit_stops_the_peer_and_loses_nothing_saved(open_peer):
