@@ -56,6 +56,11 @@ class SwarmSettings:
     small_batch_policy: str = _declare(
         "upload", "If fewer members update: upload after a bounded wait, or hold the updates.", ("upload", "hold")
     )
+    # 1.2 costs 1.9 bits a value and leaves a third for later. 2.4 halves the bytes of training at the same perplexity,
+    # but estimates trail the target by 1.5 times as much. Choose it for peers with budgets; see journal/budget.md.
+    coarse_step_ratio: float = _declare(
+        1.2, "The rounding step, over the RMS of what is sent, while updates keep coming. At most 2.5."
+    )
 
     def __post_init__(self) -> None:
         for setting in fields(self):
@@ -70,6 +75,8 @@ class SwarmSettings:
             if isinstance(value, bool) or not isinstance(value, expected_types) or not 0 < value < math.inf:
                 kind = "integer" if setting.type is int else "finite number"
                 raise InvalidInputError(f"{setting.name} must be a positive {kind}, got {value!r}")
+        if self.coarse_step_ratio > 2.5:
+            raise InvalidInputError(f"coarse_step_ratio must be at most 2.5, got {self.coarse_step_ratio}")
         if self.min_aggregation_count < 3:
             raise InvalidInputError(f"min_aggregation_count must be at least 3, got {self.min_aggregation_count}")
         can_aggregate = self.upload_mode == "masked" and self.mixing != "pairs"

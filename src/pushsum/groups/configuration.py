@@ -142,7 +142,8 @@ class GroupConfiguration:
     def queued_ids(self) -> frozenset[int]:
         """The members that wait to fetch the estimate, so that those who can pass it on get the owners' bandwidth."""
         unsynced = sorted((each for each in self.members if not each.is_synced), key=lambda each: -each.capability)
-        admitted_count = tuning.SYNC_FANOUT * (len(self.members) - len(unsynced))
+        source_count = sum(each.is_synced and each.capability is not Capability.LEAVING for each in self.members)
+        admitted_count = tuning.SYNC_FANOUT * max(1, source_count)
         return frozenset(each.contact.peer_id for each in unsynced[admitted_count:])
 
     @cached_property
@@ -229,9 +230,20 @@ def list_eligible(members: Sequence[Member]) -> list[Member]:
     return [member for member in synced if member.capability == best]
 
 
+def _list_owner_candidates(members: Sequence[Member]) -> list[Member]:
+    """If most members hand over at once they keep their stripes, or a few would have to publish all to everyone."""
+    eligible = list_eligible(members)
+    leaving = [
+        each for each in members if each.capability is Capability.LEAVING and each.is_synced and each.joined_weight
+    ]
+    return (
+        eligible + leaving if eligible[0].capability > Capability.LEAVING and len(eligible) < len(leaving) else eligible
+    )
+
+
 def assign_owners(members: Sequence[Member], previous_ids: Sequence[int | None]) -> tuple[int, ...]:
     """Spread the stripes evenly over the eligible members, and move as few as possible."""
-    loads = Counter({member.contact.peer_id: 0 for member in list_eligible(members)})
+    loads = Counter({member.contact.peer_id: 0 for member in _list_owner_candidates(members)})
     base_load, extra_count = divmod(len(previous_ids), len(loads))
     owner_ids: dict[int, int] = {}
     for index, owner_id in enumerate(previous_ids):

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 
+from pushsum.groups.absent_peers import estimate_absent_weight
 from pushsum.groups.budget import ByteBudget
 from pushsum.groups.configuration import Capability, Connectivity, GroupConfiguration, Member, get_min_size
 from pushsum.groups.formation import Formation
@@ -160,7 +161,7 @@ class Mixer:
     def is_withholding_mass(self) -> bool:
         return self.is_waiting_for_weight or self.heavy_shares.is_waiting or bool(self.publisher.withheld_stripes)
 
-    def take_step_scale(self, step_weight: int) -> float:
+    def take_step_scale(self, step_weight: int, *, has_budget: bool) -> float:
         """Return the factor by which one step of every training member moves the estimate by their weighted mean."""
         configuration, joined_weight = self.configuration, self._state.joined_weight
         self._stepped_at = self._clock.now
@@ -170,7 +171,11 @@ class Mixer:
         own = configuration.by_peer_id[self._contact.peer_id]
         # If this peer was idle, the other idle members may be starting at this moment too.
         others = [each for each in configuration.members if each is not own and each.is_training >= own.is_training]
-        fraction = step_weight / (step_weight + sum(each.step_weight for each in others))
+        weights = [step_weight, *(each.step_weight for each in others if each.step_weight)]
+        if has_budget and (missing_count := get_min_size(self._max_size) - len(weights)) > 0:
+            observations = reversed(self._state.ledger.observations.values())
+            weights.append(estimate_absent_weight(observations, configuration, missing_count))
+        fraction = step_weight / sum(weights)
         return fraction * max(configuration.weight, joined_weight) / joined_weight
 
     def start_round(self) -> None:

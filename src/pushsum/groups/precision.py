@@ -8,7 +8,6 @@ import numpy as np
 from pushsum.arrays import Array, Float64Array
 from pushsum.codec.vectors import STEP_EXACT, STEP_FLOAT32, STEP_OMITTED
 from pushsum.ledger.state import PeerState
-from pushsum.protocol import tuning
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.tensors.stripes import Stripe
@@ -35,6 +34,7 @@ class Precision:
     def __init__(self, state: PeerState, settings: SwarmSettings) -> None:
         self._state = state
         self._relative_tolerance = settings.agreement_tolerance
+        self._coarse_step_ratio = settings.coarse_step_ratio
         self._is_float32 = settings.share_encoding == "float32"
         specs = [spec for spec in state.schema.specs if spec.size]
         self._sizes = np.array([spec.size for spec in specs])
@@ -71,6 +71,14 @@ class Precision:
         codings = np.where(self._get_statistics(stripe)[1], STEP_EXACT, STEP_FLOAT32 if self._is_float32 else steps)
         return np.where(is_omitted, STEP_OMITTED, codings)
 
+    def choose_steps(
+        self, stripe: Stripe, magnitudes: Float64Array, fine_steps: Float64Array, useful_steps: Float64Array | float
+    ) -> Float64Array:
+        """Return a step for each segment whose RMS is in `magnitudes`: `useful_steps`, but from fine to coarse."""
+        coarse_steps = self._coarse_step_ratio * magnitudes * (np.diff(stripe.bounds) >= MIN_COARSE_SIZE)
+        steps: Float64Array = np.maximum(fine_steps, np.minimum(useful_steps, coarse_steps))
+        return steps.clip(min=_MIN_STEP_RATIO * magnitudes)
+
     def _get_statistics(self, stripe: Stripe) -> tuple[Float64Array, Array]:
         holding = self._state.holding
         digest, cached = holding.get_digest(stripe), self._statistics.get(stripe.index)
@@ -83,12 +91,3 @@ class Precision:
             squares: Array = np.square(compute_rms(values, stripe.bounds)) * np.diff(stripe.bounds)
             cached = self._statistics[stripe.index] = digest, squares, is_exact
         return cached[1:]
-
-
-def choose_steps(
-    stripe: Stripe, magnitudes: Float64Array, fine_steps: Float64Array, useful_steps: Float64Array | float
-) -> Float64Array:
-    """Return a step for each segment whose RMS is in `magnitudes`: `useful_steps`, but from fine to coarse."""
-    coarse_steps = tuning.COARSE_STEP_RATIO * magnitudes * (np.diff(stripe.bounds) >= MIN_COARSE_SIZE)
-    steps: Float64Array = np.maximum(fine_steps, np.minimum(useful_steps, coarse_steps))
-    return steps.clip(min=_MIN_STEP_RATIO * magnitudes)

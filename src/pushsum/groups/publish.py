@@ -17,7 +17,7 @@ from pushsum.errors import ProtocolError
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.groups.gossip import Gossip
 from pushsum.groups.late_mass import LateMass
-from pushsum.groups.precision import UNIT_ERROR_STEP, Precision, choose_steps
+from pushsum.groups.precision import UNIT_ERROR_STEP, Precision
 from pushsum.groups.replica import MAX_SYNC_STRIPE_COUNT, Replica
 from pushsum.ledger.records import Location, MembersCounted, StripePublished, SumReleased
 from pushsum.ledger.shares import EMPTY_SHARE, CodedBlock, Contact, MassShare, Publish, Purpose
@@ -213,9 +213,12 @@ class Publisher:
             return b"", np.zeros(0)
         change = total * (1 / weight)
         magnitudes, tolerances = compute_rms(change, stripe.bounds), self._precision.compute_tolerances(stripe)
-        fine_steps = choose_steps(stripe, magnitudes, UNIT_ERROR_STEP * tolerances, 0.0)
+        fine_steps = self._precision.choose_steps(stripe, magnitudes, UNIT_ERROR_STEP * tolerances, 0.0)
         grid_steps = np.exp2(np.floor(np.log2(fine_steps / 2)))
-        steps = np.rint(choose_steps(stripe, magnitudes, fine_steps, useful_steps) / grid_steps) * grid_steps
+        steps = (
+            np.rint(self._precision.choose_steps(stripe, magnitudes, fine_steps, useful_steps) / grid_steps)
+            * grid_steps
+        )
         codings = self._precision.select_codings(stripe, steps, magnitudes <= tuning.THRESHOLD_RATIO * tolerances)
         is_rounded = (codings > 0) & (codings < STEP_OMITTED)
         return encode_rounded(change, stripe.bounds, codings), grid_steps * is_rounded

@@ -14,7 +14,7 @@ from pushsum.groups.budget import ByteBudget
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.groups.late_mass import LateMass
 from pushsum.groups.masked_upload import MaskedSender
-from pushsum.groups.precision import UNIT_ERROR_STEP, Precision, choose_steps
+from pushsum.groups.precision import UNIT_ERROR_STEP, Precision
 from pushsum.ledger.records import PendingSummed
 from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, Purpose
 from pushsum.ledger.weights import to_float
@@ -350,7 +350,7 @@ class Uploader:
             is_near = (fine_steps < _STEP_HYSTERESIS * uploads.steps) & (uploads.steps < _STEP_HYSTERESIS * fine_steps)
             fine_steps = np.where(is_near, uploads.steps, fine_steps)
         is_coarse = purpose is Purpose.COARSE_UPDATE or fraction < 1
-        uploads.steps = choose_steps(stripe, magnitudes, fine_steps, math.inf if is_coarse else 0.0)
+        uploads.steps = self._precision.choose_steps(stripe, magnitudes, fine_steps, math.inf if is_coarse else 0.0)
         codings = self._precision.select_codings(stripe, uploads.steps, magnitudes <= thresholds)
         # A coarse remainder goes up later, so it need not be random. The seed survives a restart, as remainders do.
         dither_seed = None if is_coarse else self._state.ledger.peer_id * (2 * stripe.index + 1) >> 16

@@ -266,6 +266,7 @@ class PeerDriver:
             now=now,
             wall_time=time.time(),
             constants=config.constants,
+            has_budget=config.budget is not None,
             get_bytes_sent=lambda: self._transport.counters["bytes_sent"],
             alternate_address=startup.get_alternate_address(listener)
             if listener and config.advertise is None

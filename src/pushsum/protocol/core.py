@@ -49,6 +49,7 @@ class PeerCore:
         constants: Mapping[str, str] | None = None,
         settings_version: int = 0,
         get_bytes_sent: Callable[[], int] = lambda: 0,
+        has_budget: bool = False,
     ) -> None:
         """Start a new incarnation on `state`, which must be durable. `address` is None for a dial-only peer."""
         if state.has_left:
@@ -56,6 +57,7 @@ class PeerCore:
         self.state = state
         self._archive = archive
         self._address = address
+        self._has_budget = has_budget
         self._clock = Clock(state.clock, settings, now, wall_time)
         self._router = Router(
             state,
@@ -202,7 +204,9 @@ class PeerCore:
         """Save `delta`, a validated flat vector that the caller must not modify afterwards."""
         router = self._set_time(now)
         units = None if step_weight is None else to_units(step_weight)
-        return updates.save_update(router, delta, update_id, base_round_index, as_step, checkpoint, units, generation)
+        return updates.save_update(
+            router, delta, update_id, base_round_index, as_step, checkpoint, units, generation, self._has_budget
+        )
 
     def get_receipt(self, update_id: str) -> Receipt | None:
         return updates.get_receipt(self.state.receipts, update_id)

@@ -120,8 +120,6 @@ MAX_DEFERRAL_ROUNDS = 12
 
 # Precision
 
-# The step while more change is expected, over the RMS of what is sent. It costs 1.9 bits a value and leaves a third.
-COARSE_STEP_RATIO = 1.2
 # Updates that are at most this many of a peer's own rounds apart are uploaded coarsely.
 STREAMING_ROUNDS = 2
 # The step of a gossip exchange, over the distance between the two owners.

@@ -26,6 +26,7 @@ def save_update(
     checkpoint: bytes | None,
     step_weight: int | None,
     generation: int | None,
+    has_budget: bool,
 ) -> Receipt:
     state, clock, mixer, settings = router.writer.state, router.clock, router.mixer, router.settings
     digest = _compute_digest(delta, as_step)
@@ -42,7 +43,9 @@ def save_update(
         router.counters["stale_updates_refused"] += 1
         raise StaleUpdateError(reason)
     _check_norm(delta, settings.max_update_norm)
-    scale = mixer.take_step_scale(step_weight or state.joined_weight) if as_step and mixer is not None else 1.0
+    scale = 1.0
+    if as_step and mixer is not None:
+        scale = mixer.take_step_scale(step_weight or state.joined_weight, has_budget=has_budget)
     receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest, state.generation_number)
     router.writer.write(clock.build_record())
     router.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint), sync=True)
