@@ -14,7 +14,7 @@ from pushsum.groups.budget import ByteBudget
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.groups.late_mass import LateMass
 from pushsum.groups.masked_upload import MaskedSender
-from pushsum.groups.precision import UNIT_ERROR_STEP, Precision, choose_steps
+from pushsum.groups.precision import UNIT_ERROR_STEP, Precision
 from pushsum.ledger.records import PendingSummed
 from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, Purpose
 from pushsum.ledger.weights import to_float
@@ -182,7 +182,14 @@ class Uploader:
             self._rebased.update([index] if settlement.refund else [])
 
     def accept_invitation(self, invitation: UploadInvitation) -> None:
-        self._upload(self._state.stripes[invitation.stripe_index], invitation)
+        index, uploads = invitation.stripe_index, self._stripes[invitation.stripe_index]
+        if not invitation.is_deferral:
+            self._upload(self._state.stripes[index], invitation)
+        elif self._is_streaming:
+            # It counts as a coarse upload in which every value was rounded to zero.
+            self._turn.discard(index)
+            uploads.uploaded_count, uploads.has_refund = self._state.receipts.count, False
+            uploads.unpublished.append((0, uploads.uploaded_count))
 
     def blind_remainders(self, receiver: Contact) -> None:
         for stripe in self._state.stripes:
@@ -211,6 +218,7 @@ class Uploader:
         uploads.swarm_weight, uploads.swarm_size = swarm_weight, swarm_size
         if included_number is not None and included_number >= (uploads.merge_number or 0):
             uploads.merge_number = None
+            self._late_mass.record_settlement(index, self._get_owner(index).incarnation)
         while included_number is not None and uploads.unpublished and uploads.unpublished[0][0] <= included_number:
             uploads.mixed_count = uploads.unpublished.popleft()[1]
 
@@ -244,8 +252,14 @@ class Uploader:
             is_due = is_urgent or purpose.has_update or index in self._rebased or not self._is_streaming
             if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
                 continue
+            if not self.is_flushing and self._late_mass.is_awaiting_owner(index, owner.incarnation):
+                continue
             if self._masking.needs_invitation(index, len(configuration.members)):
-                self._masking.offer_stripe(stripe, owner, purpose, self.is_flushing, self._compute_fine_steps)
+                is_training = configuration.by_peer_id[self._state.ledger.peer_id].is_training
+                may_defer = is_training and self._is_streaming and not (is_urgent or index in self._rebased)
+                self._masking.offer_stripe(
+                    stripe, owner, purpose, self.is_flushing, may_defer, self._compute_fine_steps
+                )
                 self._extend_turn(index)
             elif is_in_phase or is_urgent or self._stripes[index].swarm_size <= len(configuration.members):
                 self._upload(stripe, UploadInvitation(index, is_exposed=True))
@@ -284,7 +298,7 @@ class Uploader:
         if not is_own and not (connection is not None and is_connected and self._connections.confirm_alive(connection)):
             return
         purpose, fraction = self._choose_purpose(stripe.index), self._take_installment(uploads)
-        correction = self._late_mass.take_pending(stripe.index, fraction)
+        correction = self._late_mass.take_pending(stripe.index, fraction, owner.incarnation)
         # Only after the departure timeout does a group take an update that outweighs it.
         if purpose.has_update and (missing_weight := state.joined_weight - self._configuration.weight) > 0:
             correction += Correction(late_weight=to_float(missing_weight))
@@ -336,7 +350,7 @@ class Uploader:
             is_near = (fine_steps < _STEP_HYSTERESIS * uploads.steps) & (uploads.steps < _STEP_HYSTERESIS * fine_steps)
             fine_steps = np.where(is_near, uploads.steps, fine_steps)
         is_coarse = purpose is Purpose.COARSE_UPDATE or fraction < 1
-        uploads.steps = choose_steps(stripe, magnitudes, fine_steps, math.inf if is_coarse else 0.0)
+        uploads.steps = self._precision.choose_steps(stripe, magnitudes, fine_steps, math.inf if is_coarse else 0.0)
         codings = self._precision.select_codings(stripe, uploads.steps, magnitudes <= thresholds)
         # A coarse remainder goes up later, so it need not be random. The seed survives a restart, as remainders do.
         dither_seed = None if is_coarse else self._state.ledger.peer_id * (2 * stripe.index + 1) >> 16
