@@ -44,6 +44,8 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | | [Local API](local-api.md) | How do other programs call a peer? |
 | | [Credentials](credentials.md) | How are devices enrolled and revoked? |
 | | [Device-held keys](device-held-keys.md) | How does a device enroll without revealing its key? |
+| | [Signed documents](signed-documents.md) | How do settings change on running peers? |
+| | [Model generations](generations.md) | How is a poisoned model replaced for good? |
 | | [A plus sign in a query](plus-in-queries.md) | How is an update id decoded over HTTP? |
 | | [File descriptors](descriptors.md) | How does a peer survive its process's limit? |
 | | [Running on phones](phone-platforms.md) | What do Android and iOS lack? |

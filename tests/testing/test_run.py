@@ -66,6 +66,19 @@ def test_split_groups_converge_alone_and_reconcile():
     assert result["error_against_receipts"] <= 1e-3
 
 
+def test_rollback_under_training_and_faults_keeps_every_promise(tmp_path):
+    path = tmp_path / "rollback.toml"
+    path.write_text(
+        "peer_count = 4\nduration_s = 5\nadopt = true\n[swarm]\nround_period_s = 0.2\n"
+        '[load]\nworkload = "training"\nupdate_period_s = 0.2\n'
+        '[[faults]]\naction = "kill"\nat_s = 1.5\nduration_s = 2\n[[faults]]\naction = "publish"\nat_s = 2\n'
+        '[[faults]]\naction = "join"\nat_s = 3'
+    )
+    result = read_result(start_command("run", path))
+    assert result["counters"]["generation_bytes_sent"] > 0
+    assert result["error_against_receipts"] <= 1e-3
+
+
 def test_training_under_faults_is_fully_receipted(tmp_path):
     path = tmp_path / "training.toml"
     path.write_text(

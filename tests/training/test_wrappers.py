@@ -63,11 +63,15 @@ def test_a_submodule_that_is_named_like_a_prefix_keeps_its_name():
     assert shared.keys() == {"module.weight", "_module.weight"}
 
 
-def test_a_directory_whose_names_have_prefixes_resumes(tmp_path, credentials_path, join_trainer):
+@pytest.mark.parametrize("has_switched", [False, True])
+def test_a_directory_whose_names_have_prefixes_resumes(tmp_path, swarm, credentials_path, join_trainer, has_switched):
     saved_state = copy_state(nn.DataParallel(create_module(0)))
     del saved_state["module.0.bias"]
     arguments = {"data_directory": tmp_path / "saved", "credentials": credentials_path}
-    pushsum.Peer(**arguments, model={name: each.numpy() for name, each in saved_state.items()}, listen=None).close()
+    tensors = {name: each.numpy() for name, each in saved_state.items()}
+    with pushsum.Peer(**arguments, model=tensors, listen=None) as peer:
+        if has_switched:
+            peer.install_generation(pushsum.sign_generation(swarm.directory, tensors))
     module = nn.DataParallel(create_module(1))
     trainer = join_trainer(module, exclude=["0.bias"], **arguments)
     shift_parameters(module, 1)

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Self, SupportsFloat, TypeVar
 
 from pushsum.arrays import Buffer, Tensors
-from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, StaleUpdateError
+from pushsum.errors import PeerStateError, PeerTimeoutError, StaleUpdateError
 from pushsum.fleet.documents import DocumentKind
 from pushsum.fleet.metrics_recorder import convert_metric
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, check_window_count
@@ -86,8 +86,7 @@ class PeerDriver:
             await driver._release_resources()
             raise
         try:
-            await driver._wait_for_join(config.join_timeout_s)
-            await driver._wait_for_generation(config)
+            await driver._wait_for_join(config)
         except BaseException:
             await driver.close()
             raise
@@ -306,45 +305,29 @@ class PeerDriver:
         self._applier = DocumentApplier(self.documents, self._batches, self._transport, self._worker, self.schema)
         _logger.info("opened %s as %s, address %s", data_directory, credentials.name, self.address or "dial-only")
 
-    async def _wait_for_join(self, timeout_s: float) -> None:
-        deadline = read_clock() + min(_FIRST_CONTACT_TIMEOUT_S, timeout_s)
+    async def _wait_for_join(self, config: PeerConfig) -> None:
+        deadline = read_clock() + min(_FIRST_CONTACT_TIMEOUT_S, config.join_timeout_s)
 
         def poll(core: PeerCore, now: float) -> Pending | None:
             # Another seed, with this peer's model, may be about to answer.
-            if core.is_making_first_contact and now < deadline:
+            if core.phase == "joining" and core.is_making_first_contact and now < deadline:
                 return PENDING
-            if self._is_new and (mismatch := core.find_model_mismatch()):
-                raise InvalidInputError(f"model does not match the swarm's at {mismatch}")
-            if self._is_new:
-                model_check.check_new_peer(core, self.model_schema)
-            return PENDING if core.phase == "joining" else None
+            is_ready = model_check.check_opening_peer(config, core, self.model_schema, is_new=self._is_new)
+            return None if is_ready and core.phase != "joining" else PENDING
 
-        await self._wait_for_result(
-            lambda core, now: poll(core, now) if core.phase == "joining" else None,
-            timeout_s,
-            lambda core, now: f"no peer sent an estimate to adopt: {_describe_connectivity(core, now)}",
-            timeout_name="join_timeout_s",
-        )
+        def describe_timeout(core: PeerCore, now: float) -> str:
+            goal = "the model of the swarm's generation" if core.state.download else "an estimate to adopt"
+            return f"no peer sent {goal}: {_describe_connectivity(core, now)}"
+
+        if self._core.state.is_joining:
+            await self._wait_for_result(poll, config.join_timeout_s, describe_timeout, "join_timeout_s")
         # Others should know of the join, and the peer how long it was away, before the application acts. A peer that
         # reaches nobody opens all the same.
         deadline = read_clock() + _FIRST_CONTACT_TIMEOUT_S
-        await self._batches.submit_call(poll, deadline)
-
-    async def _wait_for_generation(self, config: PeerConfig) -> None:
-        def poll(core: PeerCore, now: float) -> Pending | None:
-            if self._is_new:
-                model_check.check_new_peer(core, self.model_schema)
-            if model_check.needs_switch(core, self.model_schema, is_new=self._is_new):
-                return PENDING
-            model_check.check_saved_schema(config, core.state, self.model_schema)
-            return None
-
-        await self._wait_for_result(
-            poll,
-            config.join_timeout_s,
-            lambda core, now: f"the swarm's generation is not downloaded yet: {_describe_connectivity(core, now)}",
-            timeout_name="join_timeout_s",
+        await self._batches.submit_call(
+            lambda core, now: PENDING if core.is_making_first_contact and now < deadline else None, deadline
         )
+        await self._wait_for_result(poll, config.join_timeout_s, describe_timeout, "join_timeout_s")
 
     def _discard_refused_join(self, core: PeerCore, data_directory: Path) -> None:
         if self._is_new and core.find_model_mismatch():

@@ -187,6 +187,7 @@ class Router:
 
     def advance(self) -> None:
         self.clock.deadline = math.inf
+        self.models.switch_if_complete()
         if self.handover.is_finished:
             return
         self.models.advance()
@@ -229,7 +230,8 @@ class Router:
 
     def apply_settings(self, settings: SwarmSettings, version: int) -> None:
         previous, self.settings, self.settings_version = self.settings, settings, version
-        if settings != previous:
+        # `save_update` reads the norm limit for each update, so tightening it in an incident interrupts nothing.
+        if settings != replace(previous, max_update_norm=settings.max_update_norm):
             self.clock.apply_settings(settings)
             self.transfers.departure_timeout_s = settings.departure_timeout_s
             self._restart_mixing()
@@ -254,13 +256,13 @@ class Router:
         self._restart_mixing()
 
     def _restart_mixing(self) -> None:
-        """Send a new Hello, and build a new mixer. A fenced peer keeps its incarnation, which is yet to be checked."""
-        if self.mixer is None:
-            self.connections.close_all()
-            self.forks.announce_restart()
-            self.membership.sample(tuning.SAMPLE_COUNT)
-        else:
+        if not self._state.ledger.inboxes:
+            # A leaver has passed the inbox of this incarnation to its successor.
             self.renew_incarnation()
+            return
+        self.stop_mixing()
+        if self.forks.is_fenced:
+            self.forks.announce_restart()
 
     def _start_incarnation(self, started_at: int) -> None:
         state, writer = self._state, self.writer
@@ -359,7 +361,7 @@ class Router:
             return
         elif self.connections.register(connection, contact, ledger.peer_id):
             connection.generation_number = hello.generation_number
-            connection.can_mix = self.handshake.can_mix(hello, self.settings_version)
+            connection.can_mix = self.handshake.can_mix(connection, hello, self.settings_version)
             if connection.can_mix:
                 self.clock.observe(hello.swarm_time)
             self.traversal.targets.record_connection(connection)

@@ -374,12 +374,22 @@ def _close_peer(peer: PeerInterface, error_type: type[BaseException] | None) -> 
 
 def _open_peer(adapter: ModelAdapter, **arguments: Any) -> Peer:
     """Open a peer with the model's plain names, unless its data directory or its swarm has the wrappers' prefixes."""
-    constants = adapter.compute_constants()
+    constants, prefixed_adapter = adapter.compute_constants(), adapter.create_prefixed_adapter()
+
+    def open_with_names(source: ModelAdapter) -> Peer:
+        with contextlib.ExitStack() as cleanup:
+            peer = cleanup.enter_context(Peer(model=copy_shared_tensors(source), constants=constants, **arguments))
+            if prefixed_adapter:
+                # After generation 0 a peer resumes with any names, and only this call reports a mismatch.
+                peer.get_estimate()
+            cleanup.pop_all()
+            return peer
+
     try:
-        return Peer(model=copy_shared_tensors(adapter), constants=constants, **arguments)
+        return open_with_names(adapter)
     except InvalidInputError:
-        # Version 0.1 kept the prefixes, and a swarm's tensor names never change.
-        if prefixed_adapter := adapter.create_prefixed_adapter():
+        # Version 0.1 kept the prefixes.
+        if prefixed_adapter:
             with contextlib.suppress(InvalidInputError):
-                return Peer(model=copy_shared_tensors(prefixed_adapter), constants=constants, **arguments)
+                return open_with_names(prefixed_adapter)
         raise
