@@ -59,8 +59,8 @@ MAX_TRAVERSAL_COUNT = 32
 
 # The pieces of a model that a peer sends at one time. Few, so that each arrives early and can be passed on.
 MAX_PIECE_UPLOAD_COUNT = 3
-# The pieces that it fetches at one time. Several, so that a slow holder does not leave its link idle.
-MAX_PIECE_DOWNLOAD_COUNT = 4
+# The pieces that it fetches at one time. A holder that switches cuts them, so 4 cost a slow peer 9% more time.
+MAX_PIECE_DOWNLOAD_COUNT = 2
 # After this long without a new piece, a peer connects to one more contact.
 PIECE_SEARCH_ROUNDS = 1
 
@@ -102,7 +102,7 @@ MAX_UNSPREAD_FRACTION = 1 / 4
 # A swarm with this multiple of its heaviest peer's weight dilutes that peer's updates without an exchange with it.
 DILUTION_FACTOR = 8
 # How long a publish can wait for an absent peer. The other half of the promised 60 rounds is for convergence.
-HEAVIEST_PEER_EXPIRY_ROUNDS = 30
+MAX_WITHHOLDING_ROUNDS = 30
 
 # Masks
 
@@ -114,11 +114,12 @@ SLOW_OFFER_WAIT_ROUNDS = 0.05
 # that is handing over halves the second.
 AGGREGATION_WAIT_ROUNDS = 1
 TRAINING_AGGREGATION_WAIT_ROUNDS = 4
+# While training, a stripe stays pending if its RMS is below this fraction of its tensor's, for a limited time.
+DEFERRAL_RATIO = 0.97
+MAX_DEFERRAL_ROUNDS = 12
 
 # Precision
 
-# The step while more change is expected, over the RMS of what is sent. It costs 1.9 bits a value and leaves a third.
-COARSE_STEP_RATIO = 1.2
 # Updates that are at most this many of a peer's own rounds apart are uploaded coarsely.
 STREAMING_ROUNDS = 2
 # The step of a gossip exchange, over the distance between the two owners.
