@@ -287,7 +287,7 @@ def test_phones_become_punchable_after_their_first_punches_have_failed():
 
 
 def test_overloaded_public_peers_are_not_taken_for_slow():
-    swarm = create_nat_swarm("symmetric", 14, "ab", stripe_count=30, size=9000)
+    swarm = create_nat_swarm("symmetric", 24, "ab", stripe_count=30, size=9000, upload_mode="plain")
     # One member's upload takes a third of a round of its owner's link.
     swarm.network.links = replace(swarm.network.links, model_scale=800.0)
     rng = np.random.default_rng(0)

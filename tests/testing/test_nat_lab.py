@@ -160,6 +160,7 @@ def test_punchable_phones_keep_averaging_after_the_last_public_peer_dies(open_cl
 def test_a_swarm_recovers_from_router_faults_and_the_loss_of_a_relay(open_cluster):
     lab, cluster = open_cluster(["public", "public", "home", "double", "symmetric"])
     submit_and_wait(cluster, 2)
+    wait_until(lambda: cluster.get_client(4).get_status().relayed_connection_count)
     lab.expire_mappings(2)
     lab.change_address(3)
     lab.change_address(4)

@@ -56,11 +56,14 @@ class RelaySelection:
         now, timeout_s, due = self._clock.now, self._connections.timeout_s, []
         tunnels = [each for each in self._connections if each.is_relayed and each.is_outbound]
         self._reviewed_at = {each: self._reviewed_at.get(each, each.opened_at) for each in tunnels}
+        member_ids = self._list_member_ids()
         for tunnel, reviewed_at in self._reviewed_at.items():
             carrier = self._connections.find_carrier(tunnel)
             is_full = carrier is not None and carrier.load >= FULL_LOAD
             max_interval_s = timeout_s * (_FULL_RELAY_REVIEW_TIMEOUTS if is_full else _MAX_REVIEW_TIMEOUTS)
-            interval_s = min(max(timeout_s / 2, _REVIEW_AGE_FACTOR * (reviewed_at - tunnel.opened_at)), max_interval_s)
+            # Most tunnels to other groups are never used, and close before their first review.
+            min_interval_s = timeout_s * (1 / 2 if tunnel.contact.peer_id in member_ids else 8)
+            interval_s = min(max(min_interval_s, _REVIEW_AGE_FACTOR * (reviewed_at - tunnel.opened_at)), max_interval_s)
             # What is in transit on a replaced tunnel must be sent again.
             if now >= reviewed_at + interval_s and (is_full or not tunnel.requests):
                 due.append(tunnel)

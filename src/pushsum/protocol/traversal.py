@@ -90,9 +90,12 @@ class Traversal:
             return
         if candidates := [each for each in contacts if not (each.address or self._connections.find(each.peer_id))]:
             untried = [each for each in candidates if each.peer_id not in self._unpunchable_ids]
-            # Repeats back off faster, since a host gets few attempts until one has succeeded.
-            self._test_count += 1 if untried else 2
-            self._test_at = clock.now + clock.retry_s * 1.5 ** min(self._test_count, 24)
+            self._test_count += 1
+            # A host gets few attempts until one has succeeded, so a repeat waits longer.
+            interval_s = clock.retry_s if len(untried) > 1 else self._connections.min_timeout_s
+            self._test_at = clock.now + min(
+                interval_s * 1.5 ** min(self._test_count, 24), tuning.DIAL_BACK_ROUNDS * clock.period_s
+            )
             self.connect(self._rng.choice(untried or candidates), may_relay=False)
 
     def advance(self) -> None:
