@@ -17,7 +17,7 @@ departed weight must be the true one of some instant while it ran.
 | A peer is read before its debit, and has left by the second pass | A leaver's report had no accounts, so nothing explained the credit. This fits the CI failure. | The report keeps its accounts and says `has_left`. The audit drops them only in the first pass. |
 | A peer restarts, or renews its incarnation after a failed handover | The new incarnation counted as outside, so its shares made departed weight positive or negative. | Incarnations of the second pass are audited, with empty accounts. |
 | Weight passes from a peer that was read early, through an unread one, to one that is read late | Negative departed weight. | A deficit is excused up to the growth of the terms of departed weight, and the audit is provisional. |
-| An inbox passes to a successor that was read early | Its shares counted as departed. | Provisional. `Cluster.audit` tries up to four times. |
+| An inbox or an outbox passes to a successor that was read early | Its shares counted as departed. | Provisional. `Cluster.audit` tries up to four times. |
 | A peer stops between the passes | Its join records were dropped with it. | They stay. |
 | A peer passes on its inboxes, fails to leave, and compacts its accounts | The second pass showed no growth. | It is outside the audit, which is provisional. |
 
@@ -33,6 +33,8 @@ refuted that.
 | ddbb0a9 | 19,691 | 2,355 |
 | First five fixes | 71 | 0 |
 | All six | 0 | 0 |
+
+Extending the search to 440,000 audits found two more wrong weights: the first fix covered inboxes but not outboxes.
 
 One later failure was the test's. The audit rightly counted a join whose last record was on a leaver's disk, and the reference
 did not read such disks. The reference now reads the same disks, and its live weight must equal the oracle's.

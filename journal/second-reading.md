@@ -33,6 +33,13 @@ The last repair fails six more seeds: 606, 611, 713, 783, 811 and 895. In each, 
 peers together have enough. Three use `mixing="pairs"`, which does not promise Same model and so has no reason to wait. The other three have
 groups of at most 3. With the default timeout, such a wait lasts an hour.
 
+### Rounds with a saturated link
+
+A later change stops counting a round toward a deadline if some link was at least half full in it. That is looser. It is justified
+where a swarm's only public peer is slow, and it is bounded by something that the protocol cannot influence: the time of 12 float64
+broadcasts. Over seeds 0 to 599 that bound has a median of 1.8 rounds, exceeds 60 in 27 seeds, and reaches 384. Only seed 421 needed
+it, for 80 rounds, or 5.3 broadcasts. A protocol that wastes bytes earns the extra rounds too, so this check says nothing about bytes.
+
 ## The independent harness
 
 | Correction | Verdict |

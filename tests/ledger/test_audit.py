@@ -96,6 +96,18 @@ def test_peer_that_retires_accounts_between_the_passes_makes_the_audit_provision
     assert (audit.is_balanced, audit.is_provisional, audit.joined_weight) == (True, True, 8)
 
 
+def test_outbox_that_the_first_pass_sees_on_neither_disk_makes_the_audit_provisional():
+    states = leaver, _, successor = [*create_states(1, 0, 0), create_peer(3, weight=1)]
+    early_report = build_ledger_report(successor)
+    commit_share(leaver, 3, estate := encode_estate(Estate(outboxes=leaver.outboxes)))
+    credit_share(successor, (1, 3), estate)
+    apply_records(leaver, records.SharesAcknowledged((1, 3), 1, 3))
+    reports = [build_ledger_report(state) for state in states]
+    audit = audit_passes([*reports[:2], early_report], reports)
+    assert (audit.is_balanced, audit.departed_weight, audit.is_provisional) == (True, 1, True)
+    assert compute_audit(reports).departed_weight == 0
+
+
 def test_leaver_contributes_only_its_join_records():
     leaver, successor = create_states(5, 5, 5)
     reports = [

@@ -184,10 +184,7 @@ def _compare_passes(first: _Pass, later: _Pass) -> AuditReport:
     open_counts = [item for report in reports for item in report.open_share_counts.items()]
     absent_receivers = {receiver for receiver, _ in open_counts} - incarnations
     in_doubt = sum(weight for (_, receiver), weight in first.unacknowledged.items() if receiver in absent_receivers)
-    has_moved_inboxes = any(
-        not list_inboxes(later_report.channels) <= list_inboxes(report.channels)
-        for report, later_report in zip(reports, later.reports, strict=True)
-    )
+    is_unsettled = terms != later_terms or departed_growth > 0
     return AuditReport(
         peer_count=len(reports),
         joined_weight=to_float(joined),
@@ -201,8 +198,23 @@ def _compare_passes(first: _Pass, later: _Pass) -> AuditReport:
         weight_error=to_float(abs(joined - live - departed)),
         mismatches=tuple(mismatches),
         unreachable=(),
-        is_provisional=terms != later_terms or departed_growth > 0 or (departed > 0 and has_moved_inboxes),
+        is_provisional=is_unsettled or (departed > 0 and _has_estate_arrived(first, later)),
     )
+
+
+def _has_estate_arrived(first: _Pass, later: _Pass) -> bool:
+    """Return whether a disk has taken over another's inbox or outbox, which the first pass may have seen on neither."""
+    return any(
+        not _list_inherited(later_report) <= _list_inherited(report)
+        for report, later_report in zip(first.reports, later.reports, strict=True)
+    )
+
+
+def _list_inherited(report: LedgerReport) -> set[object]:
+    """Return the inboxes and the shares on this disk that belong to another disk's incarnations."""
+    share_ids = {share_id for summary in report.channels for share_id in summary.weights}
+    inboxes = list_inboxes(report.channels).difference(report.incarnations)
+    return {*inboxes, *((channel, number) for channel, number in share_ids if channel[0] not in report.incarnations)}
 
 
 def _sum_redirected_debits(first: _Pass, later: _Pass) -> int:
