@@ -1,11 +1,13 @@
 """Performs a schedule's actions on a `Cluster`, and records what each one did to the disks."""
 
 import contextlib
+import multiprocessing
 import shutil
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
@@ -23,6 +25,8 @@ T = TypeVar("T")
 # These pause peers or change the network, so no other action may run beside them.
 EXCLUSIVE_ACTIONS = frozenset({"inspect", "expect_convergence", "restore"})
 _HANDOVER_TIMEOUT_ROUNDS = 40
+# Replaying a log holds the GIL. Fewer disks do not repay the start of a process.
+_DISKS_PER_PROCESS = 64
 # Each thread may hold a few copies of the model.
 THREAD_COUNT = max(4, count_usable_cores())
 _TRANSFER_TIMEOUT_ROUNDS = 2
@@ -246,7 +250,7 @@ class ActionPerformer:
 
     def _record_inspection(self, purpose: Any, time_s: float, estimates: dict[int, Float64Array]) -> None:
         indexes = self._connectivity.list_indexes("running", "paused", "stopped", "left")
-        disks = [self._read_disk(index) for index in indexes]
+        disks = self._read_disks(indexes)
         if purpose != "final":
             disks = [disk.model_copy(update={"ledger_report": b""}) for disk in disks]
         running, isolated = set(self._connectivity.list_indexes("running")), self._connectivity.isolated_indexes
@@ -280,13 +284,17 @@ class ActionPerformer:
         return [self._sessions[index] for index in self._connectivity.list_indexes(*states)]
 
     def _read_disk(self, index: int) -> history.Disk:
-        with self._context.disk_lock:
-            return read_disk(
-                index,
-                self._cluster.get_data_directory(index),
-                self._context.projection,
-                self._context.book.published_model,
-            )
+        return self._read_disks([index])[0]
+
+    def _read_disks(self, indexes: list[int]) -> list[history.Disk]:
+        context, directories = self._context, map(self._cluster.get_data_directory, indexes)
+        read = partial(read_disk, projection=context.projection, published_model=context.book.published_model)
+        process_count = min(count_usable_cores(), len(indexes) // _DISKS_PER_PROCESS)
+        with context.disk_lock:
+            if process_count < 2:
+                return list(map(read, indexes, directories))
+            with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+                return list(executor.map(read, indexes, directories))
 
     def _get_backup_directory(self, index: int) -> Path:
         return self._cluster.directory / "backups" / str(index)
