@@ -36,7 +36,7 @@ class SimulatedFleet:
             full_parameter_count=options.parameters,
             seed=options.seed,
             slow_fraction=1 / SLOWDOWN,
-            warmup_rounds=2 * metrics.WINDOW_ROUNDS - 1,
+            warmup_rounds=2 * metrics.MIN_WINDOW_ROUNDS - 1,
             churn_per_hour=options.churn_per_hour,
             churn_rounds=count_rounds(options),
             **nat if options.nat else {},
@@ -85,7 +85,9 @@ class ProcessFleet:
         network = stack.enter_context(contextlib.closing(NatLab(list_kinds("mix")))) if options.nat else None
         directory = stack.enter_context(tempfile.TemporaryDirectory())
         self.churn_pool, self.pool = (stack.enter_context(ThreadPoolExecutor(count)) for count in (64, 8))
-        self.cluster = stack.enter_context(Cluster(directory, round_period_s=self.period_s, network=network))
+        self.cluster = stack.enter_context(
+            Cluster(directory, round_period_s=self.period_s, metrics_window_s=self.period_s, network=network)
+        )
         self._start_peer(0)
         self.start_time = time.monotonic() - self.cluster.get_client(0).get_fleet_metrics().swarm_round * self.period_s
         self.map_peers(self._start_peer, range(1, options.peers))
@@ -124,7 +126,7 @@ def is_slow(index):
 
 
 def count_rounds(options):
-    return (options.windows + metrics.MIXING_WINDOW_COUNT) * metrics.WINDOW_ROUNDS
+    return (options.windows + metrics.MIXING_WINDOW_COUNT) * metrics.MIN_WINDOW_ROUNDS
 
 
 def record_round(fleet, options, index, swarm_round):
@@ -141,7 +143,7 @@ def record_round(fleet, options, index, swarm_round):
 
 def measure_fleet(fleet, options):
     rng, live = random.Random(options.seed), list(range(options.peers))
-    first_round = math.ceil(fleet.get_round() / metrics.WINDOW_ROUNDS - 1e-9) * metrics.WINDOW_ROUNDS
+    first_round = math.ceil(fleet.get_round() / metrics.MIN_WINDOW_ROUNDS - 1e-9) * metrics.MIN_WINDOW_ROUNDS
     churn_rate, churn_count = options.churn_per_hour * options.peers * fleet.period_s / 3600, 0
     totals, expected, statuses = np.zeros(2), {}, []
     for swarm_round in range(first_round, first_round + count_rounds(options)):
@@ -155,7 +157,7 @@ def measure_fleet(fleet, options):
             live.append(options.peers + churn_count)
             fleet.add_peer(live[-1])
             churn_count += 1
-        if (swarm_round + 1) % metrics.WINDOW_ROUNDS == 0:
+        if (swarm_round + 1) % metrics.MIN_WINDOW_ROUNDS == 0:
             fleet.wait_for_round(swarm_round + 0.95)
             statuses.append(dict(zip(live, fleet.map_peers(fleet.get_status, live), strict=True)))
             fraction = statistics.fmean(each.is_current for each in statuses[-1].values())
@@ -171,7 +173,7 @@ def measure_fleet(fleet, options):
     # In the last window, two earlier ones are mixing.
     byte_counts = [
         (status.counters.get("metrics_bytes_sent", 0) - statuses[-2][index].counters.get("metrics_bytes_sent", 0))
-        / metrics.WINDOW_ROUNDS
+        / metrics.MIN_WINDOW_ROUNDS
         for index, status in statuses[-1].items()
         if index in statuses[-2]
     ]

@@ -23,15 +23,16 @@ def render_view(metrics):
     return console.file.getvalue()
 
 
-def test_watching_through_a_seed_outlives_the_peer(swarm, start_command, tmp_path):
+def test_watching_through_a_seed_outlives_the_peer(swarm_factory, start_command, tmp_path):
+    swarm = swarm_factory(metrics_window_s=1)
     with Peer(
         tmp_path / "data", credentials=swarm.enroll_device(), model=create_model(1), listen="127.0.0.1:0"
     ) as peer:
-        peer.record_metric("loss", 2.5, example_count=4)
         arguments = ["metrics", "--credentials", str(swarm.enroll_device()), "--seed", peer.address]
         results = map(json.loads, start_command(*arguments, "--watch", "--interval-s", 0.2).stdout)
-        window = next(result for result in results if result.get("windows"))["windows"][0]
-        assert (window["peer_count"], window["metrics"]) == (1, {"loss": {"mean": 2.5, "example_count": 4}})
+        while not (windows := [each for each in next(results).get("windows", ()) if each["metrics"]]):
+            peer.record_metric("loss", 2.5, example_count=4)
+        assert (windows[0]["peer_count"], windows[0]["metrics"]["loss"]["mean"]) == (1, 2.5)
         assert "\npushsum_fleet_peers 1\n" in CliRunner().invoke(main, [*arguments, "--prometheus"]).stdout
     assert any(result.get("error_type") == "PeerUnavailableError" for result in results)
 

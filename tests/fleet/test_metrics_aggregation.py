@@ -115,7 +115,11 @@ def test_metrics_continue_through_a_new_generation_and_a_new_round_period(period
     swarm.publish_generation("a")
     run_until_round(swarm, 27)
     for device in swarm.devices.values():
-        device.call(lambda core, now: core.apply_settings(SwarmSettings(round_period_s=period_s), 1, now))
+        device.call(
+            lambda core, now: core.apply_settings(
+                SwarmSettings(round_period_s=period_s, metrics_window_s=6 * period_s), 1, now
+            )
+        )
     record_losses(swarm, "abcd")
     swarm.scheduler.run_for(15.1 * period_s)
     windows = read_windows(swarm, "b")

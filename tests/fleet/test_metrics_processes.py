@@ -13,7 +13,7 @@ from tests.peer.support import wait_until
 MODEL = {"w": np.ones(3)}
 
 
-def test_metrics_follow_a_fleet_through_a_kill_a_pause_and_a_restart(swarm, tmp_path):
+def test_metrics_follow_a_fleet_through_a_kill_a_pause_and_a_restart(swarm_factory, tmp_path):
     def has_mean(indexes, expected_mean):
         for index in indexes:
             recorders[index].record_metric("loss + é&", index + 1, example_count=index + 1)
@@ -22,6 +22,7 @@ def test_metrics_follow_a_fleet_through_a_kill_a_pause_and_a_restart(swarm, tmp_
             return False
         return math.isclose(window.metrics["loss + é&"].mean, expected_mean, rel_tol=0.02)
 
+    swarm = swarm_factory(metrics_window_s=3)
     credentials = swarm.enroll_device()
     with Cluster(tmp_path, swarm_directory=swarm.directory) as cluster:
         for index in range(4):

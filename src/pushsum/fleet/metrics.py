@@ -22,9 +22,9 @@ from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.messages import MESSAGE_SERIALIZER
 
-WINDOW_ROUNDS = 6
-# With short rounds, this bounds the CPU for shares.
-MIN_WINDOW_DURATION_S = 3.0
+# A shorter window would cost over 2 kB a round.
+MIN_WINDOW_ROUNDS = 6
+_MAX_WINDOW_ROUNDS = 2**31
 MIXING_WINDOW_COUNT = 2
 _SHARES_PER_WINDOW = 18
 # The last part of the mixing, in which no share may move a result that is reported.
@@ -43,6 +43,7 @@ class MetricsAggregator:
         membership: Membership,
         counters: Counter[str],
         rng: random.Random,
+        window_s: float,
         is_current: Callable[[], bool],
         get_bytes_sent: Callable[[], int],
     ) -> None:
@@ -51,6 +52,7 @@ class MetricsAggregator:
         self._membership = membership
         self._counters = counters
         self._rng = rng
+        self.window_s = window_s
         self._is_current = is_current
         self._get_bytes_sent = get_bytes_sent
         self.recorder = MetricRecorder()
@@ -62,6 +64,8 @@ class MetricsAggregator:
         self._opened_at = clock.now
         self._closed_round = self._opening_byte_count = 0
         self._push_at = clock.now
+        # When each connection last carried a share of this peer.
+        self._pushed_at: dict[Connection, float] = {}
 
     def advance(self) -> None:
         clock, mixing_rounds = self._clock, MIXING_WINDOW_COUNT * self._window_rounds
@@ -70,8 +74,10 @@ class MetricsAggregator:
         for mass in list(self._masses.values()):
             if clock.is_due(clock.get_time(mass.end_round_index + mixing_rounds)):
                 self._finish_window(mass)
+        interval_s = self._duration_s / _SHARES_PER_WINDOW
+        # New settings may have shortened the interval.
+        self._push_at = min(self._push_at, clock.now + interval_s)
         if clock.is_due(self._push_at):
-            interval_s = self._duration_s / _SHARES_PER_WINDOW
             self._push_at = max(self._push_at + interval_s, clock.now + interval_s / 2)
             clock.schedule(self._push_at)
             self._push_share()
@@ -112,7 +118,7 @@ class MetricsAggregator:
 
     @property
     def _window_rounds(self) -> int:
-        return max(WINDOW_ROUNDS, round(MIN_WINDOW_DURATION_S / self._clock.period_s))
+        return max(MIN_WINDOW_ROUNDS, round(min(self.window_s / self._clock.period_s, _MAX_WINDOW_ROUNDS)))
 
     @property
     def _duration_s(self) -> float:
@@ -168,15 +174,21 @@ class MetricsAggregator:
 
     def _push_share(self) -> None:
         end_rounds = sorted(each for each in self._masses if each <= self._clock.swarm_round)[-MIXING_WINDOW_COUNT:]
-        if not end_rounds or not self._connections:
+        if not end_rounds or (connection := self._choose_receiver()) is None:
             return
         for end_round_index in end_rounds:
             self._masses[end_round_index].halve_mass()
-        # A tunnel costs its relay as many bytes again.
-        connection = self._rng.choice(
-            [each for each in self._connections if not each.is_relayed] or [*self._connections]
-        )
+        self._pushed_at[connection] = self._clock.now
         self._send_message(connection, MetricShare(tuple(self._masses[each].encode() for each in end_rounds)))
+
+    def _choose_receiver(self) -> Connection | None:
+        """Take the connections in turn. One that has been silent since its last share is skipped, as it may be dead."""
+        self._pushed_at = {each: self._pushed_at.get(each, -math.inf) for each in self._connections}
+        candidates = [each for each, pushed_at in self._pushed_at.items() if each.heard_at > pushed_at]
+        # A tunnel costs its relay as many bytes again.
+        return min(
+            candidates, key=lambda each: (each.is_relayed, self._pushed_at[each], self._rng.random()), default=None
+        )
 
     def _list_held_hashes(self) -> set[int]:
         return {key for mass in self._masses.values() for key in mass.values}

@@ -17,7 +17,7 @@ _NEIGHBOR_COUNT = 3
 # A read waits this long for them. A later reply serves the next read.
 _CATCH_UP_TIMEOUT_S = 2.0
 # Peer counts that differ by more than this factor are from two sides of a partition.
-_PARTITION_RATIO = 1.2
+_PARTITION_RATIO = 1.5
 _MAX_ROUND_INDEX = 2**63
 _REQUEST = "metrics"
 _SERIALIZER: Serializer[FleetMetrics] = Serializer(FleetMetrics, MAX_SCALAR_MESSAGE_SIZE_BYTES)

@@ -4,9 +4,9 @@ from dataclasses import dataclass
 
 from pushsum.errors import InvalidInputError
 
-# Twelve hours at the default round period. With the longest names, that still fits one message.
+# Twelve hours by default. With the longest names, that still fits one message.
 MAX_WINDOW_COUNT = 720
-NO_WINDOW_NOTICE = "No window has finished yet. A connected peer has one after 18 rounds, and at least 9 s."
+NO_WINDOW_NOTICE = "No window has finished yet. A connected peer has one after three windows, 3 minutes by default."
 
 
 @dataclass(frozen=True, slots=True)
