@@ -4,6 +4,7 @@ import random
 import struct
 import types
 import typing
+import zlib
 
 import numpy as np
 import pytest
@@ -168,3 +169,18 @@ def test_frame_that_declares_millions_of_empty_buffers_is_refused_in_little_memo
     frame += bytes(-len(frame) % 8)
     with limit_memory(8 * 2**20), pytest.raises(DecodeError, match="the limit is"):
         MESSAGE_SERIALIZER.decode(frame)
+
+
+def test_long_header_is_compressed_only_in_remote_data():
+    values, remote = [2**64] * 1000, Serializer(list[int], max_header_size_bytes=2**20)
+    frame = b"".join(remote.encode(values))
+    assert remote.decode(frame) == values
+    assert 10 * len(frame) < len(encode_value(list[int], values))
+
+
+@pytest.mark.parametrize("damage", ["truncated", "extended", "oversized", "corrupt"])
+def test_invalid_compressed_header_is_refused_in_little_memory(damage):
+    stream = zlib.compress(b"[[3,[]],[]]" + b" " * 2**25 * (damage == "oversized"))
+    header = {"truncated": stream[:-1], "extended": stream + b"x", "oversized": stream, "corrupt": b"xx"}[damage]
+    with limit_memory(8 * 2**20), pytest.raises(DecodeError):
+        MESSAGE_SERIALIZER.decode(build_frame(header))

@@ -3,6 +3,7 @@
 Layout: a little-endian u32 header length, a JSON header, then raw buffers. The header is
 `[value, [buffer lengths]]`. A dataclass is the list of its fields, a union of dataclasses is `[tag, fields]`,
 a dict is a list of pairs, and bytes and flat arrays refer to buffers, which are never copied when encoding.
+A long header of remote data is a zlib stream.
 Both directions check every value against its annotation, so nothing is written that could not be read.
 
 A tag is the member's index in its union. Renaming anything, appending a member to a union, or appending a field that
@@ -16,6 +17,7 @@ import math
 import struct
 import types
 import typing
+import zlib
 from collections.abc import Callable
 from functools import cache, partial
 from operator import attrgetter
@@ -38,6 +40,10 @@ _ALIGNMENT = 8
 # An empty buffer takes 2 bytes of the header, but 200 of memory.
 _HEADER_BYTES_PER_BUFFER = 64
 _JSON_ENCODER = json.JSONEncoder(separators=(",", ":"), check_circular=False, allow_nan=False)
+# Long headers list peers, and shrink to a third. A shorter one would gain too little for the time.
+_MIN_COMPRESSED_SIZE_BYTES = 640
+# zlib's level, method, window bits and memory level. Its defaults clear 256 kB for each header.
+_COMPRESSION_PARAMETERS = 6, zlib.DEFLATED, 10, 5
 # JSON holds these as they are, so most fields need no call to an encoder or decoder.
 _PLAIN_TYPES = (int, str, bool)
 
@@ -49,9 +55,10 @@ class DecodeError(ValueError):
 class Serializer(Generic[T]):
     """Encodes and decodes values of one annotated type."""
 
-    def __init__(self, annotation: Any, max_header_size_bytes: int = 2**32) -> None:
+    def __init__(self, annotation: Any, max_header_size_bytes: int | None = None) -> None:
         """Set `max_header_size_bytes` for remote data. Decoding takes up to about 40 times that much memory."""
-        self._max_header_size_bytes = max_header_size_bytes
+        self._is_remote = max_header_size_bytes is not None
+        self._max_header_size_bytes = max_header_size_bytes or 2**32
         self._encode, self._decode = _compile(annotation)
 
     def encode(self, value: T) -> list[Buffer]:
@@ -60,6 +67,9 @@ class Serializer(Generic[T]):
         tree = self._encode(value, indexed_buffers)
         buffers = [buffer for _, buffer in indexed_buffers.values()]
         header = _JSON_ENCODER.encode([tree, [len(buffer) for buffer in buffers]]).encode()
+        if self._is_remote and len(header) >= _MIN_COMPRESSED_SIZE_BYTES:
+            compressor = zlib.compressobj(*_COMPRESSION_PARAMETERS)
+            header = compressor.compress(header) + compressor.flush()
         parts: list[Buffer] = [_HEADER_LENGTH.pack(len(header)) + header]
         for buffer in buffers:
             if padding := -len(parts[-1]) % _ALIGNMENT:
@@ -78,7 +88,10 @@ class Serializer(Generic[T]):
             offset = _HEADER_LENGTH.size + _HEADER_LENGTH.unpack(read(0, _HEADER_LENGTH.size))[0]
             if offset > (limit := min(total_size, self._max_header_size_bytes)):
                 raise ValueError(f"the header declares {offset} bytes; the limit is {limit}")
-            tree, lengths = json.loads(str(read(_HEADER_LENGTH.size, offset - _HEADER_LENGTH.size), "utf-8"))
+            header = read(_HEADER_LENGTH.size, offset - _HEADER_LENGTH.size)
+            if self._is_remote and header[0] != ord("["):
+                header = _decompress_header(header, self._max_header_size_bytes - _HEADER_LENGTH.size)
+            tree, lengths = json.loads(str(header, "utf-8"))
             if len(lengths) > (limit := self._max_header_size_bytes // _HEADER_BYTES_PER_BUFFER):
                 raise ValueError(f"the header declares {len(lengths)} buffers; the limit is {limit}")
             buffers = []
@@ -91,8 +104,16 @@ class Serializer(Generic[T]):
             if offset != total_size:
                 raise ValueError(f"the header declares {offset} bytes, got {total_size}")
             return typing.cast(T, self._decode(tree, buffers))
-        except (ValueError, TypeError, LookupError, OverflowError, RecursionError, struct.error) as error:
+        except (ValueError, TypeError, LookupError, OverflowError, RecursionError, struct.error, zlib.error) as error:
             raise DecodeError(f"malformed data: {error!r:.200}") from error
+
+
+def _decompress_header(data: Buffer, max_size_bytes: int) -> bytes:
+    decompressor = zlib.decompressobj()
+    header = decompressor.decompress(data, max_size_bytes)
+    if not decompressor.eof or decompressor.unused_data:
+        raise ValueError(f"the header is not one zlib stream within the limit of {max_size_bytes} bytes")
+    return header
 
 
 @cache
