@@ -5,7 +5,8 @@ from pushsum.tensors.stripes import choose_stripe_count, split_stripes
 
 
 def test_stripe_counts_are_pinned_because_peers_must_agree_on_them():
-    assert [choose_stripe_count(size) for size in (1, 65_535, 65_536, 2**20 - 1, 2**20, 10**9)] == [1, 1, 2, 31, 32, 32]
+    expected = {1: 1, 16_383: 1, 16_384: 5, 196_607: 5, 196_608: 6, 2**20 - 1: 31, 2**20: 32, 10**9: 32}
+    assert {size: choose_stripe_count(size) for size in expected} == expected
 
 
 @pytest.mark.parametrize("seed", range(5))

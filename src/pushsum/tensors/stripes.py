@@ -2,12 +2,17 @@
 
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
+from itertools import pairwise
 
 from pushsum.arrays import Array, Bounds
 
 MAX_STRIPE_COUNT = 32
 # Below this size, a stripe's messages cost more than its values.
 _MIN_STRIPE_SIZE = 32_768
+# An owner sends its stripe to every member. With fewer stripes, that fills a link that carries the model once a round.
+_MIN_STRIPE_COUNT = 5
+# A smaller model has one stripe. Its payloads are no larger than handshakes, and a second stripe costs 35% more CPU.
+_MIN_STRIPED_SIZE = 16_384
 
 
 @dataclass(frozen=True, slots=True)
@@ -18,6 +23,8 @@ class Stripe:
     # The non-empty tensors that the stripe overlaps, and the offsets of their segments within it.
     tensor_range: slice
     bounds: Bounds
+    # For each segment, the size of its whole tensor.
+    tensor_sizes: tuple[int, ...]
 
     @property
     def size(self) -> int:
@@ -28,15 +35,17 @@ class Stripe:
 
 
 def choose_stripe_count(parameter_count: int) -> int:
-    return min(MAX_STRIPE_COUNT, max(1, parameter_count // _MIN_STRIPE_SIZE))
+    if parameter_count < _MIN_STRIPED_SIZE:
+        return 1
+    return min(MAX_STRIPE_COUNT, max(_MIN_STRIPE_COUNT, parameter_count // _MIN_STRIPE_SIZE))
 
 
 def split_stripes(bounds: Bounds, stripe_count: int) -> tuple[Stripe, ...]:
-    stripes = []
+    stripes, sizes = [], tuple(end - start for start, end in pairwise(bounds))
     for index in range(stripe_count):
         start, stop = bounds[-1] * index // stripe_count, bounds[-1] * (index + 1) // stripe_count
         tensor_range, stripe_bounds = clip_segments(bounds, start, stop)
-        stripes.append(Stripe(index, start, stop, tensor_range, tuple(stripe_bounds)))
+        stripes.append(Stripe(index, start, stop, tensor_range, tuple(stripe_bounds), sizes[tensor_range]))
     return tuple(stripes)
 
 
