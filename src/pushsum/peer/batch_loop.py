@@ -116,9 +116,7 @@ class BatchLoop:
         if self._transport.is_refusing != (phase == "dormant"):
             self._transport.is_refusing = phase == "dormant"
             _logger.info("dormant to stay within the budget" if phase == "dormant" else "no longer dormant")
-        self._schedule_wakeup(processor.get_deadline())
-        for call in self._calls:
-            self._schedule_wakeup(call.deadline)
+        self._schedule_wakeup(min([processor.get_deadline(), *(call.deadline for call in self._calls)]))
 
     def _perform_output(self, output: BatchOutput) -> None:
         for opening in output.openings:
@@ -145,8 +143,8 @@ class BatchLoop:
         self._calls = [call for call in self._calls if not call.is_finished]
 
     def _schedule_wakeup(self, deadline: float) -> None:
-        """Keep a timer that fires earlier: an empty batch costs less than replacing the timer after every batch."""
-        if deadline < self._timer_deadline:
+        """Replace an earlier timer too: that costs less than an empty batch, which starts with cold caches."""
+        if deadline != self._timer_deadline:
             if self._timer:
                 self._timer.cancel()
             self._timer = self._loop.call_later(deadline - read_clock(), self._handle_timer)
