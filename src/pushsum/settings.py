@@ -45,16 +45,21 @@ class SwarmSettings:
     relay_bytes_per_parameter: float = _declare(
         16.0, "Mean bytes per parameter that a peer may relay each round, for peers that cannot connect directly."
     )
-    # "masked" hides each update in a sum, for about 4.5 MB more in each upload of 5M parameters. It is off until the
-    # whole test suite passes with it. Turn it on unless all devices trust each other; see journal/masking.md.
+    # "plain" saves about 4 MB in each upload of 5M parameters, and the wait for other members' updates, but shows each
+    # update to the owners of its stripes. Choose it only if all devices trust each other; see journal/masking.md.
     upload_mode: str = _declare(
-        "plain",
+        "masked",
         "Whether a stripe's owner sees only the sum of its members' updates, or each one.",
         ("masked", "plain"),
     )
     min_aggregation_count: int = _declare(8, "Updates that a sum of masked uploads waits for. At least 3.")
     small_batch_policy: str = _declare(
         "upload", "If fewer members update: upload after a bounded wait, or hold the updates.", ("upload", "hold")
+    )
+    # 1.2 costs 1.9 bits a value and leaves a third for later. 2.4 halves the bytes of training at the same perplexity,
+    # but estimates trail the target by 1.5 times as much. Choose it for peers with budgets; see journal/budget.md.
+    coarse_step_ratio: float = _declare(
+        1.2, "The rounding step, over the RMS of what is sent, while updates keep coming. At most 2.5."
     )
 
     def __post_init__(self) -> None:
@@ -70,6 +75,8 @@ class SwarmSettings:
             if isinstance(value, bool) or not isinstance(value, expected_types) or not 0 < value < math.inf:
                 kind = "integer" if setting.type is int else "finite number"
                 raise InvalidInputError(f"{setting.name} must be a positive {kind}, got {value!r}")
+        if self.coarse_step_ratio > 2.5:
+            raise InvalidInputError(f"coarse_step_ratio must be at most 2.5, got {self.coarse_step_ratio}")
         if self.min_aggregation_count < 3:
             raise InvalidInputError(f"min_aggregation_count must be at least 3, got {self.min_aggregation_count}")
         can_aggregate = self.upload_mode == "masked" and self.mixing != "pairs"

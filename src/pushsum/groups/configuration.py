@@ -142,7 +142,8 @@ class GroupConfiguration:
     def queued_ids(self) -> frozenset[int]:
         """The members that wait to fetch the estimate, so that those who can pass it on get the owners' bandwidth."""
         unsynced = sorted((each for each in self.members if not each.is_synced), key=lambda each: -each.capability)
-        admitted_count = tuning.SYNC_FANOUT * (len(self.members) - len(unsynced))
+        source_count = sum(each.is_synced and each.capability is not Capability.LEAVING for each in self.members)
+        admitted_count = tuning.SYNC_FANOUT * max(1, source_count)
         return frozenset(each.contact.peer_id for each in unsynced[admitted_count:])
 
     @cached_property
@@ -191,6 +192,10 @@ class GroupConfiguration:
         if other.size < min_size or not other.capability:
             return False
         can_add_weight = other.weight > other.joined_weight > 0 or other.weight > 2 * max(0, own.weight)
+        has_most_weight = 2 * other.weight > other.joined_weight > 0
+        if has_most_weight and own.size + other.size <= get_max_starved_size(max_size):
+            needed_weight = max(each.joined_weight for each in self.members)
+            can_add_weight |= own.weight + other.weight >= needed_weight or other.weight >= other.joined_weight
         is_as_current = other.is_current >= own.is_current or own.capability <= Capability.LEAVING
         is_more_capable = (
             other.capability > own.capability and is_as_current
@@ -213,6 +218,11 @@ def get_min_size(max_size: int) -> int:
     return (max_size + 1) // 2
 
 
+def get_max_starved_size(max_size: int) -> int:
+    """Return the size above which a group splits even if a half then lacks weight."""
+    return 2 * max_size + tuning.VIEW_SIZE
+
+
 def list_eligible(members: Sequence[Member]) -> list[Member]:
     """Return the members that may own stripes. One that has not synced would force its own estimate on the rest."""
     synced = [member for member in members if member.is_synced and member.capability] or [members[0]]
@@ -220,9 +230,20 @@ def list_eligible(members: Sequence[Member]) -> list[Member]:
     return [member for member in synced if member.capability == best]
 
 
+def _list_owner_candidates(members: Sequence[Member]) -> list[Member]:
+    """If most members hand over at once they keep their stripes, or a few would have to publish all to everyone."""
+    eligible = list_eligible(members)
+    leaving = [
+        each for each in members if each.capability is Capability.LEAVING and each.is_synced and each.joined_weight
+    ]
+    return (
+        eligible + leaving if eligible[0].capability > Capability.LEAVING and len(eligible) < len(leaving) else eligible
+    )
+
+
 def assign_owners(members: Sequence[Member], previous_ids: Sequence[int | None]) -> tuple[int, ...]:
     """Spread the stripes evenly over the eligible members, and move as few as possible."""
-    loads = Counter({member.contact.peer_id: 0 for member in list_eligible(members)})
+    loads = Counter({member.contact.peer_id: 0 for member in _list_owner_candidates(members)})
     base_load, extra_count = divmod(len(previous_ids), len(loads))
     owner_ids: dict[int, int] = {}
     for index, owner_id in enumerate(previous_ids):
