@@ -110,6 +110,12 @@ class GroupConfiguration:
         return stripes
 
     @cached_property
+    def slow_ids(self) -> frozenset[int]:
+        """The slow members that neither coordinate nor own a stripe."""
+        peer_ids = {each.contact.peer_id for each in self.members[1:] if each.capability is Capability.SLOW}
+        return frozenset(peer_ids.difference(self.owner_ids))
+
+    @cached_property
     def members_per_owner(self) -> float:
         return len(self.members) / len(list_eligible(self.members))
 
@@ -215,7 +221,8 @@ class GroupConfiguration:
 
 
 def get_min_size(max_size: int) -> int:
-    return (max_size + 1) // 2
+    """The margin keeps each half of a split from merging again as soon as it loses a member."""
+    return (max_size + 1) // 2 - max_size // 12
 
 
 def get_max_starved_size(max_size: int) -> int:

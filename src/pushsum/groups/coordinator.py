@@ -21,6 +21,7 @@ from pushsum.groups.configuration import (
     list_eligible,
     split_members,
 )
+from pushsum.groups.configuration_updates import ConfigurationDelta, ConfigurationSender, ConfigurationUpdate
 from pushsum.groups.weight_sender import WeightSender
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
@@ -71,6 +72,7 @@ class Coordinator:
         }
         self._owner_ids = list(owner_ids)
         self._configuration: GroupConfiguration | None = None
+        self._sender = ConfigurationSender()
         self._own: tuple[Member, bool] | None = None
         self._is_changed = True
         self._rebuild_at = self._check_at = self._shed_at = clock.now
@@ -93,13 +95,13 @@ class Coordinator:
             )
         self._is_changed |= previous is None or previous.member != entry.member
         self._entries[member.contact.peer_id] = entry
-        if configuration is not None and (report.group_id, report.version) == (self._group_id, configuration.version):
-            configuration = None
+        self._sender.record_report(member.contact.peer_id, report.version if report.group_id == self._group_id else 0)
         self._send_report([member], configuration if previous is not None else None)
 
     def remove_member(self, peer_id: int) -> None:
         self._is_changed |= self._entries.pop(peer_id, None) is not None
         self._demoted_until.pop(peer_id, None)
+        self._sender.remove_member(peer_id)
 
     def shed_members(self, other: GroupSummary) -> None:
         """Redirect dependent members to `other`, if its public members serve fewer of them."""
@@ -180,6 +182,7 @@ class Coordinator:
             self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), others, is_current))
             for member in others:
                 del self._entries[member.contact.peer_id]
+                self._sender.remove_member(member.contact.peer_id)
         configuration = self._build(self._group_id, members, is_current)
         if self._configuration is not None and configuration.essentials == self._configuration.essentials:
             return self._configuration
@@ -222,11 +225,20 @@ class Coordinator:
         return configuration
 
     def _send_report(self, members: Sequence[Member], configuration: GroupConfiguration | None) -> None:
-        digest = self._weight_sender.compute_digest()
-        report = CoordinatorReport(configuration, digest, self._writer.sequence, self._clock.swarm_time)
+        status = self._weight_sender.compute_digest(), self._writer.sequence, self._clock.swarm_time
+        # By the id of its update. The driver encodes each message once.
+        reports: dict[int, CoordinatorReport] = {}
         for member in members:
-            if (connection := self._connections.find(member.contact.peer_id)) is not None:
-                self._connections.send(connection, report)
+            if (connection := self._connections.find(member.contact.peer_id)) is None:
+                continue
+            update: ConfigurationUpdate = configuration
+            if configuration is not None and configuration.group_id == self._group_id:
+                update = self._sender.take_update(member.contact.peer_id, configuration)
+            if isinstance(update, ConfigurationDelta):
+                report = CoordinatorReport(None, *status, update)
+            else:
+                report = CoordinatorReport(update, *status)
+            self._connections.send(connection, reports.setdefault(id(update), report))
 
     def _give_weight(self, own: Member, configuration: GroupConfiguration) -> None:
         if configuration.group_id != self._group_id:

@@ -116,7 +116,8 @@ class Formation:
         if not self._is_leader(connection):
             return
         self._answered_at, self._leader_digest, self._failover_at = self._clock.now, report.estimate_digest, None
-        new, old = report.configuration, self.configuration
+        old = self.configuration
+        new = report.configuration if report.delta is None else report.delta.apply_to(old)
         if new is None or (new.group_id == old.group_id and new.version <= old.version):
             return
         own = new.by_peer_id.get(self._own_id)
@@ -135,7 +136,13 @@ class Formation:
             return
         # The time that the request spent behind a payload does not count.
         self._answered_at += max(0.0, duration_s - self._connections.timeout_s / 4)
-        if redirect.coordinator is None:
+        # After a split, this peer may have got the configuration long before the coordinator that it names.
+        is_early = (
+            self._leader_digest is None
+            and connection.contact.peer_id == self.configuration.coordinator.peer_id
+            and self._clock.now < self._answered_at + self._connections.timeout_s
+        )
+        if redirect.coordinator is None or is_early:
             self._report_at = self._clock.now + 2 * self._clock.retry_s
         elif redirect.coordinator.peer_id == self._own_id:
             self._take_over()
@@ -208,11 +215,14 @@ class Formation:
     def _report_if_due(self, connection: Connection, unreachable_owner_ids: tuple[int, ...]) -> None:
         clock, configuration, own = self._clock, self.configuration, self._describe_self()
         has_news = self._leader_digest is not None and self._reported != (own, configuration.group_id)
-        if not has_news and not clock.is_due(self._report_at):
+        is_balanced = own.weight == configuration.by_peer_id[self._own_id].target_weight
+        # A heartbeat goes early if it can share a write with other messages to the coordinator.
+        is_heartbeat = is_balanced and self._leader_digest is not None and self._answered_at < clock.now
+        slack_s = tuning.TIMER_SLACK_S if is_heartbeat and connection.used_at == clock.now else 0.0
+        if not has_news and not clock.is_due(self._report_at - slack_s, slack_s):
             return
         self._reported = own, configuration.group_id
         # Weight moves soonest if the two digests are compared often.
-        is_balanced = own.weight == configuration.by_peer_id[self._own_id].target_weight
         self._report_at = clock.now + (self._connections.min_timeout_s / 4 if is_balanced else 2 * clock.retry_s)
         clock.schedule(self._report_at)
         outflow = self._writer.state.ledger.compute_outflow(connection.contact.incarnation)
@@ -244,6 +254,8 @@ class Formation:
             self._failover_at = self._answered_at
             # All candidates are tried at once, since a partition may have taken most of them.
             for contact in candidates if failed.peer_id == coordinator.contact.peer_id else ():
+                if connections.is_congested:
+                    break
                 if contact.peer_id != self._own_id and (connection := connections.connect(contact)) is not None:
                     connections.ping(connection)
         since = self._failover_at

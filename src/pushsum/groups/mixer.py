@@ -181,7 +181,9 @@ class Mixer:
     def start_round(self) -> None:
         self.pace.start_round()
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
-            self.pace.observe_upload(duration_s / max(1, self._count_served_members() - 1))
+            # With fewer stripes than members, the uploads wait for the owners' links instead of this peer's.
+            owner_load = len(self.configuration.members) / self._state.stripe_count
+            self.pace.observe_upload(duration_s / max(1, self._count_served_members() - 1, owner_load))
         self.uploader.start_turn()
         self._late_mass.start_round()
         self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
@@ -353,6 +355,7 @@ class Mixer:
         elif self._starved_since is None or len(old.members) == 1 < len(new.members) or has_lost_weight:
             self._starved_since = self._clock.now
         self._shares.configuration = new
+        self._connections.slow_peer_ids = new.by_peer_id if own_id in new.slow_ids else new.slow_ids
         self.publisher.reconfigure(new)
         self._late_mass.reconfigure(new, moved_stripes)
         self.batches.reconfigure()

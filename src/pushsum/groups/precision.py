@@ -18,7 +18,7 @@ UNIT_ERROR_STEP = math.sqrt(12)
 _MAX_EXACT_SIZE = 64
 # Nor are vectors with no negative value, such as variances: an error of any fixed size could flip a small one's sign.
 _MAX_EXACT_VECTOR_SIZE = 8192
-# Smaller segments always get the fine step, which costs at most 2 kB.
+# Smaller tensors always get the fine step, which costs at most 2 kB.
 MIN_COARSE_SIZE = 1025
 _EXACT_TOLERANCE_RATIO = 1 / 32
 # An integer tensor must round to the right integer, whatever its magnitude.
@@ -75,7 +75,7 @@ class Precision:
         self, stripe: Stripe, magnitudes: Float64Array, fine_steps: Float64Array, useful_steps: Float64Array | float
     ) -> Float64Array:
         """Return a step for each segment whose RMS is in `magnitudes`: `useful_steps`, but from fine to coarse."""
-        coarse_steps = self._coarse_step_ratio * magnitudes * (np.diff(stripe.bounds) >= MIN_COARSE_SIZE)
+        coarse_steps = self._coarse_step_ratio * magnitudes * (np.array(stripe.tensor_sizes) >= MIN_COARSE_SIZE)
         steps: Float64Array = np.maximum(fine_steps, np.minimum(useful_steps, coarse_steps))
         return steps.clip(min=_MIN_STEP_RATIO * magnitudes)
 

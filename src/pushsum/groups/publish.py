@@ -123,9 +123,10 @@ class Publisher:
 
     def advance(self, *, may_publish: bool) -> None:
         clock, configuration = self._clock, self._configuration
-        if clock.is_due(clock.get_time(self._published_round + 1)):
+        slack_s = 0.0 if self._owned_stripes else clock.round_slack_s
+        if clock.is_due(clock.get_time(self._published_round + 1), slack_s):
             self._published_round = max(self._published_round + 1, clock.swarm_round)
-            clock.schedule(clock.get_time(self._published_round + 1))
+            clock.schedule(clock.get_time(self._published_round + 1) + slack_s)
             self.unpublished_upload_count = 0
             if may_publish and self._owned_stripes and configuration.weight > 0 and self._take_turn():
                 self._publish_round()

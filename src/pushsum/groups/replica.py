@@ -14,6 +14,7 @@ from pushsum.groups.configuration import GroupConfiguration
 from pushsum.ledger.holding import compute_digest
 from pushsum.ledger.records import StripeRebased
 from pushsum.ledger.shares import Contact, Publish
+from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.messages import OwnerReport, StripeStatus, SyncRequest
@@ -135,8 +136,10 @@ class Replica:
         return not owner_ids
 
     def advance(self) -> None:
-        if len(self._configuration.members) > 1 and self._clock.is_due(self._check_at):
-            self._connect_to_owners()
+        if len(self._configuration.members) > 1:
+            if self._clock.now >= self._check_at:
+                self._connect_to_owners()
+            self._clock.schedule(self._check_at + (0.0 if self._disconnected_since else tuning.TIMER_SLACK_S))
         for owner_id in dict.fromkeys(self._configuration.owner_ids[index] for index in self._unsynced):
             self._request(owner_id)
 
@@ -209,4 +212,3 @@ class Replica:
         cutoff = clock.now - 2 * self._connections.timeout_s
         self.unreachable_owner_ids = tuple(key for key, since in self._disconnected_since.items() if since < cutoff)
         self._check_at = clock.now + (self._connections.timeout_s / 8 if missing_ids else clock.period_s)
-        clock.schedule(self._check_at)

@@ -246,10 +246,13 @@ class Uploader:
         if not due or not (self.is_flushing or (clock.now < self._turn_end and self._budget.has_room)):
             return
         is_in_phase = self.is_flushing or clock.now < clock.get_time(clock.swarm_round + tuning.UPLOAD_END_PHASE)
+        # Updates add up in pending mass at no cost, whereas uploads to an overloaded owner would queue without bound.
+        backlogged = {index for index in due if self._transfers.count_unacknowledged(self._get_owner(index))}
         for index in sorted(due):
             stripe, owner, purpose = self._state.stripes[index], self._get_owner(index), self._choose_purpose(index)
             is_urgent = self._is_urgent(index)
-            is_due = is_urgent or purpose.has_update or index in self._rebased or not self._is_streaming
+            has_due_update = purpose.has_update and index not in backlogged
+            is_due = is_urgent or has_due_update or index in self._rebased or not self._is_streaming
             if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
                 continue
             if not self.is_flushing and self._late_mass.is_awaiting_owner(index, owner.incarnation):

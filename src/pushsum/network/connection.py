@@ -34,6 +34,8 @@ _TUNNEL_BURST_BYTES = 32_000
 _LINGER_TIMEOUT_S = 2.0
 # The same, once a new connection needs its pair of ports. It must be shorter than the retries of a dial.
 _PORT_RELEASE_TIMEOUT_S = 0.2
+# A dial whose TLS handshake takes longer reports progress. It must be below the protocol's shortest timeout.
+_SLOW_HANDSHAKE_S = 1.0
 # The loop's clock stops while a device sleeps, so an idle connection reads the wall clock at least this often.
 _EXPIRY_CHECK_PERIOD_S = 600.0
 # TLS alerts with which the remote end refuses this end's certificate, by a part of OpenSSL's name for them.
@@ -289,8 +291,11 @@ class Connection:
             self._dial_task = None
             self.abort(failure=str(error))
             return
-        self._dial_task = None
         self.attach_socket(tcp_socket, remote_host)
+        # The end of the handshake cancels this task.
+        await asyncio.sleep(_SLOW_HANDSHAKE_S)
+        if not self._is_closing:
+            self._link.emit_event(FrameProgressed(self.connection_id))
 
     def _start_handshake(self, pipe: Pipe | TunnelPipe) -> None:
         self._pipe = pipe
@@ -316,6 +321,9 @@ class Connection:
 
     def _finish_handshake(self) -> None:
         self._link.counters["handshakes"] += 1
+        if self._dial_task:
+            self._dial_task.cancel()
+            self._dial_task = None
         self._remote_identity = get_remote_identity(self._tls)
         if self._is_punched and self._link.shaping.is_punch_blocked(
             self._link.identity.name, self._remote_identity.name

@@ -23,7 +23,7 @@ class FrameReceived:
 
 @dataclass(frozen=True, slots=True)
 class FrameProgressed:
-    """Part of a frame arrived, and the frame is still incomplete."""
+    """Part of a frame arrived, and the frame is still incomplete. Or a dial has TCP, and its TLS handshake is slow."""
 
     connection_id: int
 

@@ -84,7 +84,7 @@ class BatchProcessor:
 
     def get_deadline(self) -> float:
         resume_time = self._budget.compute_resume_time() if self._budget else math.inf
-        return min(self.core.get_deadline(), self._get_round_deadline(), resume_time)
+        return min(self.core.get_deadline(), self._get_round_deadline() + self.core.round_slack_s, resume_time)
 
     def process_batch(self, events: list[NetworkEvent], calls: list[Call], now: float) -> BatchOutput:
         """Run and save one batch, and empty `events`. Any exception means that the peer must stop.

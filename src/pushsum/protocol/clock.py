@@ -44,6 +44,11 @@ class Clock:
         return self.now + self._running_offset + self._downtime_s
 
     @property
+    def round_slack_s(self) -> float:
+        """How long a member's round may wait for the publish that usually starts it."""
+        return 2 * self.retry_s
+
+    @property
     def swarm_round(self) -> int:
         # The tolerance keeps a timer that was set for the start of a round from rounding to the one before.
         return math.floor(self.swarm_time / self.period_s + 1e-6)
@@ -87,11 +92,14 @@ class Clock:
         if deadline < self.deadline:
             self.deadline = deadline
 
-    def is_due(self, deadline: float) -> bool:
-        """Return whether `deadline` has passed, and schedule the timer for it if not."""
+    def is_due(self, deadline: float, slack_s: float = 0.0) -> bool:
+        """Return whether `deadline` has passed. If not, schedule the timer for `slack_s` after it.
+
+        Slack saves a wake-up whenever another event comes in that time.
+        """
         if self.now >= deadline:
             return True
-        self.schedule(deadline)
+        self.schedule(deadline + slack_s)
         return False
 
     def build_record(self) -> SavedClock:

@@ -7,7 +7,7 @@ stays silent for the timeout while anything is awaited has failed.
 
 import math
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Container, Hashable, Iterator
 from dataclasses import dataclass, field
 
 from pushsum.ledger.lineage import Lineage
@@ -37,6 +37,8 @@ class Connection:
     is_probe: bool = False
     is_relayed: bool = False
     is_from_punch_port: bool = False
+    # Set for a dial whose TCP connection is established, and for the accepting end.
+    has_reached_host: bool = False
     remote_host: str | None = None
     # This end's socket, if it is the punch port.
     local_address: str | None = None
@@ -105,6 +107,8 @@ class Connections:
         self._start_traversal = start_traversal
         self._on_closed = on_closed
         self.dials_from_punch_port = True
+        # The group's slow members, or all its members if this peer is one. Nobody's progress depends on a slow member.
+        self.slow_peer_ids: Container[int] = ()
         # For each tunnel or relay, the connections that carry it. The core does not see that traffic on them.
         self._carrier_ids: dict[int, tuple[int, ...]] = {}
         self._relay_ids: set[int] = set()
@@ -146,6 +150,11 @@ class Connections:
     @property
     def is_dialing(self) -> bool:
         return bool(self._dials)
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether a dial that can wait should, because its handshake would delay those that are under way."""
+        return self.is_dialing and self._slowest_round_trip_s > self.min_timeout_s / 2
 
     @property
     def relay_count(self) -> int:
@@ -363,12 +372,12 @@ class Connections:
         for connection in list(self._waiting):
             if not self._is_waiting(connection):
                 self._waiting.pop(connection, None)
-            elif clock.is_due(connection.silent_since + timeout_s * self._get_timeout_factor(connection)):
+            elif clock.is_due(connection.silent_since + self._extend_timeout(connection, timeout_s)):
                 self._counters["timeouts"] += 1
                 # If nobody else has answered either, it may be this peer's own link that is slow.
                 if all(each.heard_at <= connection.silent_since for each in self):
                     self._backoff_timeout_s = _BACKOFF_FACTOR * timeout_s
-                self.close(connection, f"no answer within {timeout_s:.3g} s")
+                self._handle_timeout(connection, timeout_s)
             elif connection.requests and clock.is_due(min(connection.requests.values()) + timeout_s / 2):
                 self.ping(connection)
 
@@ -384,10 +393,24 @@ class Connections:
             else:
                 self.close(connection)
 
-    def _get_timeout_factor(self, connection: Connection) -> int:
-        """All tunnels of a relay fill its link at the same moment, before any round trip has measured that."""
+    def _handle_timeout(self, connection: Connection, timeout_s: float) -> None:
+        """A handshake counts as failed but continues, since repeating it would only add to the other end's load."""
+        clock, failure = self._clock, f"no answer within {timeout_s:.3g} s"
+        may_continue = clock.now < connection.opened_at + tuning.HANDSHAKE_ROUNDS * clock.period_s
+        if connection.remote is None and connection.has_reached_host and may_continue:
+            if connection.dialed_address:
+                self.record_failure(connection.dialed_address, failure)
+            connection.silent_since = clock.now
+            clock.schedule(clock.now + timeout_s)
+        else:
+            self.close(connection, failure)
+
+    def _extend_timeout(self, connection: Connection, timeout_s: float) -> float:
+        """Publishes fill a relay's or a slow member's link at one moment, before any round trip has measured that."""
         carrier = self.find_carrier(connection) or connection
-        return 1 + max(self.relay_count, carrier.relay_count) // tuning.RELAYS_PER_TIMEOUT
+        factor = 1 + max(self.relay_count, carrier.relay_count) // tuning.RELAYS_PER_TIMEOUT
+        is_slow = connection.remote is not None and connection.remote.peer_id in self.slow_peer_ids
+        return factor * timeout_s + is_slow * tuning.SLOW_MEMBER_ROUNDS * self._clock.period_s
 
     def _renew_mappings(self) -> None:
         """Ping the silent connections, which a NAT would otherwise forget without telling either end."""

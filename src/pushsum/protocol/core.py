@@ -132,6 +132,7 @@ class PeerCore:
             connections.close(connection)
         elif connection is not None:
             connection.remote_host = remote_host
+            connection.has_reached_host = connection_id < 0 or connection.dialed_address is not None
             connection.local_address = local_address if connection.is_from_punch_port else None
             if connection_id < 0:
                 connection.punch_addresses = (join_address(remote_host, remote_port),)
@@ -151,10 +152,12 @@ class PeerCore:
             router.handle_message(connection, message)
 
     def handle_progress(self, connection_id: int, now: float) -> None:
-        """Report that part of a still incomplete message has arrived."""
+        """Report that part of a still incomplete message has arrived, or that a slow dial has reached its host."""
         connections = self._set_time(now).connections
         if (connection := connections.get(connection_id)) is not None and connection.remote is not None:
             connections.record_progress(connection, is_inbound=True)
+        elif connection is not None and connection.dialed_address is not None:
+            connection.has_reached_host = True
 
     def handle_disconnected(
         self, connection_id: int, now: float, refusal: str | None = None, failure: str | None = None
@@ -182,6 +185,11 @@ class PeerCore:
     def get_round_deadline(self) -> float:
         """Return when to call `start_round`. A slow device calls it less often, and then uploads less often."""
         return self._clock.get_time(self._started_round + 1)
+
+    @property
+    def round_slack_s(self) -> float:
+        """How long after `get_round_deadline` the driver may sleep, if no event wakes it."""
+        return self._clock.round_slack_s
 
     def start_round(self, now: float) -> None:
         router = self._set_time(now)

@@ -92,13 +92,14 @@ class Membership:
         self._view = {peer_id: (contact, age + 1) for peer_id, (contact, age) in self._view.items()}
         if not self._is_full or self._rng.random() < tuning.LOST_RETRY_PROBABILITY:
             self._retry_addresses(2)
-        if self._view and clock.now >= self._dial_at:
+        if self._view and clock.now >= self._dial_at and not self._connections.is_congested:
             contact, _ = max(self._view.values(), key=lambda entry: entry[1])
             self._view[contact.peer_id] = (contact, 0)
             if self._connections.find(contact.peer_id) is None:
                 # Public peers may be few, and every other peer dials only them.
                 rounds = tuning.IDLE_TIMEOUT_ROUNDS * self._connections.dials_from_punch_port
-                self._dial_at = clock.now + max(tuning.MIN_SHUFFLE_DIAL_PERIOD_S, rounds * clock.period_s)
+                period_s = tuning.MIN_FULL_VIEW_DIAL_PERIOD_S if self._is_full else tuning.MIN_SHUFFLE_DIAL_PERIOD_S
+                self._dial_at = clock.now + max(period_s, rounds * clock.period_s)
             self._shuffle_with(contact.address, contact.peer_id)
         elif connections := list(self._connections):
             self._send_shuffle(self._rng.choice(connections))

@@ -9,6 +9,7 @@ from pushsum.arrays import Array, Buffer, Float32Array, Float64Array
 from pushsum.codec.batch_plan import SegmentDeclaration, SegmentFormat
 from pushsum.fleet.metrics_messages import MetricsMessage
 from pushsum.groups.configuration import GroupConfiguration, GroupSummary, Member
+from pushsum.groups.configuration_updates import ConfigurationDelta
 from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Channel, Contact, Correction, Purpose, Share
 from pushsum.ledger.state import HeaviestPeer
@@ -185,11 +186,12 @@ class MemberReport:
 class CoordinatorReport:
     """Answers a MemberReport, and is also sent whenever the configuration changes."""
 
-    # None if the member has it.
+    # None if the member has it, or gets `delta` instead.
     configuration: GroupConfiguration | None
     estimate_digest: int
     sequence: int
     swarm_time: float
+    delta: ConfigurationDelta | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -294,7 +294,8 @@ class Transfers:
             self._connections.connect(outbox.receiver)
             # If the receiver has left, a former fellow member knows its successor, and is asked once it connects.
             since, partners = attempts.failing_since, self._state.recent_partners
-            if partners and since is not None and self._clock.now - since > 2 * self._connections.timeout_s:
+            is_overdue = since is not None and self._clock.now - since > 2 * self._connections.timeout_s
+            if partners and is_overdue and not self._connections.is_congested:
                 self._connections.connect(self._rng.choice(partners))
             self._postpone(attempts)
             return

@@ -8,9 +8,15 @@ MIN_TIMEOUT_S = 2.0
 # On a slow link or a loaded machine the timeout grows to this multiple of the slowest recent round trip.
 TIMEOUT_ROUND_TRIP_FACTOR = 4
 MAX_MEASURED_TIMEOUT_S = 120.0
+# A handshake that has reached its host survives the timeouts within this time, since it has four round trips.
+HANDSHAKE_ROUNDS = 2.5
+# Added to the timeout between a slow member and its group. One publish can fill that member's link for so long.
+SLOW_MEMBER_ROUNDS = 3
 # The pause before asking again for something that the other end is about to have.
 RETRY_ROUNDS = 1 / 8
 MAX_RETRY_S = 0.25
+# Periodic work moves by up to this much to share a wake-up, which costs more CPU than most handlers do.
+TIMER_SLACK_S = 0.25
 # An idle connection costs a descriptor, and a new one 4 kB and 5 ms of CPU.
 IDLE_TIMEOUT_ROUNDS = 4
 MIN_IDLE_TIMEOUT_S = 10.0
@@ -30,9 +36,11 @@ FENCE_ROUNDS = 3
 
 VIEW_SIZE = 32
 SHUFFLE_SIZE = 8
-# With short rounds, these bound the CPU for shuffles and for their handshakes. A full view uses only the second.
+# With short rounds, these bound the CPU for shuffles and for their handshakes. A full view uses only the second,
+# and dials a new partner at most once in the third.
 MIN_SHUFFLE_PERIOD_S = 1.0
 MIN_SHUFFLE_DIAL_PERIOD_S = 4.0
+MIN_FULL_VIEW_DIAL_PERIOD_S = 10.0
 # With a full view most lost contacts are dead, and one peer's success is enough to heal a partition.
 LOST_RETRY_PROBABILITY = 1 / 16
 # Opening waits for the first number of copies of the join record. Holders keep theirs for good, so copying must end.

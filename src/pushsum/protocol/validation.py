@@ -55,8 +55,11 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
                 _check_time("mixed_at", status.mixed_at)
         case messages.MemberReport():
             _check_member(message.member)
-        case messages.CoordinatorReport(configuration=GroupConfiguration() as configuration):
-            _check_configuration(configuration, stripe_count)
+        case messages.CoordinatorReport():
+            if message.configuration is not None:
+                _check_configuration(message.configuration, stripe_count)
+            for member in message.delta.changed_members if message.delta else ():
+                _check_member(member)
         case messages.Shuffle():
             _check_stripes([*message.owned_stripes, *(index for index, _ in message.owners)], stripe_count)
         case messages.SyncRequest():

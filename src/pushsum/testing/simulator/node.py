@@ -182,7 +182,7 @@ class Node:
         core.advance(now)
         result = None if call is None else call(core, now)
         self._perform_effects(self._supervisor.save_batch(self))
-        if (wake_time := min(core.get_deadline(), self._get_round_time())) < self._wake_time:
+        if (wake_time := min(core.get_deadline(), self._get_round_time() + core.round_slack_s)) < self._wake_time:
             self._wake_time = wake_time
             # The microsecond covers rounding between the two clocks.
             self._scheduler.call_later(max(wake_time - now, 0.0) + 1e-6, self._wake, wake_time)
