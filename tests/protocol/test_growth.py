@@ -5,7 +5,7 @@ import pytest
 from pushsum.errors import UpdateConflictError
 from pushsum.ledger import receipts
 from pushsum.protocol import handover, router
-from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
+from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update
 
 
@@ -50,3 +50,18 @@ def test_a_peer_with_many_channels_starts_an_incarnation_without_a_rollback(monk
             check_audit(swarm)
     assert max(len(device.state.ledger.chain) for device in swarm.devices.values()) > 1
     assert_converges_to(swarm, 3.0)
+
+
+def test_owners_keep_a_bounded_backlog_for_a_member_whose_link_is_slower_than_their_publishes():
+    swarm = create_swarm("abc", size=20_000, staleness_limit_rounds=12)
+    add_peer(swarm, "slow", slowdown=10.0)
+    wait_for_convergence(swarm)
+    swarm.network.hosts["slow"].bytes_per_s = 200
+    backlogs = []
+    for _ in range(150):
+        swarm.submit_update("a")
+        swarm.run_rounds(1)
+        backlogs.append(sum(swarm.devices[name].get_status().unacknowledged_share_count for name in "abc"))
+    assert 8 < max(backlogs) < 140
+    swarm.network.hosts["slow"].bytes_per_s = swarm.config.links.bytes_per_s / 10
+    assert wait_for_convergence(swarm)

@@ -57,12 +57,19 @@ class Formation:
         self._failover_at: float | None = None
         self._merge_candidate: GroupSummary | None = None
         self.may_merge = True
+        self._is_behind = False
         self.restart()
 
     @property
     def is_settled(self) -> bool:
         """Whether the configuration comes from the coordinator that this peer follows now."""
         return not isinstance(self._leader, Contact) or self._leader.peer_id == self.configuration.coordinator.peer_id
+
+    def observe_backlog(self, round_count: float) -> None:
+        """A member whose link is slower than its owners publish stays alone until it has caught up."""
+        was_behind, self._is_behind = self._is_behind, round_count > tuning.MAX_BACKLOG_ROUNDS * (not self._is_behind)
+        if self._is_behind and not was_behind:
+            self.restart()
 
     def restart(self) -> None:
         """Become a group of one."""
@@ -97,11 +104,11 @@ class Formation:
             self.configuration = self._leader.advance(self._describe_self())
             if self.configuration.coordinator.peer_id != self._own_id:
                 self._follow(self.configuration.coordinator)
-            elif self.may_merge:
+            elif self.may_merge and not self._is_behind:
                 self._seek_merge()
 
     def handle_member_report(self, connection: Connection, report: MemberReport) -> None:
-        if isinstance(self._leader, Coordinator) and self.may_merge:
+        if isinstance(self._leader, Coordinator) and self.may_merge and not self._is_behind:
             self._leader.handle_report(connection, report)
             if report.merge_candidate is not None:
                 self.observe_group(connection, report.merge_candidate)

@@ -186,6 +186,7 @@ class Mixer:
             self.pace.observe_upload(duration_s / max(1, self._count_served_members() - 1, owner_load))
         self.uploader.start_turn()
         self._late_mass.start_round()
+        self.formation.observe_backlog(max(map(self._count_backlog_rounds, self._connections), default=0))
         self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
         if self.heavy_shares.is_waiting:
             self._membership.sample(tuning.SAMPLE_COUNT)
@@ -314,6 +315,10 @@ class Mixer:
         group = self.configuration
         is_owner = self._contact.peer_id in group.stripes_by_owner
         return is_owner * group.members_per_owner + self._connections.relay_count / len(group.members)
+
+    def _count_backlog_rounds(self, connection: Connection) -> float:
+        stripes = self.configuration.stripes_by_owner.get(connection.contact.peer_id)
+        return connection.backlog_count / len(stripes or self._state.stripes)
 
     def _list_owners(self) -> list[Member]:
         return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]

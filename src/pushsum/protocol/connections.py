@@ -46,6 +46,8 @@ class Connection:
     punch_addresses: tuple[str, ...] = ()
     addresses: Addresses = field(default_factory=Addresses)
     load: int = 0
+    # The shares that were still waiting behind its last delivery.
+    backlog_count: int = 0
     relay_count: int = 0
     dial_back_at: float = -math.inf
     # The peers that the other end has named last, to which it is probably connected. A dict for its order.

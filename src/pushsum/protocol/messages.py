@@ -137,6 +137,8 @@ class Delivery:
     sequence: int
     # The receiver's may lag, which would understate the age.
     swarm_time: float = 0.0
+    # The committed shares that did not fit.
+    backlog_count: int = 0
 
 
 @dataclass(frozen=True, slots=True)

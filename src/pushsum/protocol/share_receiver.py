@@ -66,6 +66,8 @@ class ShareReceiver:
         channel, number, missing_stripes = delivery.channel, None, []
         if can_credit and (inbox := self._state.ledger.inboxes.get(channel[1])) is not None:
             is_direct = channel == (connection.contact.incarnation, self._state.ledger.head.incarnation)
+            if is_direct:
+                connection.backlog_count = delivery.backlog_count
             # The sender may not know how long it was off. Few shares are committed after their addressee has ended.
             inbox_age_s = 0.0 if inbox.ended_at is None else self._clock.local_time - inbox.ended_at
             age_s = max(inbox_age_s, self._clock.swarm_time - delivery.committed_at)

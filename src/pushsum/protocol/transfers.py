@@ -328,6 +328,7 @@ class Transfers:
             self._clock.to_swarm_time(outbox.waiting_since),
             self._writer.sequence,
             swarm_time=self._clock.swarm_time,
+            backlog_count=outbox.last_number - number + 1 - len(shares),
         )
         publishes = [share for share in shares if isinstance(share, PublishShare)]
         is_first_attempt = attempts.forwarded_number < number

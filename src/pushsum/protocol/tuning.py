@@ -103,6 +103,8 @@ PARTNER_REPLACEMENT_PROBABILITY = 1 / 4
 # Mass of a stale member enters at this fraction of the group's weight a round, within the given number of rounds.
 STALE_WEIGHT_FRACTION = 1 / 8
 MAX_STALE_ROUNDS = 8
+# Bounds the publishes that an owner keeps for a connected member.
+MAX_BACKLOG_ROUNDS = 16
 # A publish waits while late mass could magnify an update by more than the first fraction, or while the second fraction
 # of the mean is stale mass that gossip has not spread.
 MAX_LATE_FRACTION = 1 / 128

@@ -42,6 +42,7 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             check_message(message.delivery, stripe_count)
         case messages.Delivery():
             _check_range("first_number", message.first_number, 1, 2**63)
+            _check_range("backlog_count", message.backlog_count, 0, 2**63)
             for share in message.shares:
                 _check_share(share, stripe_count)
         case messages.Acknowledgment():
