@@ -181,9 +181,12 @@ class Mixer:
     def start_round(self) -> None:
         self.pace.start_round()
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
-            self.pace.observe_upload(duration_s / max(1, self._count_served_members() - 1))
+            # With fewer stripes than members, the uploads wait for the owners' links instead of this peer's.
+            owner_load = len(self.configuration.members) / self._state.stripe_count
+            self.pace.observe_upload(duration_s / max(1, self._count_served_members() - 1, owner_load))
         self.uploader.start_turn()
         self._late_mass.start_round()
+        self.formation.observe_backlog(max(map(self._count_backlog_rounds, self._connections), default=0))
         self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
         if self.heavy_shares.is_waiting:
             self._membership.sample(tuning.SAMPLE_COUNT)
@@ -313,6 +316,10 @@ class Mixer:
         is_owner = self._contact.peer_id in group.stripes_by_owner
         return is_owner * group.members_per_owner + self._connections.relay_count / len(group.members)
 
+    def _count_backlog_rounds(self, connection: Connection) -> float:
+        stripes = self.configuration.stripes_by_owner.get(connection.contact.peer_id)
+        return connection.backlog_count / len(stripes or self._state.stripes)
+
     def _list_owners(self) -> list[Member]:
         return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]
 
@@ -353,6 +360,7 @@ class Mixer:
         elif self._starved_since is None or len(old.members) == 1 < len(new.members) or has_lost_weight:
             self._starved_since = self._clock.now
         self._shares.configuration = new
+        self._connections.slow_peer_ids = new.by_peer_id if own_id in new.slow_ids else new.slow_ids
         self.publisher.reconfigure(new)
         self._late_mass.reconfigure(new, moved_stripes)
         self.batches.reconfigure()
