@@ -44,6 +44,7 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | | [Local API](local-api.md) | How do other programs call a peer? |
 | | [Credentials](credentials.md) | How are devices enrolled and revoked? |
 | | [Device-held keys](device-held-keys.md) | How does a device enroll without revealing its key? |
+| | [Fleet metrics](fleet-metrics.md) | How does any one peer learn the fleet's loss? |
 | | [Signed documents](signed-documents.md) | How do settings change on running peers? |
 | | [Model generations](generations.md) | How is a poisoned model replaced for good? |
 | | [A plus sign in a query](plus-in-queries.md) | How is an update id decoded over HTTP? |

@@ -61,6 +61,9 @@ class SwarmSettings:
     coarse_step_ratio: float = _declare(
         1.2, "The rounding step, over the RMS of what is sent, while updates keep coming. At most 2.5."
     )
+    metrics_window_s: float = _declare(
+        60.0, "Seconds that one window of fleet metrics covers. It is at least 6 rounds."
+    )
 
     def __post_init__(self) -> None:
         for setting in fields(self):

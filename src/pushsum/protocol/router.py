@@ -98,7 +98,14 @@ class Router:
         self.adoption = Adoption(writer, clock, connections, membership, rng)
         self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng, self._handle_switch)
         self.metrics = MetricsAggregator(
-            clock, connections, membership, self.counters, rng, lambda: self.is_current, get_bytes_sent
+            clock,
+            connections,
+            membership,
+            self.counters,
+            rng,
+            settings.metrics_window_s,
+            lambda: self.is_current,
+            get_bytes_sent,
         )
         self.handover = Handover(
             writer,
@@ -233,6 +240,7 @@ class Router:
         # `save_update` reads the norm limit for each update, so tightening it in an incident interrupts nothing.
         if settings != replace(previous, max_update_norm=settings.max_update_norm):
             self.clock.apply_settings(settings)
+            self.metrics.window_s = settings.metrics_window_s
             self.transfers.departure_timeout_s = settings.departure_timeout_s
             self._restart_mixing()
 
