@@ -149,11 +149,18 @@ def submit_and_wait(cluster, expected_value):
     wait_until(lambda: all(np.allclose(each.get_estimate().tensors["w"], expected_value, 0.005) for each in clients))
 
 
+def destroy_and_wait(cluster, index):
+    """Wait until no owner counts the peer, since its part of a later publish would be lost with it."""
+    cluster.destroy_peer(index)
+    clients = [cluster.get_client(each) for each in cluster.get_running_indexes()]
+    wait_until(lambda: all(each.get_status().group_size == len(clients) for each in clients))
+
+
 def test_punchable_phones_keep_averaging_after_the_last_public_peer_dies(open_cluster):
     _, cluster = open_cluster(["public", "home", "home_ipv6", "shared", "shared", "double"])
     wait_until(lambda: all(cluster.get_client(index).get_status().reachability == "punchable" for index in range(1, 6)))
     submit_and_wait(cluster, 2)
-    cluster.destroy_peer(0)
+    destroy_and_wait(cluster, 0)
     submit_and_wait(cluster, 3)
 
 
@@ -166,6 +173,5 @@ def test_a_swarm_recovers_from_router_faults_and_the_loss_of_a_relay(open_cluste
     lab.change_address(4)
     submit_and_wait(cluster, 3)
     wait_until(lambda: cluster.get_client(4).get_status().relayed_connection_count)
-    cluster.destroy_peer(max((0, 1), key=lambda index: cluster.get_client(index).get_status().relay_count))
-    wait_until(lambda: cluster.get_client(4).get_status().group_size == 4)
+    destroy_and_wait(cluster, max((0, 1), key=lambda index: cluster.get_client(index).get_status().relay_count))
     submit_and_wait(cluster, 4)
