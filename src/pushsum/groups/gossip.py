@@ -11,7 +11,7 @@ earlier costs nothing. An owner takes part in one exchange at a time.
 import math
 import random
 from collections import Counter
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -379,12 +379,13 @@ class Gossip:
         offered = owned.exchange.summary if owned.exchange else None
         owned.exchange, owned.start_at = None, self._clock.now + self._draw_pause()
         own, other = self._late_mass.summarize_mean(index), partner.message.summary
-        if own.weight > 0 and (data := partner.encode_difference(own_mean)):
+        # The responder takes the share to average the two groups as the offer described them.
+        if offered and own.weight == offered.weight > 0 and (data := partner.encode_difference(own_mean)):
             correction = Correction(own.weight, own.late_weight) * (other.weight / (own.weight + other.weight))
             share = MassShare(Purpose.GOSSIP, CodedBlock(index, correction.weight, data), correction)
             self._transfers.commit(connection.contact, share, Location.SUM)
             self._late_mass.start_exchange(index)
-            self._late_mass.record_average(index, replace(offered or own, weight=own.weight), other, was_equal=False)
+            self._late_mass.record_average(index, offered, other, was_equal=False)
             self._spend_budget(len(data))
             self._counters["gossip_exchanges"] += 1
 

@@ -10,7 +10,8 @@ come by both paths, and count twice. Late mass is credited and gossiped like any
 """
 
 import math
-from dataclasses import dataclass, field, replace
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.ledger.records import LateMassNoted
@@ -36,10 +37,8 @@ class _StripeAccount:
     exchanged_at: float = -math.inf
     # The weight of the corrections that have been in time since.
     corrected_weight: float = 0.0
-    # The estimate that a share has last corrected. A member that two owners have counted gets a part from each.
-    corrected_digest: int | None = None
-    # By incarnation, when each owner got a heavy correction that it has neither published nor returned.
-    unsettled_at: dict[int, float] = field(default_factory=dict)
+    # Whether a correction has moved this peer's own mean since the last publish that reached it.
+    is_corrected: bool = False
 
     def record_exchange(self, time: float) -> None:
         self.exchanged_at, self.corrected_weight = time, 0.0
@@ -55,18 +54,17 @@ class LateMass:
         self._clock = clock
         self._max_wait_s = tuning.MAX_WITHHOLDING_ROUNDS * clock.period_s
         self._configuration = configuration
-        self._held_weight = state.holding.weight
         weight = abs(to_float(state.holding.weight))
         sum_weight = abs(to_float(sum(each.weight for each in state.counted))) or weight
         late_weight = sum_weight * state.has_late_mass
         self._accounts = [
             _StripeAccount(
-                Correction(weight, weight * state.has_late_mass),
+                Correction(weight, weight * state.has_late_mass) * (index in state.holding.pending),
                 late_weight,
                 0.0,
                 sum_weight,
             )
-            for _ in state.stripes
+            for index in range(state.stripe_count)
         ]
         # By incarnation, since when each member has been counted with at least its present weight.
         self._counted_at = {state.ledger.head.incarnation: clock.now}
@@ -104,13 +102,6 @@ class LateMass:
         for index in new.stripes_by_owner.get(self._state.ledger.peer_id, ()):
             self._accounts[index].sum_weight = abs(to_float(new.weight))
 
-    def advance(self) -> None:
-        """Weight that comes or goes leaves a correction wherever the two estimates, or a publish's weight, differ."""
-        if moved_weight := abs(to_float(self._state.holding.weight - self._held_weight)):
-            self._held_weight = self._state.holding.weight
-            for index in range(len(self._accounts)):
-                self.add_pending(index, Correction(moved_weight))
-
     def start_round(self) -> None:
         for index in range(len(self._accounts)) - self._state.holding.sums.keys():
             self.clear_sum(index)
@@ -118,51 +109,31 @@ class LateMass:
         self._writer.write(LateMassNoted(is_held, self.find_heaviest()))
 
     def add_pending(self, index: int, correction: Correction) -> None:
-        self._accounts[index].pending += correction
+        account = self._accounts[index]
+        account.pending += correction
+        account.is_corrected |= correction.weight + correction.late_weight > 0
         self._save_flag(correction.late_weight)
 
     def add_share(self, index: int, correction: Correction) -> None:
         """Account for a share that was credited to the pending mass."""
-        account = self._accounts[index]
-        if account.corrected_digest != correction.base_digest == self._get_digest(index):
-            account.corrected_digest = correction.base_digest
-        else:
-            correction = correction.mark_late()
-        self.add_pending(index, correction)
+        is_in_time = correction.base_digest == self._get_digest(index) and not self._accounts[index].is_corrected
+        self.add_pending(index, correction if is_in_time else correction.mark_late())
 
     def has_heavy_correction(self, index: int) -> bool:
         weight = self._accounts[index].pending.weight + self._accounts[index].pending.late_weight
         return weight > 0 and weight > tuning.STALE_WEIGHT_FRACTION * to_float(self._configuration.weight)
 
-    def is_awaiting_owner(self, index: int, owner_incarnation: int) -> bool:
-        """Return whether late mass must stay pending, because a former owner may hold the mass that cancels it."""
-        account, cutoff = self._accounts[index], self._clock.now - self._max_wait_s
-        if not (account.pending.late_weight and account.unsettled_at and self.has_heavy_correction(index)):
-            return False
-        account.unsettled_at = {key: time for key, time in account.unsettled_at.items() if time > cutoff}
-        return bool(account.unsettled_at.keys() - {owner_incarnation})
-
-    def record_settlement(self, index: int, owner_incarnation: int) -> None:
-        self._accounts[index].unsettled_at.pop(owner_incarnation, None)
-
-    def take_pending(self, index: int, fraction: float, owner_incarnation: int) -> Correction:
+    def take_pending(self, index: int, fraction: float) -> Correction:
         """Return what an upload of `fraction` of the pending mass carries."""
         account = self._accounts[index]
-        is_dominant = self._may_withhold and 2 * self._state.joined_weight > self._configuration.weight
-        if (
-            is_dominant
-            and self.has_heavy_correction(index)
-            and owner_incarnation != self._state.ledger.head.incarnation
-        ):
-            account.unsettled_at[owner_incarnation] = self._clock.now
         correction, account.pending = account.pending * fraction, account.pending * (1 - fraction)
         return correction if fraction == 1 else correction.mark_late(is_stale=True)
 
-    def record_install(self, index: int) -> None:
+    def record_install(self, index: int, counted_weight: int) -> None:
         """A correction that is still pending no longer starts from the estimate."""
         account = self._accounts[index]
-        is_pending = index in self._state.holding.changed_stripes
-        account.pending = account.pending.mark_late() if is_pending else Correction()
+        account.pending += Correction(abs(to_float(counted_weight - self._state.holding.weight)))
+        account.pending, account.is_corrected = account.pending.mark_late(), False
         self._save_flag(account.pending.late_weight)
 
     def add_to_sum(self, index: int, correction: Correction, sender_incarnation: int | None) -> None:
@@ -177,16 +148,15 @@ class LateMass:
         account.unspread_weight += correction.stale_weight
         self._save_flag(account.late_weight)
 
-    def take_from_sum(self, index: int, weight: float = math.inf) -> Correction:
-        """Return what the sum's part for `weight` carries."""
-        account = self._accounts[index]
-        fraction = 1.0 if weight >= account.sum_weight else weight / account.sum_weight
-        correction = Correction(account.sum_weight, account.late_weight, account.unspread_weight) * fraction
-        account.sum_weight -= correction.weight
-        account.late_weight -= correction.late_weight
-        account.unspread_weight *= 1 - fraction
+    def take_from_sum(self, index: int, fractions: Sequence[float] = (1.0,)) -> list[Correction]:
+        """Return what each of those fractions of the sum carries."""
+        account, remainder = self._accounts[index], abs(1 - sum(fractions))
+        whole = Correction(account.sum_weight, account.late_weight, account.unspread_weight)
+        account.sum_weight *= remainder
+        account.late_weight *= remainder
+        account.unspread_weight *= remainder
         account.record_exchange(self._clock.now)
-        return replace(correction, base_digest=self._get_digest(index))
+        return [replace(whole * abs(fraction), base_digest=self._get_digest(index)) for fraction in fractions]
 
     def summarize_mean(self, index: int) -> MeanSummary:
         account, weight = self._accounts[index], to_float(self._configuration.weight)

@@ -23,7 +23,8 @@ from pushsum.groups.share_router import ShareRouter
 from pushsum.groups.upload import Uploader
 from pushsum.groups.weight_sender import WeightSender
 from pushsum.ledger.records import Location, PendingMerged
-from pushsum.ledger.shares import Contact, MassShare, PublishShare
+from pushsum.ledger.shares import Contact, Correction, MassShare, PublishShare, WeightShare
+from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
@@ -203,7 +204,6 @@ class Mixer:
             )
         self.formation.advance(self.replica.unreachable_owner_ids)
         self.apply_configuration()
-        self._late_mass.advance()
         self.publish_if_alone()
         self.replica.advance()
         # A publish that makes nobody current would only delay the members that are queued for a sync.
@@ -263,7 +263,9 @@ class Mixer:
     def handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
         self._late_mass.observe_heaviest(report.heaviest)
         for status in self.replica.handle_report(connection, report):
-            included_number = None if status.mixed_at is None else report.included_number
+            # A handover does not wait for a withheld publish, since its updates have left this disk.
+            is_included = status.mixed_at is not None or (status.is_withheld and self.is_leaving)
+            included_number = report.included_number if is_included else None
             self._record_report(status.stripe_index, report.swarm_weight, report.swarm_size, included_number)
 
     def handle_invitation(self, connection: Connection | None, invitation: UploadInvitation) -> None:
@@ -279,6 +281,10 @@ class Mixer:
 
     def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
         self._shares.handle_share(origin, share, credit, is_leaving=self.is_leaving, is_releasing=self.is_releasing)
+
+    def record_weight_share(self, share: WeightShare) -> None:
+        for index in share.copies:
+            self._late_mass.add_pending(index, Correction(to_float(share.weight)))
 
     def _offer_to_self(self, offer: UploadOffer) -> None:
         self.batches.handle_offer(None, offer)

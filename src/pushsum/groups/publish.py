@@ -109,12 +109,12 @@ class Publisher:
         removed = [
             each for each in state.counted if each.contact.incarnation not in kept and each.contact.peer_id != own_id
         ]
-        if parts := [each for each in (*removed, *_find_lost_weight(state.counted, counted)) if each.weight]:
-            for index in list(state.holding.sums):
-                self._return_parts(state.stripes[index], parts)
         old_ids = {member.contact.peer_id for member in state.counted}
         for index in [index for index in state.holding.sums if configuration.owner_ids[index] not in old_ids]:
             self._dissolve_sum(state.stripes[index])
+        if parts := [each for each in (*removed, *_find_lost_weight(state.counted, counted)) if each.weight]:
+            for index in list(state.holding.sums):
+                self._return_parts(state.stripes[index], parts)
         for member in removed:
             # It may still have shares for this peer, and be unable to dial it.
             if member.is_sender and not self._transfers.count_unacknowledged(member.contact):
@@ -196,7 +196,7 @@ class Publisher:
                 self._counters["publishes_withheld"] += 1
                 continue
             if data:
-                self._late_mass.record_install(index)
+                self._late_mass.record_install(index, configuration.by_peer_id[state.ledger.peer_id].weight)
                 publish = Publish(index, data, grid_steps, state.holding.get_digest(stripe))
                 self._transfers.write_commits(StripePublished(publish), [each.contact for each in state.counted])
             is_mixed = configuration.is_mixed and not needs_gossip
@@ -229,9 +229,10 @@ class Publisher:
 
     def _return_parts(self, stripe: Stripe, members: list[CountedMember]) -> None:
         if members and (data := self._encode_change(stripe, 0.0)[0]):
-            for member in members:
-                block = CodedBlock(stripe.index, to_float(member.weight), data)
-                share = MassShare(Purpose.RETURN, block, self._late_mass.take_from_sum(stripe.index, abs(block.scale)))
+            weights, counted_weight = [to_float(member.weight) for member in members], self._get_counted_weight()
+            corrections = self._late_mass.take_from_sum(stripe.index, [each / counted_weight for each in weights])
+            for member, weight, correction in zip(members, weights, corrections, strict=True):
+                share = MassShare(Purpose.RETURN, CodedBlock(stripe.index, weight, data), correction)
                 self._transfers.commit(member.contact, share, Location.SUM)
 
     def _dissolve_sum(self, stripe: Stripe) -> None:
@@ -240,7 +241,7 @@ class Publisher:
         others = [each for each in state.counted if each.weight and each.contact.peer_id != state.ledger.peer_id]
         self._return_parts(stripe, others)
         self._writer.write(SumReleased(stripe.index))
-        self._late_mass.add_share(stripe.index, self._late_mass.take_from_sum(stripe.index))
+        self._late_mass.add_share(stripe.index, *self._late_mass.take_from_sum(stripe.index))
 
     def _forward_sum(self, stripe: Stripe) -> None:
         """Pass a sum to the stripe's new owner, which counts the same members."""
@@ -248,7 +249,7 @@ class Publisher:
         if connection is None or not self._connections.confirm_alive(connection):
             return
         data, _ = self._encode_change(stripe, 0.0)
-        correction = self._late_mass.take_from_sum(stripe.index)
+        (correction,) = self._late_mass.take_from_sum(stripe.index)
         if data:
             share = MassShare(Purpose.SUM, CodedBlock(stripe.index, self._get_counted_weight(), data), correction)
             self._transfers.commit(connection.contact, share, Location.SUM)
@@ -272,6 +273,7 @@ class Publisher:
                 if configuration.is_mixed and index not in self.withheld_stripes
                 else None,
                 data.get(index),
+                index in self.withheld_stripes,
             )
             for index in (self._owned_stripes if self._can_report(contact) else ())
         )

@@ -54,7 +54,6 @@ class ShareRouter:
                 credit(Location.ESTIMATE)
             return
         self.counters["stale_shares_limited"] += origin.is_stale
-        self.late_mass.record_settlement(block.stripe_index, origin.sender_incarnation)
         if isinstance(share, PublishShare):
             correction = Correction(abs(block.scale), base_digest=share.publish.base_digest)
             share = MassShare(Purpose.RETURN, block, correction)

@@ -143,7 +143,7 @@ class Uploader:
         """Moving onto the grid leaves pending mass, which needs no upload while the grid is within the tolerance."""
         index = share.publish.stripe_index
         was_changed, uploads = index in self._changed, self._stripes[index]
-        self._late_mass.record_install(index)
+        self._late_mass.record_install(index, share.counted_weight)
         yield
         if not was_changed and share.counted_weight == self._state.holding.weight and index in self._changed:
             self._changed.remove(index)
@@ -218,7 +218,6 @@ class Uploader:
         uploads.swarm_weight, uploads.swarm_size = swarm_weight, swarm_size
         if included_number is not None and included_number >= (uploads.merge_number or 0):
             uploads.merge_number = None
-            self._late_mass.record_settlement(index, self._get_owner(index).incarnation)
         while included_number is not None and uploads.unpublished and uploads.unpublished[0][0] <= included_number:
             uploads.mixed_count = uploads.unpublished.popleft()[1]
 
@@ -254,8 +253,6 @@ class Uploader:
             has_due_update = purpose.has_update and index not in backlogged
             is_due = is_urgent or has_due_update or index in self._rebased or not self._is_streaming
             if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
-                continue
-            if not self.is_flushing and self._late_mass.is_awaiting_owner(index, owner.incarnation):
                 continue
             if self._masking.needs_invitation(index, len(configuration.members)):
                 is_training = configuration.by_peer_id[self._state.ledger.peer_id].is_training
@@ -301,7 +298,7 @@ class Uploader:
         if not is_own and not (connection is not None and is_connected and self._connections.confirm_alive(connection)):
             return
         purpose, fraction = self._choose_purpose(stripe.index), self._take_installment(uploads)
-        correction = self._late_mass.take_pending(stripe.index, fraction, owner.incarnation)
+        correction = self._late_mass.take_pending(stripe.index, fraction)
         # Only after the departure timeout does a group take an update that outweighs it.
         if purpose.has_update and (missing_weight := state.joined_weight - self._configuration.weight) > 0:
             correction += Correction(late_weight=to_float(missing_weight))
@@ -314,6 +311,7 @@ class Uploader:
             self._on_own_upload(purpose)
         elif is_masked and connection is not None:
             is_unclipped = self._masking.send_upload(connection, invitation, fraction, self._scale, correction)
+            self._late_mass.add_pending(stripe.index, correction.mark_late() * (not is_unclipped))
             is_whole &= is_unclipped or purpose is Purpose.COARSE_UPDATE
             uploads.steps = np.maximum(self._compute_fine_steps(stripe), [each.step for each in invitation.formats])
         elif stripe.index in state.holding.pending:

@@ -18,7 +18,7 @@ from pushsum.protocol.effects import Dial, Effects, Punch, Relay, Tunnel
 from pushsum.protocol.messages import Addresses, Hello, Introduction, Message, Ping, Progress
 
 _ROUND_TRIP_DECAY = 0.9
-_BACKOFF_FACTOR = 4 / 3
+_BACKOFF_FACTOR, _MAX_BACKOFF_FACTOR = 4 / 3, 4
 _MAX_OUTCOME_COUNT = 1024
 _MAX_NAMED_COUNT = 256
 
@@ -378,7 +378,7 @@ class Connections:
                 self._counters["timeouts"] += 1
                 # If nobody else has answered either, it may be this peer's own link that is slow.
                 if all(each.heard_at <= connection.silent_since for each in self):
-                    self._backoff_timeout_s = _BACKOFF_FACTOR * timeout_s
+                    self._backoff_timeout_s = min(_BACKOFF_FACTOR * timeout_s, _MAX_BACKOFF_FACTOR * self.min_timeout_s)
                 self._handle_timeout(connection, timeout_s)
             elif connection.requests and clock.is_due(min(connection.requests.values()) + timeout_s / 2):
                 self.ping(connection)

@@ -229,6 +229,7 @@ class StripeStatus:
     mixed_at: float | None
     # The coded estimate, if the receiver asked for it.
     data: bytes | None = None
+    is_withheld: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -22,7 +22,7 @@ from pushsum.ledger import records
 from pushsum.ledger.estate import Estate, decode_estate
 from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share
+from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share, WeightShare
 from pushsum.ledger.state import PeerState
 from pushsum.protocol import messages, tuning
 from pushsum.protocol.adoption import Adoption
@@ -431,6 +431,8 @@ class Router:
                 self.transfers.schedule_delivery(estate.outboxes)
         else:
             credit(Location.PENDING)
+            if isinstance(share, WeightShare) and self.mixer is not None:
+                self.mixer.record_weight_share(share)
             # The audit needs the sender's join for as long as this disk has weight from it.
             if origin.deliverer is not None:
                 self.joins.keep_join(origin.deliverer.peer_id)

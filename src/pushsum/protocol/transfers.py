@@ -132,7 +132,8 @@ class Transfers:
 
     def count_unacknowledged(self, receiver: Contact) -> int:
         outbox = self._state.outboxes.get(self._get_channel(receiver))
-        return len(outbox.list_shares_after(outbox.acknowledged_number)) if outbox else 0
+        is_deferral = receiver.peer_id == self._state.ledger.peer_id
+        return len(outbox.list_shares_after(outbox.acknowledged_number)) if outbox and not is_deferral else 0
 
     def has_unsent(self, receiver: Contact) -> bool:
         """Return whether a message that is sent now could overtake a share."""
