@@ -14,12 +14,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from pushsum.groups.configuration import GroupConfiguration
+from pushsum.groups.former_owners import FormerOwners
 from pushsum.ledger.records import LateMassNoted
 from pushsum.ledger.shares import Correction
 from pushsum.ledger.state import HeaviestPeer
 from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
+from pushsum.protocol.connections import Connections
 from pushsum.protocol.messages import MeanSummary
 from pushsum.protocol.writer import StateWriter
 
@@ -39,6 +41,7 @@ class _StripeAccount:
     corrected_weight: float = 0.0
     # Whether a correction has moved this peer's own mean since the last publish that reached it.
     is_corrected: bool = False
+    has_late_share: bool = False
 
     def record_exchange(self, time: float) -> None:
         self.exchanged_at, self.corrected_weight = time, 0.0
@@ -46,7 +49,13 @@ class _StripeAccount:
 
 class LateMass:
     def __init__(
-        self, writer: StateWriter, clock: Clock, configuration: GroupConfiguration, *, may_withhold: bool
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        configuration: GroupConfiguration,
+        *,
+        may_withhold: bool,
     ) -> None:
         self._may_withhold = may_withhold
         self._writer = writer
@@ -69,6 +78,8 @@ class LateMass:
         # By incarnation, since when each member has been counted with at least its present weight.
         self._counted_at = {state.ledger.head.incarnation: clock.now}
         self._heaviest = state.heaviest_peer
+        self._former_owners = FormerOwners(clock, connections, state.ledger.peer_id)
+        self._former_owners.add_owners(each.contact for each in state.counted if each.is_sender)
         # In a large swarm few exchanges reach the heaviest peer, but its updates are a small part of the average.
         self._is_diluting = False
         self.is_estimate_unverified = state.has_late_mass
@@ -91,6 +102,7 @@ class LateMass:
 
     def reconfigure(self, new: GroupConfiguration, moved_stripes: list[int]) -> None:
         old, self._configuration = self._configuration, new
+        self._former_owners.add_owners(old.by_peer_id[old.owner_ids[index]].contact for index in moved_stripes)
         old_weights = {each.contact.incarnation: each.weight for each in old.members}
         self._counted_at = {
             key: self._counted_at[key] if each.weight <= old_weights.get(key, -math.inf) else self._clock.now
@@ -105,19 +117,30 @@ class LateMass:
     def start_round(self) -> None:
         for index in range(len(self._accounts)) - self._state.holding.sums.keys():
             self.clear_sum(index)
-        is_held = any(each.late_weight + each.pending.late_weight for each in self._accounts)
+        is_held = any(
+            each.late_weight + each.pending.late_weight + each.pending.weight * each.is_corrected
+            for each in self._accounts
+        )
         self._writer.write(LateMassNoted(is_held, self.find_heaviest()))
 
     def add_pending(self, index: int, correction: Correction) -> None:
         account = self._accounts[index]
         account.pending += correction
         account.is_corrected |= correction.weight + correction.late_weight > 0
-        self._save_flag(correction.late_weight)
+        self._save_flag(correction.weight + correction.late_weight)
 
     def add_share(self, index: int, correction: Correction) -> None:
         """Account for a share that was credited to the pending mass."""
         is_in_time = correction.base_digest == self._get_digest(index) and not self._accounts[index].is_corrected
-        self.add_pending(index, correction if is_in_time else correction.mark_late())
+        correction = correction if is_in_time else correction.mark_late()
+        self._accounts[index].has_late_share |= correction.late_weight > 0
+        self.add_pending(index, correction)
+
+    def confirm_uploadable(self, index: int) -> bool:
+        """A former owner may hold mass that cancels a late share. No group is heavy enough to hide a dominant one."""
+        is_dominant = self._may_withhold and 2 * self._state.joined_weight > self._configuration.weight
+        must_wait = is_dominant and self._accounts[index].has_late_share and self.has_heavy_correction(index)
+        return not must_wait or self._former_owners.confirm_settled()
 
     def has_heavy_correction(self, index: int) -> bool:
         weight = self._accounts[index].pending.weight + self._accounts[index].pending.late_weight
@@ -127,6 +150,7 @@ class LateMass:
         """Return what an upload of `fraction` of the pending mass carries."""
         account = self._accounts[index]
         correction, account.pending = account.pending * fraction, account.pending * (1 - fraction)
+        account.has_late_share = False
         return correction if fraction == 1 else correction.mark_late(is_stale=True)
 
     def record_install(self, index: int, counted_weight: int) -> None:
@@ -138,10 +162,15 @@ class LateMass:
 
     def add_to_sum(self, index: int, correction: Correction, sender_incarnation: int | None) -> None:
         account = self._accounts[index]
-        if self._counted_at.get(sender_incarnation or 0, -math.inf) <= account.exchanged_at:
-            correction = correction.mark_late()
-        # A member that two groups have counted at once gets a correction from each.
-        room = max(0.0, to_float(self._configuration.weight) - account.corrected_weight)
+        if not correction.weight + correction.late_weight:
+            return
+        # The members whose part of the sum no exchange has touched.
+        weights = {
+            each.contact.incarnation: each.weight
+            for each in self._configuration.members
+            if self._counted_at[each.contact.incarnation] > account.exchanged_at
+        }
+        room = max(0.0, to_float(sum(weights.values())) - account.corrected_weight) * (sender_incarnation in weights)
         late_weight = correction.late_weight + max(0.0, correction.weight - room)
         account.corrected_weight += correction.weight
         account.late_weight += late_weight

@@ -76,7 +76,7 @@ class Mixer:
         self._stepped_at, self._step_weight = -math.inf, state.joined_weight
         self.heavy_shares = HeavyShares(clock, connections, rng, settings.departure_timeout_s)
         self._stale_since: float | None = None
-        self._gossip_at = clock.now
+        self._gossip_at = self._publish_at = self._advanced_at = clock.now
         # Since when the group has had too little weight to take this peer's updates.
         self._starved_since: float | None = None
         self._unreported_stripes = set(range(state.stripe_count))
@@ -86,7 +86,9 @@ class Mixer:
         )
         self.configuration = group = self.formation.configuration
         precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
-        self._late_mass = late_mass = LateMass(writer, clock, group, may_withhold=settings.mixing != "pairs")
+        self._late_mass = late_mass = LateMass(
+            writer, clock, connections, group, may_withhold=settings.mixing != "pairs"
+        )
         self.gossip = Gossip(state, clock, connections, transfers, precision, late_mass, budget, counters, rng, group)
         self.masking = masking = MaskedSender(
             writer,
@@ -195,6 +197,7 @@ class Mixer:
             self._membership.sample(1, self.configuration.by_peer_id, may_retry=False)
 
     def advance(self) -> None:
+        self._wait_after_pause()
         self._is_synced |= self.replica.is_synced
         if self._is_estimate_unverified and self.is_current:
             self._is_estimate_unverified = self._late_mass.is_estimate_unverified = False
@@ -208,7 +211,7 @@ class Mixer:
         self.replica.advance()
         # A publish that makes nobody current would only delay the members that are queued for a sync.
         is_useful = self.configuration.is_mixed or not self.configuration.queued_ids
-        self.publisher.advance(may_publish=self._is_mixing and is_useful)
+        self.publisher.advance(may_publish=self._is_mixing and is_useful and self._clock.now >= self._publish_at)
         if self._is_mixing and not self.is_waiting_for_weight:
             self.uploader.advance(self.replica.confirm_counted)
         self.batches.advance(self.configuration)
@@ -258,6 +261,7 @@ class Mixer:
                 self.gossip.add_partner(index, other.coordinator, may_replace=False)
 
     def handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
+        self._wait_after_pause()
         self.gossip.handle_offer(connection, offer, may_gossip=self._may_gossip)
 
     def handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
@@ -322,6 +326,13 @@ class Mixer:
         is_owner = self._contact.peer_id in group.stripes_by_owner
         return is_owner * group.members_per_owner + self._connections.relay_count / len(group.members)
 
+    def _wait_after_pause(self) -> None:
+        """After a pause the configuration may count members that have gone elsewhere."""
+        now, timeout_s = self._clock.now, self._connections.min_timeout_s
+        was_paused, self._advanced_at = now - self._advanced_at > timeout_s, now
+        if was_paused and len(self.configuration.members) > 1 and self._late_mass.is_group_at_risk:
+            self._gossip_at = self._publish_at = now + tuning.DROP_TIMEOUTS * timeout_s
+
     def _count_backlog_rounds(self, connection: Connection) -> float:
         stripes = self.configuration.stripes_by_owner.get(connection.contact.peer_id)
         return connection.backlog_count / len(stripes or self._state.stripes)
@@ -379,7 +390,7 @@ class Mixer:
         # Until a timeout, the previous group of a new member may count it too, and gossip in its name.
         new_weight = sum(each.weight for each in new.members if each.contact.peer_id not in old.by_peer_id)
         if new_weight > tuning.STALE_WEIGHT_FRACTION * new.weight and self._late_mass.is_group_at_risk:
-            self._gossip_at = self._clock.now + 1.25 * self._connections.min_timeout_s
+            self._gossip_at = self._clock.now + tuning.DROP_TIMEOUTS * self._connections.min_timeout_s
         has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
         if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):
             self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)

@@ -254,6 +254,8 @@ class Uploader:
             is_due = is_urgent or has_due_update or index in self._rebased or not self._is_streaming
             if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
                 continue
+            if not (self.is_flushing or self._late_mass.confirm_uploadable(index)):
+                continue
             if self._masking.needs_invitation(index, len(configuration.members)):
                 is_training = configuration.by_peer_id[self._state.ledger.peer_id].is_training
                 may_defer = is_training and self._is_streaming and not (is_urgent or index in self._rebased)

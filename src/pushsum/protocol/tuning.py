@@ -113,6 +113,8 @@ MAX_UNSPREAD_FRACTION = 1 / 4
 DILUTION_FACTOR = 8
 # How long a publish can wait for an absent peer. The other half of the promised 60 rounds is for convergence.
 MAX_WITHHOLDING_ROUNDS = 30
+# Within this many timeouts, a group stops counting a member that has gone elsewhere.
+DROP_TIMEOUTS = 1.25
 
 # Masks
 
