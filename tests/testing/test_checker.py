@@ -11,15 +11,18 @@ import pytest
 
 from pushsum.errors import InvalidInputError
 from pushsum.ledger.audit import compute_audit
+from pushsum.protocol.messages import MaskedUpload, UploadOutcome
 from pushsum.testing.oracle import accounting, history
 from pushsum.testing.oracle.checker import check_summaries
-from pushsum.testing.oracle.disks import decode_report, read_disk
+from pushsum.testing.oracle.disks import DiskReader, decode_report
 from pushsum.testing.oracle.history import Amount
 from pushsum.testing.oracle.projection import Projection
 from pushsum.testing.oracle.summary import MAX_SUMMARY_SIZE_BYTES, read_summary, summarize_history
 from pushsum.testing.scenarios.definition import Checks, Scenario
 from pushsum.testing.scenarios.runner import run_scenario
+from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
 from tests.protocol.support import create_swarm, find_non_owner, submit_update
+from tests.protocol.test_masked_uploads import create_masked_swarm, update_until
 
 SCENARIO = Scenario(
     peer_count=4,
@@ -243,29 +246,57 @@ def test_shares_inside_nested_estates_count_with_the_disk_that_holds_them(is_lea
     assert (result.list_violations(), result.departed.weight_units) == ([], is_leaver_lost * 2**64)
 
 
+def sum_simulated_disks(devices, projection, directory):
+    for device in devices:
+        (directory / device.name).mkdir(exist_ok=True)
+        for name, content in device.disk.get_contents().items():
+            (directory / device.name / name).write_bytes(content)
+    reader = DiskReader(projection)
+    disks = [reader.read_disk(index, directory / device.name) for index, device in enumerate(devices)]
+    return accounting.sum_disks(disks, projection.bounds)
+
+
+@pytest.mark.parametrize("lost_type", [MaskedUpload, UploadOutcome])
+def test_masked_upload_counts_once_while_open_sealed_and_refunded(tmp_path, lost_type):
+    swarm, owner, members = create_masked_swarm()
+    projection = Projection(swarm.workload.get_model(0), 16)
+    devices = [swarm.devices[name] for name in (*members, owner)]
+    sent = update_until(swarm, lost_type, is_lost=True)
+    expected = projection.project_tensors(swarm.schema.split(swarm.oracle.compute_total(swarm.oracle.list_live()).mass))
+
+    def check_disks():
+        total = sum_simulated_disks(devices, projection, tmp_path).compute_total()
+        np.testing.assert_allclose(total.mass, expected, rtol=0, atol=1e-10)
+
+    swarm.devices[owner].stop()
+    swarm.network.intercept = None
+    check_disks()
+    wait_for_convergence(swarm, members)
+    leaver = next(sender for sender, _, message in sent if isinstance(message, MaskedUpload))
+    complete_handover(swarm, leaver, is_permanent=True)
+    check_disks()
+    swarm.devices[owner].start()
+    wait_for_convergence(swarm)
+    assert bool(swarm.oracle.record_counts["UploadRefunded"]) == (lost_type is MaskedUpload)
+    check_disks()
+
+
 def test_disks_balance_at_every_step_of_a_leave(tmp_path):
     swarm = create_swarm("abc")
     projection, estate_cursor_count = Projection(swarm.workload.get_model(0), 16), 0
     leaver_name = find_non_owner(swarm)
     devices = list(swarm.devices.values())
 
-    def read_disks():
-        for index, device in enumerate(devices):
-            (directory := tmp_path / device.name).mkdir(exist_ok=True)
-            for name, content in device.disk.get_contents().items():
-                (directory / name).write_bytes(content)
-            yield read_disk(index, directory, projection)
-
     def check_disks():
         nonlocal estate_cursor_count
-        totals = accounting.sum_disks(list(read_disks()), projection.bounds)
+        totals = sum_simulated_disks(devices, projection, tmp_path)
         estate_cursor_count += sum(len(estate.cursors) for estate in totals.estates.values())
         assert totals.compute_total().weight_units == 3 * 2**64
         np.testing.assert_allclose(totals.compute_total().mass, expected.mass, rtol=0, atol=1e-11)
         return leaver_name not in swarm.devices
 
     submit_update(swarm, leaver_name, 3.0)
-    expected = accounting.sum_disks(list(read_disks()), projection.bounds).compute_total()
+    expected = sum_simulated_disks(devices, projection, tmp_path).compute_total()
     swarm.devices[leaver_name].hand_over(100, is_permanent=True)
     assert swarm.run_rounds(10, check_disks)
     assert estate_cursor_count > 0

@@ -44,6 +44,7 @@ def _merge_channels(parts: Iterable[Channels]) -> Channels:
     for part in parts:
         merged.committed.update(part.committed)
         merged.estates.update(part.estates)
+        merged.refund_ids.update(part.refund_ids)
         for channel_id, number in part.cursors.items():
             merged.cursors[channel_id] = max(number, merged.cursors.get(channel_id, 0))
     return merged
@@ -52,7 +53,11 @@ def _merge_channels(parts: Iterable[Channels]) -> Channels:
 def _select_in_flight(channels: Channels, share_ids: Iterable[str]) -> list[str]:
     """Return the shares that an inbox of `channels` has yet to credit."""
     receivers = {channel_id.partition(":")[2] for channel_id in channels.cursors}
-    return sorted(each for each in share_ids if each.split(":")[1] in receivers and not _is_credited(channels, each))
+
+    def is_due(share_id: str) -> bool:
+        return share_id.split(":")[1] in receivers and not _is_credited(channels, share_id)
+
+    return sorted(each for each in share_ids if is_due(each) and is_due(channels.refund_ids.get(each, each)))
 
 
 def _is_credited(channels: Channels, share_id: str) -> bool:

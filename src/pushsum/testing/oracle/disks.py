@@ -1,66 +1,118 @@
 """Reads data directories and ledger reports. No other module of the oracle knows how a peer stores either."""
 
+import contextlib
+import logging
 from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
 from pushsum.arrays import Float64Array
-from pushsum.errors import InvalidInputError
+from pushsum.codec.masking import derive_sealing_key
+from pushsum.errors import InvalidInputError, PushsumError
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport, build_ledger_report
 from pushsum.ledger.estate import decode_estate
-from pushsum.ledger.shares import Channel, EstateShare, Inbox, Outbox, get_weight
-from pushsum.ledger.state import load_shares
+from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, toggle_seal
+from pushsum.ledger.shares import EMPTY_SHARE, Channel, EstateShare, Inbox, Outbox, Share, get_weight
+from pushsum.ledger.state import PeerState, load_shares
 from pushsum.serialization import DecodeError
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import read_blob, read_state
 from pushsum.testing.oracle.history import Amount, Channels, Disk
 from pushsum.testing.oracle.projection import Projection
 
+_logger = logging.getLogger(__name__)
 
-def read_disk(
-    peer: int, data_directory: Path, projection: Projection, published_model: Float64Array | None = None
-) -> Disk:
-    """Replay the disk of a stopped or paused peer. `read_holdings` cannot match shares with a lost or remote disk."""
-    files = LocalDirectory(data_directory)
-    state = read_state(files)
 
-    def project_amount(mass: Float64Array, weight_units: int) -> Amount:
-        return Amount(
-            mass=projection.project_tensors(state.schema.split(mass)),
-            weight_units=weight_units,
-            generation=state.generation_number,
-            model=published_model if state.generation else None,
+class DiskReader:
+    """Reads the disks of one machine, which are subdirectories of one directory.
+
+    A masked upload that a leaver has sealed can be opened only with a key on its receiver's disk. The reader keeps the
+    keys of every disk that it has read, since that disk may be destroyed.
+    """
+
+    def __init__(self, projection: Projection) -> None:
+        self._projection = projection
+        self._inbox_keys: dict[int, int] = {}
+
+    def read_disk(self, peer: int, data_directory: Path, published_model: Float64Array | None = None) -> Disk:
+        """Replay a stopped or paused peer's disk. `read_holdings` cannot match shares with a lost or remote disk."""
+        state, load_blob = self._read_state(data_directory), partial(read_blob, LocalDirectory(data_directory))
+
+        def project_amount(mass: Float64Array, weight_units: int) -> Amount:
+            return Amount(
+                mass=self._projection.project_tensors(state.schema.split(mass)),
+                weight_units=weight_units,
+                generation=state.generation_number,
+                model=published_model if state.generation else None,
+            )
+
+        def read_channels(outboxes: Mapping[Channel, Outbox], inboxes: Mapping[int, Inbox]) -> Channels:
+            channels = Channels()
+            for channel, outbox in outboxes.items():
+                for number, share in enumerate(load_shares(outbox, load_blob), outbox.first_number):
+                    share_id = _format_id(*channel, number)
+                    if is_upload_channel(channel):
+                        channels.refund_ids[share_id] = _format_id(*reverse_channel(channel), number)
+                        share = share if outbox.sealing_key else self._unseal(channel, number, share, data_directory)
+                    mass = state.sum_blocks(state.list_share_blocks(share))
+                    channels.committed[share_id] = project_amount(mass, get_weight(share))
+                    if isinstance(share, EstateShare):
+                        estate = decode_estate(share)
+                        channels.estates[share_id] = read_channels(estate.outboxes, estate.inboxes)
+            for receiver, inbox in inboxes.items():
+                for sender, number in (inbox.cursors or {0: 0}).items():
+                    channels.cursors[_format_id(sender, receiver)] = number
+            return channels
+
+        return Disk(
+            peer=peer,
+            holdings=project_amount(state.compute_mass(), state.holding.weight),
+            **dict(read_channels(state.outboxes, state.ledger.inboxes)),
+            commit_counts=_count_commits(state),
+            last_receipt=next(reversed(state.receipts.recent.values()), None),
+            rollback_count=state.ledger.rollback_count,
+            has_left=state.has_left,
+            ledger_report=encode_report(build_ledger_report(state)),
         )
 
-    def read_channels(outboxes: Mapping[Channel, Outbox], inboxes: Mapping[int, Inbox]) -> Channels:
-        channels = Channels()
-        for (sender, receiver), outbox in outboxes.items():
-            for number, share in enumerate(load_shares(outbox, partial(read_blob, files)), outbox.first_number):
-                share_id, mass = f"{sender}:{receiver}:{number}", state.sum_blocks(state.list_share_blocks(share))
-                channels.committed[share_id] = project_amount(mass, get_weight(share))
+    def _read_state(self, data_directory: Path) -> PeerState:
+        state = read_state(LocalDirectory(data_directory))
+        self._keep_keys(state.outboxes, state.ledger.inboxes, LocalDirectory(data_directory))
+        return state
+
+    def _keep_keys(
+        self, outboxes: Mapping[Channel, Outbox], inboxes: Mapping[int, Inbox], files: LocalDirectory
+    ) -> None:
+        self._inbox_keys |= {receiver: inbox.key for receiver, inbox in inboxes.items()}
+        for outbox in outboxes.values():
+            for share in load_shares(outbox, partial(read_blob, files)):
                 if isinstance(share, EstateShare):
                     estate = decode_estate(share)
-                    channels.estates[share_id] = read_channels(estate.outboxes, estate.inboxes)
-        for receiver, inbox in inboxes.items():
-            for sender, number in (inbox.cursors or {0: 0}).items():
-                channels.cursors[f"{sender}:{receiver}"] = number
-        return channels
+                    self._keep_keys(estate.outboxes, estate.inboxes, files)
 
-    ledger = state.ledger
-    return Disk(
-        peer=peer,
-        holdings=project_amount(state.compute_mass(), state.holding.weight),
-        **dict(read_channels(state.outboxes, ledger.inboxes)),
-        commit_counts={
-            f"{ledger.head.incarnation}:{receiver}": count
-            for receiver, count in ledger.committed_counts.items()
-            if receiver not in ledger.inboxes
-        },
-        last_receipt=next(reversed(state.receipts.recent.values()), None),
-        rollback_count=ledger.rollback_count,
-        has_left=state.has_left,
-        ledger_report=encode_report(build_ledger_report(state)),
-    )
+    def _unseal(self, channel: Channel, number: int, share: Share, data_directory: Path) -> Share:
+        sender, receiver = channel
+        for directory in data_directory.parent.iterdir():
+            if receiver not in self._inbox_keys:
+                with contextlib.suppress(PushsumError):
+                    self._read_state(directory)
+        if receiver not in self._inbox_keys:
+            _logger.warning("warning: sealed upload %s counts as zero, since its key is on no local disk", channel)
+            return EMPTY_SHARE
+        return toggle_seal(number, share, derive_sealing_key(self._inbox_keys[receiver], sender))
+
+
+def _format_id(*parts: int) -> str:
+    return ":".join(map(str, parts))
+
+
+def _count_commits(state: PeerState) -> dict[str, int]:
+    ledger, counts = state.ledger, {}
+    for key, count in ledger.committed_counts.items():
+        # The bits above the receiver's incarnation select an upload channel.
+        if (receiver := key % 2**64) not in ledger.inboxes:
+            counts[_format_id(ledger.head.incarnation + key - receiver, receiver)] = count
+    return counts
 
 
 def encode_report(report: LedgerReport) -> bytes:

@@ -73,6 +73,8 @@ class Channels(Model):
     cursors: dict[str, int] = {}
     # The outboxes and inboxes that a leaver has committed to a successor, by the id of the share that carries them.
     estates: dict[str, "Channels"] = {}
+    # A masked upload's share id -> the id under which its sender credits it again, if the receiver refuses it.
+    refund_ids: dict[str, str] = {}
 
 
 class Disk(Channels):

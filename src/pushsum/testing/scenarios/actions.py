@@ -15,7 +15,7 @@ from pushsum.arrays import Float64Array
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError, PushsumError
 from pushsum.identity.authority import sign_generation
 from pushsum.testing.oracle import history
-from pushsum.testing.oracle.disks import read_disk
+from pushsum.testing.oracle.disks import DiskReader
 from pushsum.testing.scenarios.context import RunContext
 from pushsum.testing.scenarios.schedule import Event, PeerState
 from pushsum.testing.scenarios.session import PeerSession
@@ -44,6 +44,7 @@ class ActionPerformer:
         self._connectivity = context.connectivity
         self._context = context
         self._sessions = sessions
+        self._disk_reader = DiskReader(context.projection)
         self._publish_lock = threading.Lock()
         self._round_period_s = context.scenario.settings.round_period_s
         self._poll_period_s = max(_MIN_POLL_PERIOD_S, _POLL_PERIOD_ROUNDS * self._round_period_s)
@@ -288,7 +289,7 @@ class ActionPerformer:
 
     def _read_disks(self, indexes: list[int]) -> list[history.Disk]:
         context, directories = self._context, map(self._cluster.get_data_directory, indexes)
-        read = partial(read_disk, projection=context.projection, published_model=context.book.published_model)
+        read = partial(self._disk_reader.read_disk, published_model=context.book.published_model)
         process_count = min(count_usable_cores(), len(indexes) // _DISKS_PER_PROCESS)
         with context.disk_lock:
             if process_count < 2:
