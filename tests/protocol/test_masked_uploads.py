@@ -234,3 +234,18 @@ def test_stripe_that_steps_change_little_stays_pending_for_a_limited_time(as_ste
     assert max(changed_rounds) > 10
     wait_for_convergence(swarm)
     assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_one_step_does_not_make_the_batches_of_a_training_group_fine():
+    workload = FixedWorkload({"w": np.full(2048, -1.0)})
+    swarm, _, members = create_masked_swarm(value=None, workload=workload)
+    rng = np.random.default_rng(0)
+    for round_index in range(8):
+        if round_index <= 2:
+            sent = record_messages(swarm)
+        for name in NAMES:
+            if name != members[0] or round_index == 4:
+                swarm.submit_update(name, {"w": rng.standard_normal(2048)}, as_step=True)
+        swarm.run_rounds(1)
+    assert max(len(message.data) for _, _, message in sent if isinstance(message, MaskedUpload)) <= 2048 * 4 / 8
+    wait_for_convergence(swarm)

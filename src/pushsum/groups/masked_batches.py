@@ -21,7 +21,7 @@ from pushsum.codec.masking import BatchCodec, derive_sealing_key
 from pushsum.groups.configuration import Capability, GroupConfiguration
 from pushsum.groups.gossip import Gossip
 from pushsum.groups.late_mass import LateMass
-from pushsum.groups.masked_deferral import should_defer
+from pushsum.groups.masked_deferral import coarsen_offer, is_group_streaming, should_defer
 from pushsum.groups.masked_upload import is_worth_waiting
 from pushsum.groups.publish import Publisher
 from pushsum.ledger.masked_uploads import build_upload_channel, get_cursor
@@ -201,6 +201,9 @@ class BatchCollector:
         queue.offers = {}
         is_deferral = len(offers) > 1 and self._defer_offers(index, list(offers.values()), queue.own_offer)
         if len(offers) > 1 and not is_deferral:
+            for connection in offers if is_group_streaming(offers.values()) else ():
+                if configuration.by_peer_id[connection.contact.peer_id].is_training:
+                    offers[connection] = coarsen_offer(offers[connection], self._state.stripes[index].bounds)
             for part in self._separate_slow_members(offers):
                 self._open_batch(index, part, is_exposed)
             return

@@ -1,15 +1,19 @@
-"""Leaving out the masked uploads of a stripe that has changed little, while its members train.
+"""Postponing small changes and fine remainders of masked uploads, while a group trains.
 
 A masked upload costs as much for a zero as for any other value. So a stripe whose pending mass is below its tensor's
 average stays pending, as the remainder of a coarse upload does, until more steps have added to it. The owner decides
 for all members at once, which keeps batches full. journal/masking.md compares this with other ways to save bytes.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from dataclasses import replace
 
 import numpy as np
 
-from pushsum.arrays import Float64Array
+from pushsum.arrays import Bounds, Float64Array
+from pushsum.codec.batch_plan import Rounding, SegmentDeclaration
+from pushsum.groups.precision import MIN_COARSE_SIZE
+from pushsum.ledger.shares import Purpose
 from pushsum.ledger.state import PeerState
 from pushsum.protocol import tuning
 from pushsum.protocol.messages import UploadOffer
@@ -17,6 +21,7 @@ from pushsum.tensors.arithmetic import compute_rms
 
 MAX_TENSOR_RATIO = 1024.0
 _RATIO_STEPS_PER_OCTAVE = 8
+_COARSE_OVER_FINE_PEAK = 0.5
 
 
 def measure_pending_tensors(state: PeerState) -> Float64Array:
@@ -37,9 +42,26 @@ def compute_tensor_ratios(tensor_magnitudes: Float64Array, segment_magnitudes: F
     return tuple(np.exp2(np.rint(_RATIO_STEPS_PER_OCTAVE * np.log2(ratios)) / _RATIO_STEPS_PER_OCTAVE).tolist())
 
 
+def coarsen_offer(offer: UploadOffer, bounds: Bounds) -> UploadOffer:
+    """Return `offer` as a coarse one, since one fine offer doubles the bytes of its whole batch."""
+    declarations = tuple(
+        SegmentDeclaration(Rounding.COARSE, each.peak * _COARSE_OVER_FINE_PEAK, each.step)
+        if each.rounding is Rounding.FINE and size >= MIN_COARSE_SIZE
+        else each
+        for each, size in zip(offer.declarations, np.diff(bounds), strict=True)
+    )
+    return replace(offer, declarations=declarations)
+
+
+def is_group_streaming(offers: Collection[UploadOffer]) -> bool:
+    """Return whether most members expect another update soon, and none is handing over."""
+    coarse_count = sum(each.purpose is Purpose.COARSE_UPDATE for each in offers)
+    return 2 * coarse_count > len(offers) and not any(each.is_urgent for each in offers)
+
+
 def should_defer(offers: Sequence[UploadOffer]) -> bool:
     """Squares are compared because they average to the tensor's, so that some stripe of each tensor always goes up."""
-    if not all(len(each.tensor_ratios) == len(each.declarations) for each in offers):
+    if not is_group_streaming(offers) or not all(len(each.tensor_ratios) == len(each.declarations) for each in offers):
         return False
     peaks = np.array([[declaration.peak for declaration in each.declarations] for each in offers])
     thresholds = tuning.DEFERRAL_RATIO * peaks * [each.tensor_ratios for each in offers]

@@ -160,7 +160,7 @@ class MaskedSender:
         scale: float,
         correction: Correction,
     ) -> bool:
-        """Commit and send `fraction` of the stripe. Return False if its limits have clipped it."""
+        """Commit and send `fraction` of the stripe. Return False if a fine upload was clipped."""
         stripe, batch_id = self._state.stripes[invitation.stripe_index], invitation.batch_id or 0
         pending, codec = self._state.holding.pending[stripe.index], BatchCodec(stripe.bounds, invitation.formats)
         # Whoever knew the dither could tell from a remainder what was rounded.
@@ -177,10 +177,12 @@ class MaskedSender:
         )
         self._budget.spend(len(data))
         self._counters.update(upload_bytes_sent=len(data), payload_bytes_sent=len(data), shares_sent=1)
+        if any(each.rounding is Rounding.COARSE for each in invitation.formats):
+            return True
         # Rounding to float64 can leave more than a fixed-point step.
         max_remainders = [each.step * (1 + 2.0 ** (each.bit_count - 48)) for each in invitation.formats]
         is_complete = bool((compute_rms(pending, stripe.bounds) <= max_remainders).all())
-        if is_complete and fraction == 1 and all(each.rounding is not Rounding.COARSE for each in invitation.formats):
+        if is_complete and fraction == 1:
             self.declassify_stripe(stripe.index)
         return is_complete
 
