@@ -22,9 +22,9 @@ from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.membership import Membership
 from pushsum.protocol.messages import MESSAGE_SERIALIZER
 
-WINDOW_ROUNDS = 6
-# With short rounds, this bounds the CPU for shares.
-MIN_WINDOW_DURATION_S = 3.0
+# A shorter window would cost over 2 kB a round.
+MIN_WINDOW_ROUNDS = 6
+_MAX_WINDOW_ROUNDS = 2**31
 MIXING_WINDOW_COUNT = 2
 _SHARES_PER_WINDOW = 18
 # The last part of the mixing, in which no share may move a result that is reported.
@@ -43,6 +43,7 @@ class MetricsAggregator:
         membership: Membership,
         counters: Counter[str],
         rng: random.Random,
+        window_s: float,
         is_current: Callable[[], bool],
         get_bytes_sent: Callable[[], int],
     ) -> None:
@@ -51,6 +52,7 @@ class MetricsAggregator:
         self._membership = membership
         self._counters = counters
         self._rng = rng
+        self.window_s = window_s
         self._is_current = is_current
         self._get_bytes_sent = get_bytes_sent
         self.recorder = MetricRecorder()
@@ -72,8 +74,10 @@ class MetricsAggregator:
         for mass in list(self._masses.values()):
             if clock.is_due(clock.get_time(mass.end_round_index + mixing_rounds)):
                 self._finish_window(mass)
+        interval_s = self._duration_s / _SHARES_PER_WINDOW
+        # New settings may have shortened the interval.
+        self._push_at = min(self._push_at, clock.now + interval_s)
         if clock.is_due(self._push_at):
-            interval_s = self._duration_s / _SHARES_PER_WINDOW
             self._push_at = max(self._push_at + interval_s, clock.now + interval_s / 2)
             clock.schedule(self._push_at)
             self._push_share()
@@ -114,7 +118,7 @@ class MetricsAggregator:
 
     @property
     def _window_rounds(self) -> int:
-        return max(WINDOW_ROUNDS, round(MIN_WINDOW_DURATION_S / self._clock.period_s))
+        return max(MIN_WINDOW_ROUNDS, round(min(self.window_s / self._clock.period_s, _MAX_WINDOW_ROUNDS)))
 
     @property
     def _duration_s(self) -> float:
@@ -161,7 +165,9 @@ class MetricsAggregator:
         is_settled = (
             mass.moved_round < mass.end_round_index + (MIXING_WINDOW_COUNT - _SETTLED_WINDOWS) * self._window_rounds
         )
-        if has_mixed and is_settled and (window := mass.estimate_window(self._names)):
+        window = mass.estimate_window(self._names) if has_mixed and is_settled else None
+        # A result for far fewer peers than are connected is this peer's own mass, returned by new neighbors.
+        if window is not None and 2 * window.peer_count > len(self._connections):
             self._history.add_windows((window,))
         del self._masses[mass.end_round_index]
         self._prune_names()
