@@ -185,7 +185,7 @@ class Uploader:
         index, uploads = invitation.stripe_index, self._stripes[invitation.stripe_index]
         if not invitation.is_deferral:
             self._upload(self._state.stripes[index], invitation)
-        elif self._is_streaming:
+        elif not self.is_flushing:
             # It counts as a coarse upload in which every value was rounded to zero.
             self._turn.discard(index)
             uploads.uploaded_count, uploads.has_refund = self._state.receipts.count, False
@@ -259,7 +259,7 @@ class Uploader:
                 continue
             if self._masking.needs_invitation(index, len(configuration.members)):
                 is_training = configuration.by_peer_id[self._state.ledger.peer_id].is_training
-                may_defer = is_training and self._is_streaming and not (is_urgent or index in self._rebased)
+                may_defer = is_training and not (self.is_flushing or is_urgent or index in self._rebased)
                 self._masking.offer_stripe(
                     stripe, owner, purpose, self.is_flushing, may_defer, self._compute_fine_steps
                 )
