@@ -49,7 +49,7 @@ class Formation:
         # This peer's own coordinator role, or the peer that it reports to.
         self._leader: Coordinator | Contact | None = None
         self._answered_at = self._report_at = self._sample_at = self._merge_at = clock.now
-        self._followed_at = self._coordinated_at = clock.now
+        self._followed_at = self._coordinated_at = self._backoff_until = clock.now
         self._sample_interval_s = 0.0
         self._reported: tuple[Member, int] | None = None
         self._leader_digest: int | None = None
@@ -104,7 +104,7 @@ class Formation:
             self.configuration = self._leader.advance(self._describe_self())
             if self.configuration.coordinator.peer_id != self._own_id:
                 self._follow(self.configuration.coordinator)
-            elif self.may_merge and not self._is_behind:
+            elif self.may_merge and not self._is_behind and self._clock.is_due(self._backoff_until):
                 self._seek_merge()
 
     def handle_member_report(self, connection: Connection, report: MemberReport) -> None:
@@ -152,6 +152,8 @@ class Formation:
         if redirect.coordinator is None or is_early:
             self._report_at = self._clock.now + 2 * self._clock.retry_s
         elif redirect.coordinator.peer_id == self._own_id:
+            # Two groups have merged into each other. Without a random pause, they could keep doing so.
+            self._backoff_until = self._clock.now + self._rng.random() * self._connections.min_timeout_s
             self._take_over()
         else:
             # The time left does not start again, so a cycle of redirects ends.

@@ -85,7 +85,7 @@ class Uploader:
         self._configuration = configuration
         self._on_own_upload = on_own_upload
         # The weight that an upload is meant for. It is a power of two, so that dividing by it is exact.
-        self._scale = math.ldexp(1.0, math.frexp(to_float(writer.state.joined_weight))[1] - 1)
+        self.scale = math.ldexp(1.0, math.frexp(to_float(writer.state.joined_weight))[1] - 1)
         self._stripes = [_StripeUploads() for _ in writer.state.stripes]
         self._changed = writer.state.holding.changed_stripes
         # The stripes that have not been uploaded in this turn. A slow peer gets a turn less often.
@@ -193,7 +193,7 @@ class Uploader:
 
     def blind_remainders(self, receiver: Contact) -> None:
         for stripe in self._state.stripes:
-            self._masking.blind_remainder(stripe, self._compute_fine_steps(stripe), self._scale, receiver)
+            self._masking.blind_remainder(stripe, self._compute_fine_steps(stripe), self.scale, receiver)
 
     def _start_installments(self, index: int) -> None:
         clock, weight = self._clock, self._state.holding.weight
@@ -312,7 +312,7 @@ class Uploader:
             uploads.steps = None
             self._on_own_upload(purpose)
         elif is_masked and connection is not None:
-            is_unclipped = self._masking.send_upload(connection, invitation, fraction, self._scale, correction)
+            is_unclipped = self._masking.send_upload(connection, invitation, fraction, self.scale, correction)
             self._late_mass.add_pending(stripe.index, correction.mark_late() * (not is_unclipped))
             is_whole &= is_unclipped or purpose is Purpose.COARSE_UPDATE
             uploads.steps = np.maximum(self._compute_fine_steps(stripe), [each.step for each in invitation.formats])
@@ -357,8 +357,8 @@ class Uploader:
         codings = self._precision.select_codings(stripe, uploads.steps, magnitudes <= thresholds)
         # A coarse remainder goes up later, so it need not be random. The seed survives a restart, as remainders do.
         dither_seed = None if is_coarse else self._state.ledger.peer_id * (2 * stripe.index + 1) >> 16
-        if data := encode_rounded(pending, stripe.bounds, codings, dither_seed, 1 / self._scale):
-            block = CodedBlock(stripe.index, fraction * self._scale, data)
+        if data := encode_rounded(pending, stripe.bounds, codings, dither_seed, 1 / self.scale):
+            block = CodedBlock(stripe.index, fraction * self.scale, data)
             self._transfers.commit(owner, MassShare(purpose, block, correction))
             self._budget.spend(len(data))
             # Remainders must not use up the turn of an update that is about to be saved.

@@ -112,6 +112,8 @@ class PendingCommitted:
     """Commits all pending mass exactly, as one share for each stripe."""
 
     receiver: Contact
+    # A power of two near the weight that the mass is meant for.
+    scale: float = 1.0
 
 
 @dataclass(frozen=True, slots=True)

@@ -63,7 +63,8 @@ def commit_pending(state: PeerState, record: records.PendingCommitted) -> None:
     for stripe in state.stripes:
         state.holding.release_sum(stripe)
         if (values := state.holding.pending.pop(stripe.index, None)) is not None and values.any():
-            append_share(state, record.receiver, MassShare(Purpose.RETURN, RawBlock(stripe.index, 1.0, values)))
+            block = RawBlock(stripe.index, record.scale, np.divide(values, record.scale, out=values))
+            append_share(state, record.receiver, MassShare(Purpose.RETURN, block))
 
 
 def publish_stripe(state: PeerState, record: records.StripePublished) -> None:

@@ -86,6 +86,7 @@ class Handover:
         # The updates that an earlier run saved, or that any incarnation of this run has seen published.
         self._settled_update_count = writer.state.receipts.count
         self._successors: list[Contact] = []
+        self._pending_scale = 1.0
         # Why the handover has not finished.
         self.blocker = "the peer is frozen after a restart"
 
@@ -207,6 +208,10 @@ class Handover:
         self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"
         if self._is_permanent and len(self._successors) > 1:
             mixer.uploader.blind_remainders(self._successors[-2])
+        # Updates that have waited for weight must go on waiting at the successor.
+        self._pending_scale = (
+            mixer.uploader.scale if mixer.is_waiting_for_weight and not mixer.uploader.is_idle else 1.0
+        )
         mixer.formation.may_merge = False
         mixer.formation.restart()
         mixer.apply_configuration()
@@ -245,7 +250,7 @@ class Handover:
         estates += map(self._detach_outbox, filter(is_upload_channel, channels))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
-        self._transfers.write_commits(PendingCommitted(successor), [successor])
+        self._transfers.write_commits(PendingCommitted(successor, self._pending_scale), [successor])
         for estate in estates:
             self._transfers.commit(successor, encode_estate(estate))
         while batch := dict(islice(joins, JOIN_BATCH_SIZE)):
