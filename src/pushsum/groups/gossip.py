@@ -380,7 +380,8 @@ class Gossip:
         owned.exchange, owned.start_at = None, self._clock.now + self._draw_pause()
         own, other = self._late_mass.summarize_mean(index), partner.message.summary
         # The responder takes the share to average the two groups as the offer described them.
-        if offered and own.weight == offered.weight > 0 and (data := partner.encode_difference(own_mean)):
+        is_as_offered = offered and own.weight == offered.weight > 0 and own.late_weight <= offered.late_weight
+        if offered and is_as_offered and (data := partner.encode_difference(own_mean)):
             correction = Correction(own.weight, own.late_weight) * (other.weight / (own.weight + other.weight))
             share = MassShare(Purpose.GOSSIP, CodedBlock(index, correction.weight, data), correction)
             self._transfers.commit(connection.contact, share, Location.SUM)

@@ -138,9 +138,10 @@ class LateMass:
 
     def confirm_uploadable(self, index: int) -> bool:
         """A former owner may hold mass that cancels a late share. No group is heavy enough to hide a dominant one."""
-        is_dominant = self._may_withhold and 2 * self._state.joined_weight > self._configuration.weight
-        must_wait = is_dominant and self._accounts[index].has_late_share and self.has_heavy_correction(index)
-        return not must_wait or self._former_owners.confirm_settled()
+        if not (self._may_withhold and self._accounts[index].has_late_share and self.has_heavy_correction(index)):
+            return True
+        weight = max(to_float(self._configuration.weight), self.find_heaviest().weight)
+        return 2 * to_float(self._state.joined_weight) <= weight or self._former_owners.confirm_settled()
 
     def has_heavy_correction(self, index: int) -> bool:
         weight = self._accounts[index].pending.weight + self._accounts[index].pending.late_weight

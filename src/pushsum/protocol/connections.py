@@ -18,7 +18,8 @@ from pushsum.protocol.effects import Dial, Effects, Punch, Relay, Tunnel
 from pushsum.protocol.messages import Addresses, Hello, Introduction, Message, Ping, Progress
 
 _ROUND_TRIP_DECAY = 0.9
-_BACKOFF_FACTOR, _MAX_BACKOFF_FACTOR = 4 / 3, 4
+_BACKOFF_FACTOR = 4 / 3
+_MAX_DIAL_TIMEOUT_FACTOR = 4
 _MAX_OUTCOME_COUNT = 1024
 _MAX_NAMED_COUNT = 256
 
@@ -378,7 +379,7 @@ class Connections:
                 self._counters["timeouts"] += 1
                 # If nobody else has answered either, it may be this peer's own link that is slow.
                 if all(each.heard_at <= connection.silent_since for each in self):
-                    self._backoff_timeout_s = min(_BACKOFF_FACTOR * timeout_s, _MAX_BACKOFF_FACTOR * self.min_timeout_s)
+                    self._backoff_timeout_s = _BACKOFF_FACTOR * timeout_s
                 self._handle_timeout(connection, timeout_s)
             elif connection.requests and clock.is_due(min(connection.requests.values()) + timeout_s / 2):
                 self.ping(connection)
@@ -409,6 +410,9 @@ class Connections:
 
     def _extend_timeout(self, connection: Connection, timeout_s: float) -> float:
         """Publishes fill a relay's or a slow member's link at one moment, before any round trip has measured that."""
+        if connection.dialed_address and connection.remote is None and not connection.has_reached_host:
+            # A device that has been offline must soon dial again.
+            return min(timeout_s, _MAX_DIAL_TIMEOUT_FACTOR * self.min_timeout_s)
         carrier = self.find_carrier(connection) or connection
         factor = 1 + max(self.relay_count, carrier.relay_count) // tuning.RELAYS_PER_TIMEOUT
         is_slow = connection.remote is not None and connection.remote.peer_id in self.slow_peer_ids

@@ -31,6 +31,7 @@ from pushsum.protocol.writer import StateWriter
 # Each batch of join records goes to a random member. With one successor for all of them, they would collect on ever
 # fewer peers (journal/resource-bounds.md).
 JOIN_BATCH_SIZE = 4096
+_WEIGHT_WAIT_TIMEOUTS = 2.5
 
 
 class Throttle(enum.Enum):
@@ -87,6 +88,7 @@ class Handover:
         self._settled_update_count = writer.state.receipts.count
         self._successors: list[Contact] = []
         self._pending_scale = 1.0
+        self._weight_deadline = clock.now
         # Why the handover has not finished.
         self.blocker = "the peer is frozen after a restart"
 
@@ -172,6 +174,7 @@ class Handover:
         if not mixer.is_leaving:
             mixer.is_leaving = uploader.is_flushing = True
             uploader.find_coarse_remainders()
+            self._weight_deadline = self._clock.now + _WEIGHT_WAIT_TIMEOUTS * self._connections.min_timeout_s
             self._clock.schedule(self._clock.now)
         staying = [
             each
@@ -183,7 +186,8 @@ class Handover:
                 return "no reachable peer has taken the mass"
             is_published = uploader.is_idle and uploader.mixed_update_index == state.receipts.count
             if mixer.is_waiting_for_weight:
-                if self._settled_update_count < state.receipts.count:
+                # Updates for which no weight comes stay pending, on this disk or on the successor's.
+                if self._settled_update_count < state.receipts.count and not self._clock.is_due(self._weight_deadline):
                     return "its group has too little weight to take its updates"
             elif not is_published or self._transfers.is_delivering_upload:
                 return "its updates are not published yet"
