@@ -294,7 +294,8 @@ class Transfers:
             self._connections.connect(outbox.receiver)
             # If the receiver has left, a former fellow member knows its successor, and is asked once it connects.
             since, partners = attempts.failing_since, self._state.recent_partners
-            if partners and since is not None and self._clock.now - since > 2 * self._connections.timeout_s:
+            is_overdue = since is not None and self._clock.now - since > 2 * self._connections.timeout_s
+            if partners and is_overdue and not self._connections.is_congested:
                 self._connections.connect(self._rng.choice(partners))
             self._postpone(attempts)
             return
@@ -327,6 +328,7 @@ class Transfers:
             self._clock.to_swarm_time(outbox.waiting_since),
             self._writer.sequence,
             swarm_time=self._clock.swarm_time,
+            backlog_count=outbox.last_number - number + 1 - len(shares),
         )
         publishes = [share for share in shares if isinstance(share, PublishShare)]
         is_first_attempt = attempts.forwarded_number < number
