@@ -38,12 +38,12 @@ class DiskReader:
         """Replay a stopped or paused peer's disk. `read_holdings` cannot match shares with a lost or remote disk."""
         state, load_blob = self._read_state(data_directory), partial(read_blob, LocalDirectory(data_directory))
 
-        def project_amount(mass: Float64Array, weight_units: int) -> Amount:
+        def project_amount(mass: Float64Array, weight_units: int, model: Float64Array | None = None) -> Amount:
             return Amount(
                 mass=self._projection.project_tensors(state.schema.split(mass)),
                 weight_units=weight_units,
                 generation=state.generation_number,
-                model=published_model if state.generation else None,
+                model=model if state.generation else None,
             )
 
         def read_channels(outboxes: Mapping[Channel, Outbox], inboxes: Mapping[int, Inbox]) -> Channels:
@@ -66,7 +66,7 @@ class DiskReader:
 
         return Disk(
             peer=peer,
-            holdings=project_amount(state.compute_mass(), state.holding.weight),
+            holdings=project_amount(state.compute_mass(), state.holding.weight, published_model),
             **dict(read_channels(state.outboxes, state.ledger.inboxes)),
             commit_counts=_count_commits(state),
             last_receipt=next(reversed(state.receipts.recent.values()), None),

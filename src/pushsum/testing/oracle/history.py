@@ -44,7 +44,7 @@ class Amount(Model):
     mass: Vector
     weight_units: int
     generation: int = 0
-    # The generation's model. None in generation 0.
+    # The generation's model. A share omits it, since it is only ever added to the holdings of its disk.
     model: Vector | None = None
 
     def __add__(self, other: "Amount") -> "Amount":
