@@ -1,7 +1,9 @@
 """Array type aliases shared by all packages, and the allocation of model-sized temporaries."""
 
 import contextlib
+import ctypes
 import mmap
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -27,6 +29,7 @@ def allocate_array(count: int, dtype: DTypeLike) -> Array:
     size_bytes = count * np.dtype(dtype).itemsize
     if size_bytes < _MIN_MAPPED_SIZE_BYTES:
         return np.empty(count, dtype)
+    _trim_heap()
     try:
         memory = mmap.mmap(-1, size_bytes, access=mmap.ACCESS_COPY)
     except OSError as error:
@@ -35,3 +38,14 @@ def allocate_array(count: int, dtype: DTypeLike) -> Array:
     with contextlib.suppress(AttributeError, OSError):
         memory.madvise(mmap.MADV_HUGEPAGE)
     return np.frombuffer(memory, dtype)
+
+
+def _trim_heap() -> None:
+    """Return the allocator's free pages, which a mapping cannot reuse. Only glibc needs and has this call."""
+    with contextlib.suppress(AttributeError, OSError):
+        _load_libc().malloc_trim(ctypes.c_size_t(0))
+
+
+@cache
+def _load_libc() -> ctypes.CDLL:
+    return ctypes.CDLL(None)
