@@ -21,6 +21,9 @@ from pushsum.protocol.effects import Dial, Punch, Relay, Tunnel
 
 T = TypeVar("T")
 _CLOSED_REASON = "the peer is closed"
+# The least time between batches without a new call. It adds latency to each step of a gossip exchange.
+_MIN_INTERVAL_ROUNDS = 0.005
+_MIN_DELAY_S, _MAX_DELAY_S = 0.001, 0.02
 
 _logger = logging.getLogger(__name__)
 
@@ -48,6 +51,8 @@ class BatchLoop:
         self._calls: list[Call] = []
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
+        self._started_at = -math.inf
+        self._has_new_call = False
         self._is_stopping = asyncio.Event()
         self._stop_reason = _CLOSED_REASON
         self._error_type: type[PushsumError] = PeerUnavailableError
@@ -61,6 +66,7 @@ class BatchLoop:
         self.check_running()
         future: asyncio.Future[T] = self._loop.create_future()
         self._calls.append(Call(poll, future, deadline))
+        self._has_new_call = True
         self._wakeup.set()
         return future
 
@@ -89,6 +95,7 @@ class BatchLoop:
                     # Waiting for a set event does not yield, and the loop must still serve sockets and other tasks.
                     await asyncio.sleep(0)
                 await self._wakeup.wait()
+                await self._collect_events()
         except StorageError as error:
             self._fail(type(error), f"the peer has stopped, and acknowledged nothing unsaved: {error}")
         except Exception as error:
@@ -97,6 +104,13 @@ class BatchLoop:
         finally:
             self._stop()
             await self._shut_down()
+
+    async def _collect_events(self) -> None:
+        """Delay a batch that closely follows another, so that a burst of messages shares a few batches and syncs."""
+        interval_s = min(_MIN_INTERVAL_ROUNDS * self._processor.core.settings.round_period_s, _MAX_DELAY_S)
+        if (delay_s := self._started_at + interval_s - read_clock()) > _MIN_DELAY_S and not self._has_new_call:
+            await asyncio.sleep(delay_s)
+        self._started_at, self._has_new_call = read_clock(), False
 
     async def _run_batch(self) -> None:
         self._wakeup.clear()

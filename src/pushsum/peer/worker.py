@@ -1,11 +1,11 @@
 """Where a peer's blocking work runs: in one worker thread, or inline on the event loop."""
 
 import asyncio
+import contextlib
 import functools
 import queue
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future
 from typing import Any, ParamSpec, TypeVar
 
 P = ParamSpec("P")
@@ -32,10 +32,9 @@ class Worker:
     async def run(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
         if self._is_inline:
             return function(*args, **kwargs)
-        future: Future[T] = Future()
-        future.set_running_or_notify_cancel()
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         self._jobs.put(functools.partial(_run_job, future, functools.partial(function, *args, **kwargs)))
-        return await asyncio.wrap_future(future)
+        return await future
 
     def stop_thread(self) -> None:
         """Wait for the submitted functions, and run later ones inline."""
@@ -51,8 +50,11 @@ class Worker:
             del job
 
 
-def _run_job(future: Future[Any], function: Callable[[], Any]) -> None:
+def _run_job(future: asyncio.Future[Any], function: Callable[[], Any]) -> None:
     try:
-        future.set_result(function())
+        resolve = functools.partial(future.set_result, function())
     except BaseException as error:
-        future.set_exception(error)
+        resolve = functools.partial(future.set_exception, error)
+    # The loop may have been closed.
+    with contextlib.suppress(RuntimeError):
+        future.get_loop().call_soon_threadsafe(lambda: future.cancelled() or resolve())
