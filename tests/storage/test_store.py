@@ -210,3 +210,9 @@ def test_fuzzed_snapshot_with_a_valid_checksum_is_decoded_or_refused(offset, siz
     except CorruptDataError:
         return
     assert state.holding.weight == 3 * 2**64
+
+
+@pytest.mark.parametrize(("snapshot_mb", "expected_log_mb"), [(1, 8), (60, 180), (600, 1200)])
+def test_log_of_a_large_model_is_limited_in_bytes(snapshot_mb, expected_log_mb):
+    sizes = expected_log_mb * 10**6 - 1, expected_log_mb * 10**6
+    assert [SnapshotPolicy().is_due(snapshot_mb * 10**6, size, 0.0) for size in sizes] == [False, True]

@@ -34,6 +34,8 @@ _HEADER_SIZE = 32
 # Padding is nonzero, so that the loss of a frame's last sector always zeroes at least two bytes.
 _MIN_PADDING_SIZE = 2
 _CHUNK_SIZE = 1 << 18
+# Up to this size, copying a frame's parts costs less than a call for each.
+_MAX_JOINED_FRAME_SIZE = 1 << 14
 # Small frames overwrite zeros that were written ahead, so most syncs need no file system journal commit. That gives
 # 60% more syncs a second, and writes those frames' bytes twice (journal/storage.md).
 _MAX_PREALLOCATED_FRAME_SIZE = 1 << 13
@@ -101,6 +103,8 @@ class FrameFile:
         size = sum(map(len, parts))
         padded_size = _get_padded_size(size)
         parts = [*parts, b"\xff" * (padded_size - size)]
+        if size <= _MAX_JOINED_FRAME_SIZE:
+            parts = [b"".join(parts)]
         fields = _FRAME_FIELDS.pack(size, *_summarize_parts(parts))
         parts.insert(0, _FRAME_MAGIC + fields + _compute_header_checksum(fields, self.size))
         end = self.size + _HEADER_SIZE + padded_size

@@ -39,13 +39,19 @@ class SnapshotPolicy:
 
     # Snapshots add 1 / max_log_ratio to the bytes written, and the file grows to 1 + max_log_ratio snapshots.
     max_log_ratio: float = 8.0
+    # A phone cannot spare that much for a large model. This limit applies as long as the ratio stays above the next.
+    max_log_bytes: int = 180_000_000
+    min_log_ratio: float = 2.0
     # In passes over the model, of about 13 ms each at 5M parameters. It bounds the recovery time of small records.
     max_replay_cost: float = 220.0
     # A shorter log is never replaced, since a snapshot costs two syncs however small the model is.
     min_log_bytes: int = 1 << 20
 
     def is_due(self, snapshot_bytes: int, log_bytes: int, replay_cost: float) -> bool:
-        is_over_limit = log_bytes >= self.max_log_ratio * snapshot_bytes or replay_cost >= self.max_replay_cost
+        max_bytes = min(
+            self.max_log_ratio * snapshot_bytes, max(self.max_log_bytes, self.min_log_ratio * snapshot_bytes)
+        )
+        is_over_limit = log_bytes >= max_bytes or replay_cost >= self.max_replay_cost
         return is_over_limit and log_bytes >= self.min_log_bytes
 
 
@@ -123,6 +129,8 @@ class Store:
 
     def save(self, effects: Effects, state: PeerState) -> None:
         """Save `effects.records` atomically, and durably if `effects.must_sync`. `state` must include them."""
+        if not (effects.records or effects.must_sync or self._obsolete_blob_names or self._failure) and self._log:
+            return
         with self._guard_failure():
             log = self._log
             if log is None:
