@@ -15,7 +15,7 @@ _CHUNK_SIZE = 32_768
 FLOAT32_MAX = float(np.finfo(np.float32).max)
 
 
-def _iterate_chunks(size: int) -> Iterator[tuple[slice, Float64Array]]:
+def iterate_chunks(size: int) -> Iterator[tuple[slice, Float64Array]]:
     """Yield each chunk's range with a scratch buffer of its length."""
     scratch = np.empty(min(size, _CHUNK_SIZE))
     for start in range(0, size, _CHUNK_SIZE):
@@ -29,7 +29,7 @@ def add_scaled(target: Float64Array, values: Array, scale: float) -> None:
     elif scale == -1:
         target -= values
     else:
-        for chunk, scratch in _iterate_chunks(len(target)):
+        for chunk, scratch in iterate_chunks(len(target)):
             scratch[:] = values[chunk]
             scratch *= scale
             target[chunk] += scratch
