@@ -36,6 +36,7 @@ ROUND_PERIOD_S = 10
 
 class FakeConnections(list):
     timeout_s = 8
+    is_congested = False
 
     def __init__(self, clock):
         self.clock, self.sent, self.connect, self.has_failed = clock, [], Mock(), Mock(return_value=False)

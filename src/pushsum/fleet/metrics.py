@@ -77,9 +77,9 @@ class MetricsAggregator:
         interval_s = self._duration_s / _SHARES_PER_WINDOW
         # New settings may have shortened the interval.
         self._push_at = min(self._push_at, clock.now + interval_s)
-        if clock.is_due(self._push_at):
+        if clock.is_due(self._push_at, slack_s=interval_s / 2):
             self._push_at = max(self._push_at + interval_s, clock.now + interval_s / 2)
-            clock.schedule(self._push_at)
+            clock.schedule(self._push_at + interval_s / 2)
             self._push_share()
 
     def hand_over(self) -> None:

@@ -5,6 +5,7 @@ import random
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
+from functools import lru_cache, partial
 
 from pushsum.groups.absent_peers import estimate_absent_weight
 from pushsum.groups.budget import ByteBudget
@@ -63,6 +64,8 @@ class Mixer:
         self._rng = rng
         # Whoever is told of it substitutes the address that it knows.
         self._contact = Contact(state.ledger.peer_id, state.ledger.head.incarnation, None)
+        # Every `advance` describes this peer, which rarely changes.
+        self._build_member = lru_cache(maxsize=1)(partial(Member, self._contact))
         self.is_reachable = is_reachable
         self.connectivity = Connectivity.DEPENDENT
         self._is_busy_relay = False
@@ -347,8 +350,7 @@ class Mixer:
         if not self.is_reachable or self.is_leaving:
             capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE
         starved_s = 0.0 if self._starved_since is None else self._clock.now - self._starved_since
-        return Member(
-            self._contact,
+        return self._build_member(
             self._state.holding.weight,
             0 if self.is_releasing else self._state.joined_weight,
             capability,

@@ -44,6 +44,9 @@ class Precision:
         self._is_small_vector = [max(each.shape, default=1) == each.size <= _MAX_EXACT_VECTOR_SIZE for each in specs]
         # For each stripe: the digest of its estimate, and its segments' sums of squares and exactness.
         self._statistics: dict[int, tuple[int, Float64Array, Array]] = {}
+        # By stripe index, for the estimate with these digests.
+        self._tolerances: dict[int, Float64Array] = {}
+        self._digests: list[int] = []
 
     def find_exact_segments(self, stripe: Stripe) -> Array:
         """Return a mask of the segments that are sent without rounding."""
@@ -52,6 +55,15 @@ class Precision:
 
     def compute_tolerances(self, stripe: Stripe) -> Float64Array:
         """Return the RMS error that each segment of the estimate may keep. It is relative to the whole tensor."""
+        digests = list(map(self._state.holding.get_digest, self._state.stripes))
+        if digests != self._digests:
+            self._digests, self._tolerances = digests, {}
+        if (tolerances := self._tolerances.get(stripe.index)) is None:
+            tolerances = self._tolerances[stripe.index] = self._derive_tolerances(stripe)
+            tolerances.flags.writeable = False
+        return tolerances
+
+    def _derive_tolerances(self, stripe: Stripe) -> Float64Array:
         first, stop = stripe.tensor_range.start, stripe.tensor_range.stop
         squares, is_exact = self._get_statistics(stripe)
         squares = squares.copy()

@@ -14,7 +14,7 @@ import xxhash
 
 from pushsum.arrays import Array, Float64Array
 from pushsum.ledger.weights import to_float
-from pushsum.tensors.arithmetic import add_scaled, round_to_float32
+from pushsum.tensors.arithmetic import add_scaled, iterate_chunks, round_to_float32
 from pushsum.tensors.stripes import Stripe
 
 
@@ -68,22 +68,22 @@ class Holding:
         estimate = stripe.select(self.estimate)
         excess = estimate.astype(np.float64) if previous is None else previous
         estimate[:] = self.cast_values(values)
-        self._digests.pop(stripe.index, None)
-        excess -= estimate
-        if (excess != 0).any():
-            self.add_pending(stripe, excess, to_float(self.weight))
+        self._keep_excess(stripe, excess)
 
     def install(self, stripe: Stripe, change: Float64Array, grid_steps: Float64Array, counted_weight: int) -> None:
         """Credit `counted_weight * change`, and move the estimate by `change` and onto the grid."""
         self.add_pending(stripe, change, to_float(counted_weight - self.weight))
-        moved = change + stripe.select(self.estimate)
-        rounded = np.empty_like(moved)
+        estimate, moved = stripe.select(self.estimate), np.empty_like(change)
         for (start, end), step in zip(pairwise(stripe.bounds), grid_steps.tolist(), strict=True):
             # The sum has no bits below `step`, a power of two, so the addition rounds to it. 0 rounds nothing.
-            segment, bias = rounded[start:end], 1.5 * 2**52 * step
-            np.add(moved[start:end], bias, out=segment)
-            segment -= bias
-        self.rebase(stripe, rounded, moved)
+            bias = 1.5 * 2**52 * step
+            for chunk, rounded in iterate_chunks(end - start):
+                part = slice(start + chunk.start, start + chunk.start + len(rounded))
+                np.add(change[part], estimate[part], out=moved[part])
+                np.add(moved[part], bias, out=rounded)
+                rounded -= bias
+                estimate[part] = self.cast_values(rounded)
+        self._keep_excess(stripe, moved)
 
     def release_sum(self, stripe: Stripe) -> None:
         if (values := self.sums.pop(stripe.index, None)) is not None:
@@ -94,6 +94,13 @@ class Holding:
         self.declassify_stripe(stripe.index)
         if (pending := self.pending.get(stripe.index)) is not None:
             self.rebase(stripe, stripe.select(self.estimate) + pending / to_float(self.weight))
+
+    def _keep_excess(self, stripe: Stripe, previous: Float64Array) -> None:
+        """Keep the mass constant after the stripe's estimate has replaced `previous`, which is overwritten."""
+        self._digests.pop(stripe.index, None)
+        previous -= stripe.select(self.estimate)
+        if previous[0] or previous.any():
+            self.add_pending(stripe, previous, to_float(self.weight))
 
 
 def compute_digest(values: Array) -> int:

@@ -6,7 +6,7 @@ A sequence number is spoken only once it is durable, so an honest restart never 
 that anyone has seen. `find_fork` is antisymmetric: of two lineages, at most one loses.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 # Shares are counted in the high bits of a sequence number and updates in the low bits, so the number also says
 # whether the incarnation has been active. A fenced peer saves updates, and must still lose to one that has been.
@@ -44,7 +44,7 @@ class Lineage:
 
     def advance(self, sequence: int) -> "Lineage":
         head = LineageEntry(self.head.incarnation, sequence, self.head.started_at)
-        return replace(self, entries=(*self.entries[:-1], head))
+        return Lineage(self.peer_id, self.first_depth, (*self.entries[:-1], head))
 
     def ends_before(self, other: "Lineage") -> bool:
         """Return whether all entries of `other` are deeper, so that only its owner can compare the two chains."""

@@ -347,8 +347,9 @@ class PeerCore:
     def _set_time(self, now: float) -> Router:
         clock = self._clock
         stall_s, clock.now = now - max(clock.now, clock.deadline), now
-        if stall_s > tuning.MIN_TIMEOUT_S / 8:
-            self._router.connections.excuse_stall(stall_s)
+        if stall_s <= tuning.MIN_TIMEOUT_S / 8:
+            return self._router
+        self._router.connections.excuse_stall(stall_s)
         # What has waited in the sockets for that long must not count as recent contact.
         if stall_s > max(clock.staleness_limit_s / 2, self._router.connections.timeout_s):
             self._router.connections.close_all()
