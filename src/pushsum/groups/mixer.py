@@ -5,6 +5,7 @@ import random
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
+from functools import lru_cache, partial
 
 from pushsum.groups.absent_peers import estimate_absent_weight
 from pushsum.groups.budget import ByteBudget
@@ -23,7 +24,8 @@ from pushsum.groups.share_router import ShareRouter
 from pushsum.groups.upload import Uploader
 from pushsum.groups.weight_sender import WeightSender
 from pushsum.ledger.records import Location, PendingMerged
-from pushsum.ledger.shares import Contact, MassShare, PublishShare
+from pushsum.ledger.shares import Contact, Correction, MassShare, PublishShare, WeightShare
+from pushsum.ledger.weights import to_float
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
@@ -62,6 +64,8 @@ class Mixer:
         self._rng = rng
         # Whoever is told of it substitutes the address that it knows.
         self._contact = Contact(state.ledger.peer_id, state.ledger.head.incarnation, None)
+        # Every `advance` describes this peer, which rarely changes.
+        self._build_member = lru_cache(maxsize=1)(partial(Member, self._contact))
         self.is_reachable = is_reachable
         self.connectivity = Connectivity.DEPENDENT
         self._is_busy_relay = False
@@ -75,7 +79,7 @@ class Mixer:
         self._stepped_at, self._step_weight = -math.inf, state.joined_weight
         self.heavy_shares = HeavyShares(clock, connections, rng, settings.departure_timeout_s)
         self._stale_since: float | None = None
-        self._gossip_at = clock.now
+        self._gossip_at = self._publish_at = self._advanced_at = clock.now
         # Since when the group has had too little weight to take this peer's updates.
         self._starved_since: float | None = None
         self._unreported_stripes = set(range(state.stripe_count))
@@ -85,7 +89,9 @@ class Mixer:
         )
         self.configuration = group = self.formation.configuration
         precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
-        self._late_mass = late_mass = LateMass(writer, clock, group, may_withhold=settings.mixing != "pairs")
+        self._late_mass = late_mass = LateMass(
+            writer, clock, connections, group, may_withhold=settings.mixing != "pairs"
+        )
         self.gossip = Gossip(state, clock, connections, transfers, precision, late_mass, budget, counters, rng, group)
         self.masking = masking = MaskedSender(
             writer,
@@ -194,6 +200,7 @@ class Mixer:
             self._membership.sample(1, self.configuration.by_peer_id, may_retry=False)
 
     def advance(self) -> None:
+        self._wait_after_pause()
         self._is_synced |= self.replica.is_synced
         if self._is_estimate_unverified and self.is_current:
             self._is_estimate_unverified = self._late_mass.is_estimate_unverified = False
@@ -203,12 +210,11 @@ class Mixer:
             )
         self.formation.advance(self.replica.unreachable_owner_ids)
         self.apply_configuration()
-        self._late_mass.advance()
         self.publish_if_alone()
         self.replica.advance()
         # A publish that makes nobody current would only delay the members that are queued for a sync.
         is_useful = self.configuration.is_mixed or not self.configuration.queued_ids
-        self.publisher.advance(may_publish=self._is_mixing and is_useful)
+        self.publisher.advance(may_publish=self._is_mixing and is_useful and self._clock.now >= self._publish_at)
         if self._is_mixing and not self.is_waiting_for_weight:
             self.uploader.advance(self.replica.confirm_counted)
         self.batches.advance(self.configuration)
@@ -258,12 +264,15 @@ class Mixer:
                 self.gossip.add_partner(index, other.coordinator, may_replace=False)
 
     def handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
+        self._wait_after_pause()
         self.gossip.handle_offer(connection, offer, may_gossip=self._may_gossip)
 
     def handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
         self._late_mass.observe_heaviest(report.heaviest)
         for status in self.replica.handle_report(connection, report):
-            included_number = None if status.mixed_at is None else report.included_number
+            # A handover does not wait for a withheld publish, since its updates have left this disk.
+            is_included = status.mixed_at is not None or (status.is_withheld and self.is_leaving)
+            included_number = report.included_number if is_included else None
             self._record_report(status.stripe_index, report.swarm_weight, report.swarm_size, included_number)
 
     def handle_invitation(self, connection: Connection | None, invitation: UploadInvitation) -> None:
@@ -279,6 +288,10 @@ class Mixer:
 
     def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
         self._shares.handle_share(origin, share, credit, is_leaving=self.is_leaving, is_releasing=self.is_releasing)
+
+    def record_weight_share(self, share: WeightShare) -> None:
+        for index in share.copies:
+            self._late_mass.add_pending(index, Correction(to_float(share.weight)))
 
     def _offer_to_self(self, offer: UploadOffer) -> None:
         self.batches.handle_offer(None, offer)
@@ -316,6 +329,13 @@ class Mixer:
         is_owner = self._contact.peer_id in group.stripes_by_owner
         return is_owner * group.members_per_owner + self._connections.relay_count / len(group.members)
 
+    def _wait_after_pause(self) -> None:
+        """After a pause the configuration may count members that have gone elsewhere."""
+        now, timeout_s = self._clock.now, self._connections.min_timeout_s
+        was_paused, self._advanced_at = now - self._advanced_at > timeout_s, now
+        if was_paused and len(self.configuration.members) > 1 and self._late_mass.is_group_at_risk:
+            self._gossip_at = self._publish_at = now + tuning.DROP_TIMEOUTS * timeout_s
+
     def _count_backlog_rounds(self, connection: Connection) -> float:
         stripes = self.configuration.stripes_by_owner.get(connection.contact.peer_id)
         return connection.backlog_count / len(stripes or self._state.stripes)
@@ -330,8 +350,7 @@ class Mixer:
         if not self.is_reachable or self.is_leaving:
             capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE
         starved_s = 0.0 if self._starved_since is None else self._clock.now - self._starved_since
-        return Member(
-            self._contact,
+        return self._build_member(
             self._state.holding.weight,
             0 if self.is_releasing else self._state.joined_weight,
             capability,
@@ -373,7 +392,7 @@ class Mixer:
         # Until a timeout, the previous group of a new member may count it too, and gossip in its name.
         new_weight = sum(each.weight for each in new.members if each.contact.peer_id not in old.by_peer_id)
         if new_weight > tuning.STALE_WEIGHT_FRACTION * new.weight and self._late_mass.is_group_at_risk:
-            self._gossip_at = self._clock.now + 1.25 * self._connections.min_timeout_s
+            self._gossip_at = self._clock.now + tuning.DROP_TIMEOUTS * self._connections.min_timeout_s
         has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
         if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):
             self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)

@@ -19,6 +19,7 @@ from pushsum.protocol.messages import Addresses, Hello, Introduction, Message, P
 
 _ROUND_TRIP_DECAY = 0.9
 _BACKOFF_FACTOR = 4 / 3
+_MAX_DIAL_TIMEOUT_FACTOR = 4
 _MAX_OUTCOME_COUNT = 1024
 _MAX_NAMED_COUNT = 256
 
@@ -409,6 +410,9 @@ class Connections:
 
     def _extend_timeout(self, connection: Connection, timeout_s: float) -> float:
         """Publishes fill a relay's or a slow member's link at one moment, before any round trip has measured that."""
+        if connection.dialed_address and connection.remote is None and not connection.has_reached_host:
+            # A device that has been offline must soon dial again.
+            return min(timeout_s, _MAX_DIAL_TIMEOUT_FACTOR * self.min_timeout_s)
         carrier = self.find_carrier(connection) or connection
         factor = 1 + max(self.relay_count, carrier.relay_count) // tuning.RELAYS_PER_TIMEOUT
         is_slow = connection.remote is not None and connection.remote.peer_id in self.slow_peer_ids

@@ -31,6 +31,7 @@ from pushsum.protocol.writer import StateWriter
 # Each batch of join records goes to a random member. With one successor for all of them, they would collect on ever
 # fewer peers (journal/resource-bounds.md).
 JOIN_BATCH_SIZE = 4096
+_WEIGHT_WAIT_TIMEOUTS = 2.5
 
 
 class Throttle(enum.Enum):
@@ -86,6 +87,8 @@ class Handover:
         # The updates that an earlier run saved, or that any incarnation of this run has seen published.
         self._settled_update_count = writer.state.receipts.count
         self._successors: list[Contact] = []
+        self._pending_scale = 1.0
+        self._weight_deadline = clock.now
         # Why the handover has not finished.
         self.blocker = "the peer is frozen after a restart"
 
@@ -171,6 +174,7 @@ class Handover:
         if not mixer.is_leaving:
             mixer.is_leaving = uploader.is_flushing = True
             uploader.find_coarse_remainders()
+            self._weight_deadline = self._clock.now + _WEIGHT_WAIT_TIMEOUTS * self._connections.min_timeout_s
             self._clock.schedule(self._clock.now)
         staying = [
             each
@@ -182,7 +186,8 @@ class Handover:
                 return "no reachable peer has taken the mass"
             is_published = uploader.is_idle and uploader.mixed_update_index == state.receipts.count
             if mixer.is_waiting_for_weight:
-                if self._settled_update_count < state.receipts.count:
+                # Updates for which no weight comes stay pending, on this disk or on the successor's.
+                if self._settled_update_count < state.receipts.count and not self._clock.is_due(self._weight_deadline):
                     return "its group has too little weight to take its updates"
             elif not is_published or self._transfers.is_delivering_upload:
                 return "its updates are not published yet"
@@ -207,6 +212,10 @@ class Handover:
         self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"
         if self._is_permanent and len(self._successors) > 1:
             mixer.uploader.blind_remainders(self._successors[-2])
+        # Updates that have waited for weight must go on waiting at the successor.
+        self._pending_scale = (
+            mixer.uploader.scale if mixer.is_waiting_for_weight and not mixer.uploader.is_idle else 1.0
+        )
         mixer.formation.may_merge = False
         mixer.formation.restart()
         mixer.apply_configuration()
@@ -245,7 +254,7 @@ class Handover:
         estates += map(self._detach_outbox, filter(is_upload_channel, channels))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
-        self._transfers.write_commits(PendingCommitted(successor), [successor])
+        self._transfers.write_commits(PendingCommitted(successor, self._pending_scale), [successor])
         for estate in estates:
             self._transfers.commit(successor, encode_estate(estate))
         while batch := dict(islice(joins, JOIN_BATCH_SIZE)):

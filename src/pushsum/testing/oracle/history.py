@@ -44,7 +44,7 @@ class Amount(Model):
     mass: Vector
     weight_units: int
     generation: int = 0
-    # The generation's model. None in generation 0.
+    # The generation's model. A share omits it, since it is only ever added to the holdings of its disk.
     model: Vector | None = None
 
     def __add__(self, other: "Amount") -> "Amount":
@@ -73,6 +73,8 @@ class Channels(Model):
     cursors: dict[str, int] = {}
     # The outboxes and inboxes that a leaver has committed to a successor, by the id of the share that carries them.
     estates: dict[str, "Channels"] = {}
+    # A masked upload's share id -> the id under which its sender credits it again, if the receiver refuses it.
+    refund_ids: dict[str, str] = {}
 
 
 class Disk(Channels):
