@@ -49,7 +49,8 @@ starts from the same swarm.
 
 We kept 2 downloads and the tunnel rule, which gave 8.0 rounds and 59 MB on a later revision. Reconnecting gains half a round for
 slow peers only, and needs a timer of its own. Asking public peers last gave 57 MB in place of 59, and was dropped. The busiest
-peers are public ones: the link limits them, not the size of the swarm.
+peers are public ones. With 1,000 peers of the same mix, the median peer took 2.0 rounds and the last 8.75; the mean sent was
+17.6 MB and the busiest 83.
 
 ## Real processes
 
@@ -71,6 +72,7 @@ also close the connections that they arrive on.
 
 About 2,350 seeds with the `generation` fault among others, over three revisions, gave 4 failures. Three had no generation in the
 run. In the fourth a `suspend` waited for weight after an uninstall, 4 rounds after the last switch and after convergence.
+We did not find its cause. On a later revision, 400 seeds of only `generation`, `uninstall`, `suspend`, `update` and `training` passed.
 
 ## Known limit
 
