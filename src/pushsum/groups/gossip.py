@@ -37,6 +37,7 @@ from pushsum.tensors.stripes import Stripe
 
 # An exchange keeps others out for this long. A later reply is still used if none has started since.
 _EXCHANGE_TIMEOUT_FRACTION = 1 / 8
+_BACKOFF_ROUND_TRIPS = 4
 _EMPTY = np.zeros(0)
 
 
@@ -62,6 +63,7 @@ class _OwnedStripe:
     exchange: _Exchange | None = None
     swarm_round: int = -1
     start_at: float = 0.0
+    offered_at: float = 0.0
     started_count: int = 0
     # Gossip ends for the round when this reaches zero. Each agreement lowers it, and a disagreement raises it.
     unconfirmed_count: int = 0
@@ -188,6 +190,9 @@ class Gossip:
     def handle_decline(self, connection: Connection, decline: GossipDecline) -> None:
         if (owned := self._find_exchange(connection, decline)) is None:
             return
+        # Where a round trip takes longer than the usual pause, all owners would be occupied with their own offers.
+        duration_s = min(self._clock.now - owned.offered_at, self._connections.min_timeout_s)
+        owned.start_at = max(owned.start_at, self._clock.now + _BACKOFF_ROUND_TRIPS * duration_s * self._rng.random())
         owned.exchange = None
         owned.started_count -= 1
         if decline.owner is None or decline.owner.peer_id != connection.contact.peer_id:
@@ -242,7 +247,8 @@ class Gossip:
         clock = self._clock
         if owned.swarm_round != clock.swarm_round:
             owned.swarm_round, owned.started_count, owned.unconfirmed_count = clock.swarm_round, 0, 1
-            owned.start_at = clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE) + self._draw_pause()
+            start_at = clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE) + self._draw_pause()
+            owned.start_at = max(owned.start_at, start_at)
         is_unfinished = owned.unconfirmed_count > 0 and owned.started_count < tuning.GOSSIP_EXCHANGE_COUNT
         if not is_unfinished or clock.now > clock.get_time(clock.swarm_round + tuning.GOSSIP_END_PHASE):
             return
@@ -320,7 +326,7 @@ class Gossip:
             clock.swarm_time,
         )
         owned.exchange = _Exchange(connection.contact, clock.now, exchange_id, summary=summary)
-        owned.started_count += 1
+        owned.started_count, owned.offered_at = owned.started_count + 1, clock.now
         owned.start_at = clock.now + self._draw_pause()
         self._connections.ask(connection, offer, exchange_id)
         clock.schedule(owned.start_at)

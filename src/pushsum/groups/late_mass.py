@@ -7,6 +7,8 @@ come by both paths, and count twice. Late mass is credited and gossiped like any
 - The swarm has `weight * update` of each update in all, so a mean over more weight than any peer has is always safe.
   A lighter group waits until it has averaged with such weight, or until the heaviest peer is taken to be gone.
 - Any group waits while much of its mean is stale mass that gossip has yet to spread.
+
+Every wait ends after `MAX_WITHHOLDING_ROUNDS`, since connected peers must keep averaging.
 """
 
 import math
@@ -15,6 +17,7 @@ from dataclasses import dataclass, replace
 
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.groups.former_owners import FormerOwners
+from pushsum.groups.heavy_shares import MAX_MAGNIFICATION
 from pushsum.ledger.records import LateMassNoted
 from pushsum.ledger.shares import Correction
 from pushsum.ledger.state import HeaviestPeer
@@ -42,6 +45,7 @@ class _StripeAccount:
     # Whether a correction has moved this peer's own mean since the last publish that reached it.
     is_corrected: bool = False
     has_late_share: bool = False
+    withheld_count: int = 0
 
     def record_exchange(self, time: float) -> None:
         self.exchanged_at, self.corrected_weight = time, 0.0
@@ -174,8 +178,10 @@ class LateMass:
         room = max(0.0, to_float(sum(weights.values())) - account.corrected_weight) * (sender_incarnation in weights)
         late_weight = correction.late_weight + max(0.0, correction.weight - room)
         account.corrected_weight += correction.weight
-        account.late_weight += late_weight
-        account.unspread_weight += correction.stale_weight
+        # Corrections that go back and forth would otherwise add up without bound.
+        max_weight = max(account.sum_weight, to_float(self._configuration.weight))
+        account.late_weight = min(account.late_weight + late_weight, MAX_MAGNIFICATION * max_weight)
+        account.unspread_weight = min(account.unspread_weight + correction.stale_weight, max_weight)
         self._save_flag(account.late_weight)
 
     def take_from_sum(self, index: int, fractions: Sequence[float] = (1.0,)) -> list[Correction]:
@@ -216,11 +222,15 @@ class LateMass:
         account, weight = self._accounts[index], to_float(self._configuration.weight)
         heaviest_weight = self.find_heaviest().weight
         self._is_diluting = has_partners and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
+        if account.withheld_count >= tuning.MAX_WITHHOLDING_ROUNDS:
+            account.late_weight = account.unspread_weight = 0.0
         account.unspread_weight *= has_partners
         account.late_weight *= weight < heaviest_weight
         max_late_fraction = tuning.MAX_UNSPREAD_FRACTION if self._is_diluting else tuning.MAX_LATE_FRACTION
         is_spread = account.unspread_weight <= tuning.MAX_UNSPREAD_FRACTION * weight
-        return (is_spread and account.late_weight <= max_late_fraction * weight) or not self._may_withhold
+        is_safe = (is_spread and account.late_weight <= max_late_fraction * weight) or not self._may_withhold
+        account.withheld_count = 0 if is_safe else account.withheld_count + 1
+        return is_safe
 
     def clear_sum(self, index: int) -> None:
         """Note that the mean equals the published estimate."""
