@@ -36,7 +36,6 @@ class HostProcess:
 
     def __init__(self, pid: int, control_path: Path, log_path: Path) -> None:
         self.pid = pid
-        # psutil checks the creation time, so a signal never reaches a process that reused the pid.
         self._process = psutil.Process(pid)
         self._control_path = control_path
         self._log_path = log_path
@@ -114,7 +113,9 @@ class HostProcess:
 
     def _send_signal(self, signal_number: int, has_taken_effect: Callable[[], bool]) -> None:
         with contextlib.suppress(psutil.NoSuchProcess):
-            self._process.send_signal(signal_number)
+            # Once psutil has seen the process exit, `send_signal` no longer checks whether the pid has been reused.
+            if self._process.is_running():
+                self._process.send_signal(signal_number)
         deadline = time.monotonic() + _SIGNAL_TIMEOUT_S
         while not has_taken_effect():
             if time.monotonic() > deadline:
