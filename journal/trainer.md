@@ -85,6 +85,29 @@ Slicing the long polls would not end a call to a stalled peer, so each call runs
 the meaning of `PeerUnavailableError`, and the update is retried with its id. With 5M parameters, `step()` returned 0.21 to 0.56 s after
 each of eight interrupts, one of them with the peer under SIGSTOP.
 
+An interrupt ended the wait for a dormant peer in 0.09 s, and `suspend()` then took 0.1 s.
+
+### Idle peers
+
+A peer counted as training for K rounds after its start, so five idle peers cut the sixth one's steps to a sixth for that long.
+It now counts from its first step. Only that step is scaled as if all idle members were starting too.
+
+### 1,000 peers
+
+`--task small --peers 1000`, with churn and 10% slow peers.
+
+| Machine and version | Rounds | Median / worst |
+|---|---|---|
+| 8 cores, plain uploads, two seeds | 40 of 13 s, with 30 and 25 updates | 1.040 / 1.044 and 1.063 / 1.064 |
+| 32 cores, masked uploads | 45 of 5.5 s, with 36 updates | 1.020 / 1.023 |
+| 32 cores, version 0.1 unsmoothed on its own smaller task, three seeds | 45 of 5.5 s | 1.034 to 1.044 / 1.76 to 2.28 |
+
+The 8 cores were at a load of 200 to 480. The 32 were over half used, so no larger model was tried.
+
+Two more runs on 32 cores gave no result, because a training process died of SIGKILL, and the second run on 8 cores lost an eighth of its
+phones. The probable cause is fixed: restarting a killed peer signalled its old pid, and a thread for each call to a peer makes
+pids wrap within a minute. The runs were not repeated.
+
 ### Worse runs
 
 | Run | Median / worst | Updates in rounds |
