@@ -37,3 +37,23 @@ Assuming that punching works until it fails would make symmetric NATs owners fir
 rate cannot separate them either: with 30% of punches failing, a home router succeeds about 60% of the time, and a symmetric
 NAT with IPv6 about 38% (computed). So a peer owns nothing until one punch has succeeded, and never if two public peers see it
 at different ports.
+
+The punch test skipped every peer with which a punch had failed. In a swarm of two phones, one failure during an address change
+therefore left both without stripes for good; the lab's test found that. Repeating at the same short intervals used up the
+attempts that the next section allows for a host, and then failed too. Repeats now start at one timeout.
+
+## A modified introducer
+
+The introducer is the only source of the other end's addresses. A modified one could cause 64 punches a timeout to any address,
+the victim's own loopback included, and dials at any rate. None of the first three options was built.
+
+| Option | Why not |
+|---|---|
+| The asker signs its addresses with its enrolled key | The introducer is enrolled, so it signs as the asker. An honest asker knows its mapping only from an observer, so it would sign a modified public peer's lie. Phones would need ECDSA in Python. |
+| Tunnel first, and exchange addresses inside it | The same two holes. It also doubles the handshakes, and sends a new group's through its coordinator. |
+| Two introducers must agree | In a new group, and between groups, there is usually only one. |
+| **The introduced peer limits what an unverified host gets** | Chosen. |
+
+Only a finished TLS handshake proves that an enrolled peer is at a host, and that needs a first packet. So a host gets 8 attempts
+and then one in 8 timeouts, which is 512 times fewer than before, and punches go to no system port and no internal address.
+A modified peer can still gossip a false public address, so closing punches completely would not protect a third party.

@@ -297,3 +297,12 @@ def test_overloaded_public_peers_are_not_taken_for_slow():
         swarm.run_rounds(1)
         assert not any(swarm.devices[name].get_status().is_leaf for name in "ab")
     assert wait_for_convergence(swarm) <= 10
+
+
+def test_members_of_an_overloaded_owner_tolerate_a_silence_of_over_one_timeout():
+    swarm = create_nat_swarm("symmetric", 12)
+    timeout_count, node = sum_counter(swarm, "timeouts"), swarm.devices["public"].node
+    node.is_paused = True
+    swarm.run_rounds(1.5)
+    node.resume()
+    assert sum_counter(swarm, "timeouts") == timeout_count

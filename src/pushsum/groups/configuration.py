@@ -14,6 +14,7 @@ from pushsum.protocol import tuning
 
 # Members move only to a group whose public members each serve this fraction fewer, since a move can cost a sync.
 _MIN_IMBALANCE = 1 / 4
+_MAX_TIMEOUT_FACTOR = 3
 
 
 class Capability(enum.IntEnum):
@@ -118,6 +119,12 @@ class GroupConfiguration:
     @cached_property
     def members_per_owner(self) -> float:
         return len(self.members) / len(list_eligible(self.members))
+
+    @cached_property
+    def timeout_factor(self) -> int:
+        """An owner of many dependent members fills its link with one publish, and a ping can then take a round."""
+        max_count = tuning.OVERLOAD_MEMBER_COUNT * len(list_eligible(self.members))
+        return min(_MAX_TIMEOUT_FACTOR, 1 + self.summary.dependent_count // max_count)
 
     @cached_property
     def weight(self) -> int:
