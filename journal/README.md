@@ -18,6 +18,7 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | | [Storage](storage.md) | What is logged, and how is damage told from a torn tail? |
 | | [Migration](migration.md) | How does a directory of format 1 open whole? |
 | | [Ledger and old disks](ledger-and-old-disks.md), *partly replaced* | How is weight audited, and a restored backup caught? |
+| | [Intermittent tests](intermittent-tests.md) | Which tests fail under load, and why? |
 | | [Second reading](second-reading.md) | Are the checks that were changed as strict as before? |
 | | [Running audit](running-audit.md) | How does an audit balance while peers leave and restart? |
 | | [Staleness](staleness.md), *partly replaced* | How old is a share, without a wall clock? |

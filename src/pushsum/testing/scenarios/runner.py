@@ -225,6 +225,7 @@ class _Run:
     def _perform_events(self, events: Sequence[Event]) -> None:
         """Start each local event at its time, or once the previous event on its peers has ended."""
         last_futures: dict[int, Future[None]] = {}
+        join_futures: list[Future[None]] = []
 
         def perform_after(predecessors: list[Future[None]], event_index: int) -> None:
             for predecessor in predecessors:
@@ -243,7 +244,13 @@ class _Run:
                     continue
                 queues = (_NETWORK_QUEUE,) if event.action in ("partition", "heal") else event.peers
                 predecessors = [last_futures[queue] for queue in queues if queue in last_futures]
-                last_futures |= dict.fromkeys(queues, executor.submit(perform_after, predecessors, event_index))
+                # Departures that overtook slow joins could remove every peer, although the schedule never does.
+                if event.action in ("leave", "destroy"):
+                    predecessors += join_futures
+                future = executor.submit(perform_after, predecessors, event_index)
+                last_futures |= dict.fromkeys(queues, future)
+                if event.action == "join":
+                    join_futures = [*(each for each in join_futures if not each.done()), future]
             self._sleep_until(self._context.scenario.duration_s)
             for future in last_futures.values():
                 future.result()
