@@ -159,7 +159,7 @@ def test_a_coordinator_that_becomes_slow_keeps_counting_weight_in_transit():
     heavy.hand_over(20 * swarm.period_s, is_permanent=False)
     wait_until(swarm, lambda: deliveries)
     for _ in range(2):
-        get_router(swarm, coordinator).mixer.pace.observe_upload(swarm.period_s)
+        get_router(swarm, coordinator).mixer.slowness.observe_upload(swarm.period_s)
     swarm.run_rounds(0.5)
     assert to_float(get_router(swarm, "a").mixer.configuration.weight) == 100
     swarm.network.intercept = None

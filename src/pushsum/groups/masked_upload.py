@@ -20,8 +20,8 @@ from pushsum.codec.rotation import rotate_segment
 from pushsum.codec.vectors import STEP_EXACT, STEP_FLOAT32, STEP_OMITTED, encode_rounded
 from pushsum.groups.budget import ByteBudget
 from pushsum.groups.masked_deferral import compute_tensor_ratios, measure_pending_tensors
-from pushsum.groups.pace import Pace
 from pushsum.groups.precision import MIN_COARSE_SIZE, Precision
+from pushsum.groups.slowness import SlownessDetector
 from pushsum.ledger.masked_uploads import build_upload_channel
 from pushsum.ledger.records import StripeDeclassified, UploadCommitted
 from pushsum.ledger.shares import Channel, CodedBlock, Contact, Correction, MassShare, Purpose
@@ -64,7 +64,7 @@ class MaskedSender:
         transfers: Transfers,
         precision: Precision,
         budget: ByteBudget,
-        pace: Pace,
+        slowness: SlownessDetector,
         settings: SwarmSettings,
         counters: Counter[str],
         rng: random.Random,
@@ -77,7 +77,7 @@ class MaskedSender:
         self._transfers = transfers
         self._precision = precision
         self._budget = budget
-        self._pace = pace
+        self._slowness = slowness
         self._settings = settings
         self._is_enabled = settings.upload_mode == "masked"
         self._may_expose = settings.small_batch_policy == "upload"
@@ -128,7 +128,7 @@ class MaskedSender:
         self._offers[stripe.index] = sent
         declarations = () if is_own else self._declare_segments(stripe, purpose, compute_fine_steps(stripe))
         ratios, key = self._compute_tensor_ratios(stripe) if may_defer else (), self._keys.public_key
-        offer = UploadOffer(stripe.index, purpose, declarations, key, is_urgent, self._pace.is_slow, ratios)
+        offer = UploadOffer(stripe.index, purpose, declarations, key, is_urgent, self._slowness.is_slow, ratios)
         if connection is None:
             self._on_own_offer(offer)
         else:

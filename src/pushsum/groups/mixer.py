@@ -16,11 +16,11 @@ from pushsum.groups.heavy_shares import HeavyShares
 from pushsum.groups.late_mass import LateMass
 from pushsum.groups.masked_batches import BatchCollector
 from pushsum.groups.masked_upload import MaskedSender
-from pushsum.groups.pace import Pace
 from pushsum.groups.precision import Precision
 from pushsum.groups.publish import Publisher
 from pushsum.groups.replica import Replica
 from pushsum.groups.share_router import ShareRouter
+from pushsum.groups.slowness import SlownessDetector
 from pushsum.groups.upload import Uploader
 from pushsum.groups.weight_sender import WeightSender
 from pushsum.ledger.records import Location, PendingMerged
@@ -70,7 +70,7 @@ class Mixer:
         self.connectivity = Connectivity.DEPENDENT
         self._is_busy_relay = False
         self._max_size = 1 if settings.mixing == "pairs" else settings.group_size
-        self.pace = Pace(clock)
+        self.slowness = SlownessDetector(clock)
         # A peer that is handing over gives up its stripes first, and its weight once its updates are published.
         self.is_leaving = self.is_releasing = False
         self._is_synced = self._is_merged = True
@@ -100,7 +100,7 @@ class Mixer:
             transfers,
             precision,
             budget,
-            self.pace,
+            self.slowness,
             settings,
             counters,
             rng,
@@ -185,11 +185,11 @@ class Mixer:
         return fraction * max(configuration.weight, joined_weight) / joined_weight
 
     def start_round(self) -> None:
-        self.pace.start_round()
+        self.slowness.start_round()
         if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
             # With fewer stripes than members, the uploads wait for the owners' links instead of this peer's.
             owner_load = len(self.configuration.members) / self._state.stripe_count
-            self.pace.observe_upload(duration_s / max(1, self._count_served_members() - 1, owner_load))
+            self.slowness.observe_upload(duration_s / max(1, self._count_served_members() - 1, owner_load))
         self.uploader.start_turn()
         self._late_mass.start_round()
         self.formation.observe_backlog(max(map(self._count_backlog_rounds, self._connections), default=0))
@@ -345,7 +345,7 @@ class Mixer:
 
     def _describe_self(self) -> Member:
         capability = (
-            Capability.SLOW if self.pace.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
+            Capability.SLOW if self.slowness.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
         )
         if not self.is_reachable or self.is_leaving:
             capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE

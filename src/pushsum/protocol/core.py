@@ -306,7 +306,7 @@ class PeerCore:
             staleness_limit_rounds=self.settings.staleness_limit_rounds,
             is_current=is_current,
             is_stale=clock.mixed_at is not None and not clock.is_recent(clock.mixed_at),
-            is_leaf=mixer is not None and mixer.pace.is_slow,
+            is_leaf=mixer is not None and mixer.slowness.is_slow,
             parameter_count=state.schema.size,
             joined_weight=to_float(state.joined_weight),
             weight=to_float(max(0, state.holding.weight)),

@@ -209,7 +209,7 @@ class Router:
         if self.mixer is not None:
             self.mixer.is_reachable = self.is_reachable
             self.mixer.connectivity = self._connectivity
-            self.traversal.avoids_relaying = self.mixer.is_leaving or self.mixer.pace.is_slow
+            self.traversal.avoids_relaying = self.mixer.is_leaving or self.mixer.slowness.is_slow
             if not (self.mixer.is_reachable or self.reachability.is_symmetric):
                 self.traversal.test_punching(self._state.recent_partners[: len(self._state.counted) - 1])
             self.mixer.advance()

@@ -9,7 +9,7 @@ _SLOW_INTERVAL_ROUNDS = 3.0
 _SLOW_UPLOAD_ROUNDS = 0.5
 
 
-class Pace:
+class SlownessDetector:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._round_started_at = clock.now
