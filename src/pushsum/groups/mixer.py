@@ -380,6 +380,7 @@ class Mixer:
             self._starved_since = self._clock.now
         self._shares.configuration = new
         self._connections.slow_peer_ids = new.by_peer_id if own_id in new.slow_ids else new.slow_ids
+        self._connections.min_timeout_factor = new.timeout_factor
         self.publisher.reconfigure(new)
         self._late_mass.reconfigure(new, moved_stripes)
         self.batches.reconfigure()

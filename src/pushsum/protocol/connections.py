@@ -110,6 +110,8 @@ class Connections:
         self._start_traversal = start_traversal
         self._on_closed = on_closed
         self.dials_from_punch_port = True
+        # Above 1 in a group whose few owners each serve many members that cannot punch.
+        self.min_timeout_factor = 1
         # The group's slow members, or all its members if this peer is one. Nobody's progress depends on a slow member.
         self.slow_peer_ids: Container[int] = ()
         # For each tunnel or relay, the connections that carry it. The core does not see that traffic on them.
@@ -416,6 +418,7 @@ class Connections:
         carrier = self.find_carrier(connection) or connection
         factor = 1 + max(self.relay_count, carrier.relay_count) // tuning.RELAYS_PER_TIMEOUT
         is_slow = connection.remote is not None and connection.remote.peer_id in self.slow_peer_ids
+        factor = max(factor, self.min_timeout_factor)
         return factor * timeout_s + is_slow * tuning.SLOW_MEMBER_ROUNDS * self._clock.period_s
 
     def _renew_mappings(self) -> None:
