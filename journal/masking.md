@@ -69,3 +69,42 @@ The oracle was wrong once: it took a sum that a crash had kept from the disk for
 
 Moving uploads to a later phase also exposed a magnification of 1.05 that needs no masks. A peer that had just released its weight
 still counted it as its group's, and passed on part of a late publish.
+
+## Bytes while training
+
+A masked value costs the bits of the worst-case sum, even if it is zero. The candidates ran in an offline simulation that is not
+kept: the 5M Gemline model, 32 authors, 10% slow, one round of staleness, 60 rounds, one seed, and the product's codec.
+
+| Upload | MB up a round | MB down | Perplexity over FedAvg: round 10 | Round 60 |
+|---|---|---|---|---|
+| No masks | 0.36 | 1.03 | 1.034 | 1.017 |
+| Rotated, about five levels: 7 bits | 4.47 | 1.08 | 1.032 | 1.017 |
+| About three levels: 6 bits | 3.83 | 1.15 | 1.031 | 1.017 |
+| Three batches of 10: 5 bits | 3.19 | 1.11 | 1.032 | 1.017 |
+| 7 bits, each stripe in every second round | 2.24 | 0.55 | 1.079 | 1.023 |
+| The same in every third | 1.49 | 0.37 | 2.19 | 1.032 |
+| 7 bits, each segment at a rate proportional to the RMS of its updates | 1.86 | 0.46 | 1.042 | 1.019 |
+| 7 bits, unless a segment's pending RMS is below 0.85 of its tensor's | 2.37 | 1.03 | 1.034 | 1.017 |
+| **The same below 1.0** | 1.87 | 1.00 | 1.037 | 1.018 |
+
+The three rows with fewer bytes down also left out the publishes of the stripes that they skipped. The product does not.
+
+- **Deferral by RMS** was built, for whole stripes and with a threshold of 0.97. It needs no shared schedule, and never defers a
+  tensor that lies on one stripe. Deferring single segments would publish the owner's own update alone on them. It applies only to
+  training steps, because a deferred update counts as published, as a coarse one does.
+- **Small batches** would show each word among 10 members instead of 31. If their members changed, a few occurrences would name its typist.
+- **6 bits** leave a limit of 1 for every member of a group of 32, so the heaviest member sets the step. That cost nothing here, and is
+  worth trying on weights that span more than this text's 50x.
+
+On real peers (`examples/gemline/compare.py --no-alone`), the first version sent 3.73 MB a round. Its uploads averaged 10 bits a
+value, since one member's first step or last remainder made the whole batch fine. The owner now makes such offers coarse while most
+members stream, unless one is handing over.
+
+## Timing
+
+With 128 simulated peers and 10% slow ones, the reference workload took 26.0 MB without masks and at first 38.7 MB with them. Batches
+were summed after that round's gossip had ended in agreement, and slow members' waits left gaps in which owners published finely. Four
+changes, not measured apart, gave 31.6 MB: gossip resumes after a sum, an offer keeps publishes coarse, a batch does not wait
+for slow members, and offers wait one round instead of three unless enough members are training.
+
+With 1,000 real peers and 5M parameters, the reference workload took 17.8 MB and 5.7 rounds, and no upload was exposed.
