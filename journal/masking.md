@@ -98,7 +98,9 @@ The three rows with fewer bytes down also left out the publishes of the stripes 
 
 On real peers (`examples/gemline/compare.py --no-alone`), the first version sent 3.73 MB a round. Its uploads averaged 10 bits a
 value, since one member's first step or last remainder made the whole batch fine. The owner now makes such offers coarse while most
-members stream, unless one is handing over.
+members stream, unless one is handing over. That gave 2.28 MB a round, and 3.8 MB an update instead of 5.3. Both runs were on overloaded
+machines. Median perplexity over FedAvg's was 1.023 in the first, with 42 updates, and 1.036 in the second, with 36. Shorter runs
+trail more without masks too, so these two runs do not show how much of that is due to deferral.
 
 ## Timing
 
@@ -108,3 +110,9 @@ changes, not measured apart, gave 31.6 MB: gossip resumes after a sum, an offer 
 for slow members, and offers wait one round instead of three unless enough members are training.
 
 With 1,000 real peers and 5M parameters, the reference workload took 17.8 MB and 5.7 rounds, and no upload was exposed.
+
+## CPU
+
+At 32 peers, masks raise the CPU to 1e-3 from 1.0 to 1.4 s to 1.9 to 2.1 s; the target is 0.8 s. Alone on a core, a fine upload of 5M
+values spends about 35 ms on the rotation for its offer, 65 ms on rotating and rounding, 60 ms on its logged form and 55 ms on masks,
+against 40 ms for coding and decoding a plain one. The rest of the difference has not been profiled.
