@@ -68,3 +68,20 @@ and kills. Neither was traced.
 
 The search lowers the payload scale on healing, but not for payloads that are already queued. Those alone kept seed
 13621's only slow owner busy for the whole convergence limit.
+
+## From 230 failing seeds in 16,000 to 1 in 5,000
+
+The changes below, and those in [late mass](late-mass.md), were measured together; each names the seed's symptom.
+
+| Cause | Fix |
+|---|---|
+| Most failures were swarms of only slow peers whose bytes could not move in 60 rounds. With no limit they took 2 to 13 broadcasts of the model. | The check was wrong. Saturated rounds no longer count, up to 12 broadcasts ([second reading](second-reading.md)). |
+| A starved group merged, and the merged group split into the same halves. | Splitting and merging use one predicate. |
+| A coordinator handed its role to an inherited entry of a dead incarnation, which redirected back. | It hands over only to a member that has reported. |
+| Two groups merged into each other for ever. | A random pause after a redirect to oneself. |
+| A group broke up to join a dead coordinator. | It confirms the coordinator first. |
+| With only slow owners, a rotation cost more than the 64 rounds until the next. | Only fast members rotate. |
+| A lone peer restarted its wait for weight at each reconfiguration. | It restarts only when it gains a partner, or the group loses weight. |
+| A slow peer asked for a leaver's successor once in ten rounds. | Outboxes are reviewed in every swarm round. |
+| A handover waited the departure timeout for missing weight. | After two rounds the update stays pending. |
+| An owner's outbox for a member on a very slow link grew without bound: 202 shares in 150 rounds. | The member leaves until it has caught up: under 140. Detecting it by the shares' age was too late (150). |

@@ -35,6 +35,14 @@ changed owner counted with its whole group's weight however small its values wer
 | Dissolve a sum into its members' pending mass when they must rebase. Forwarded whole, it arrived a round before the rebases that cancel it. | 18 of 1,800 |
 | Ask the owner again after any share that was not installed, and judge a share by its base digest instead of by its sender | 1 of 500 |
 | Upload a heavy correction at once, outside the upload phase | 4 in under 800, so no gain by itself |
+| Save the heaviest peer, and never average two groups that count the same one | 7 of 3,000 |
+| No gossip until a new member's previous group has dropped it; wait for any owner that has a correction | 8 of 4,000, and convergence went from 4.4 to 7.5 rounds |
+| Remove that wait; divide a sum's late weight as its mass is divided | 8 of 4,500, in 5.2 rounds |
+| Wait only until former owners have answered, and after a pause | 7 of 5,500, in 5.6 rounds |
+| Only the swarm's dominant peer waits; abort an exchange whose offer is out of date | **1 of 4,000** (1.13 times), in 5.6 rounds |
+
+Each row used new seeds, so small differences are noise. The waits were wrong twice in the same way: they also held back the
+*negative* correction that would have cancelled a positive one already in a sum.
 
 A member that its owner had dropped and counted again uploaded a returned part without the rebase that cancels it. That was six of
 fifteen traced failures, and also bounced one upload between the two until the owner counted the member again.
@@ -44,3 +52,15 @@ fifteen traced failures, and also bounced one upload between the two until the o
 If the heaviest peer vanishes while a light group holds late mass, the connected peers' own average can exceed the update. If that
 peer is destroyed, this average is the target and must be reached within 60 rounds; if it is only asleep, the average is a
 magnification. Nobody can tell which. The wait is therefore 30 rounds.
+
+The first version bounded only the memory of the heaviest peer, not the wait itself. On starved cores, with a round trip longer than
+the round, owners declined each other's offers and every group withheld for 45 to 160 rounds. The wait is now bounded, late weight
+is capped, and a declined owner backs off by a few round trips. Such a swarm still takes longer to become current than it did
+before anything was withheld.
+
+## What would make it exact
+
+The accounting is a bound from weights alone, and it assumes that no large negative correction is outstanding. A few hidden
+coordinates on each stripe, set and later cleared by the heaviest peers' recent updates, would travel with all mass and give those
+coefficients exactly. An owner could then withhold only a mean that really exceeds 1, and most rules above could go. It needs
+changes to the codec, the ledger and the masks, and was not built.
