@@ -26,6 +26,7 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | | [Late mass](late-mass.md) | Why did an update count twice, although mass was exact? |
 | | [Group formation](group-formation.md) | Which faults kept groups from forming or mixing? |
 | | [NAT traversal](nat-traversal.md) | Who introduces two phones, and at which addresses? |
+| | [Load behind NAT](nat-load.md) | Why did swarms with few public peers not converge? |
 | | [Membership](membership.md), *partly replaced* | Whom does a peer know, and how does a partition heal? |
 | | [Pairwise policy](pairwise-policy.md), *replaced* | Who pushes to whom? |
 | | [Slow peers](slow-peers.md), *replaced* | How do stragglers keep up? |
