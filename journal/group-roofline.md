@@ -89,6 +89,38 @@ The peer's CPU time for a call, in ms, as the range of three medians. A peer tha
 | ResNet-18's shapes | 205-308 / 128-210 | 351-394 / 244-325 | 27-40 / 18-28 | 41-53 / 45-50 |
 | 2,000 tensors of 500 | 18-28 / 18-23 | 51-88 / 53-59 | 22-24 / 9-16 | 69-73 / 28-36 |
 
+## Small models
+
+3,600 peer-rounds a second on 32 cores leaves 8.9 ms for each. At 2.4 syncs each it also needs 8,800 syncs a second, and the
+disk's limit was 7,800 to 9,100. So the target is at the roofline of the disk as well as beyond that of the CPU.
+
+The profile is flat: `advance` 22%, message handlers 17%, the store 15%, sockets and TLS 14%, the serializer 11%, and the
+benchmark's own updates 6%. I guessed that cold caches at each wake-up dominate, but 32 peers in one process still took 11.2 ms.
+The rows are simultaneous runs of 32 peers with 10,000 parameters and plain uploads, on a loaded machine.
+
+| Change | CPU a peer-round, ms |
+|---|---|
+| Timers with slack, heartbeats in the same write, no empty batches, fewer shuffle handshakes | 12.2 to 11.0 |
+| All changes, and the features that were added meanwhile (three runs) | 14.2-15.0 to 12.9-13.9 |
+| Dropped: holding a publish's sync and acknowledgment until the next upload (three runs) | 12.9-13.9 to 12.6-13.3 |
+
+With 1,000 peers on an idle machine and rounds of 0.5 s, `e4b35f2` completed 954 peer-rounds a second and `29c732e` 1,775,
+in one run each. An offered round cost 17.5 and 15.9 ms, so most of the gain is from [stable groups](full-links.md). Both runs
+ended within 5e-4 but failed a check, whose text was not kept. An earlier attempt gave each run 110 s, and none finished.
+
+## Memory and disk
+
+| Change | Before | After |
+|---|---|---|
+| `malloc_trim` before mapping an array: peak of masked tracking, 24 peers (one run) | 174 MB, 30 to 40 of them free heap | 155 MB |
+| A log limit of 180 MB, which adds a third to the bytes written instead of an eighth: largest directory | 550 MB | 245 MB |
+| 0.005 rounds between batches: CPU to 1e-3 under load (two runs) | 1.28 s | 1.12 to 1.15 s |
+| `install` in chunks, with decoding (three medians) | 26 to 57 ms | 26 to 33 ms |
+| Dropped: `einsum` casts instead of `astype` | 3.9 to 5.0 ms | 5.9 to 7.1 ms |
+
+On the idle machine, the same two commits took 0.83 to 1.41 s and 0.78 to 0.88 s to 1e-3, which is no gain beyond the noise.
+Their peaks were 146 to 148 MB and 137 to 142 MB.
+
 ## What is left
 
 - One update makes a peer encode each stripe twice and install it two to four times. Once each would do.
