@@ -39,6 +39,7 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | Cost | [Share codec](share-codec.md) | How few bits does a share need? |
 | | [Group mixing](group-mixing.md), *replaced* | Do groups beat pairs? |
 | | [Exchange roofline](exchange-roofline.md), *replaced* | Where do CPU and memory go? |
+| | [Groups on a full link](full-links.md) | Why did an overloaded group collapse? |
 | | [Group roofline](group-roofline.md) | Where do they go with persistent groups? |
 | | [Budgets](budget.md) | How does a peer stay within the bytes of a night, and what is their best use? |
 | | [Resource bounds](resource-bounds.md), *partly replaced* | What grows on a peer, and where does it stop? |
