@@ -99,8 +99,8 @@ The three rows with fewer bytes down also left out the publishes of the stripes 
 On real peers (`examples/gemline/compare.py --no-alone`), the first version sent 3.73 MB a round. Its uploads averaged 10 bits a
 value, since one member's first step or last remainder made the whole batch fine. The owner now makes such offers coarse while most
 members stream, unless one is handing over. That gave 2.28 MB a round, and 3.8 MB an update instead of 5.3. Both runs were on overloaded
-machines. Median perplexity over FedAvg's was 1.023 in the first, with 42 updates, and 1.036 in the second, with 36. Shorter runs
-trail more without masks too, so these two runs do not show how much of that is due to deferral.
+machines. Median perplexity over FedAvg's was 1.023 in the first, with 42 updates, and 1.036 in the second, with 36. A third run, of the
+second version with less load, fitted 54 updates: 2.64 MB a round, 2.9 MB an update, and 1.024.
 
 ## Timing
 
