@@ -1,5 +1,7 @@
 """Listen ports that stay with a peer across restarts."""
 
+import contextlib
+import random
 import resource
 import socket
 
@@ -7,6 +9,9 @@ from pushsum.errors import InvalidInputError
 
 _MAX_PORT = 65535
 _MAX_DESCRIPTOR_COUNT = 65536
+# Below the ephemeral ports. Any stopped peer on this machine may return to the ephemeral port that it had before.
+_RESERVED_PORTS = range(10_000, 32_768)
+_MAX_BIND_COUNT = 1000
 
 
 class PortAllocator:
@@ -32,13 +37,22 @@ class PortAllocator:
                 raise InvalidInputError(f"base_port {self._base_port} gives peer {index} the invalid port {port}")
             return port
         if index not in self._reservations:
-            # A bound socket that never listens keeps the kernel from giving the port to another socket while the
-            # peer is down. SO_REUSEADDR lets the peer bind beside it.
-            self._reservations[index] = reservation = socket.socket(self._family)
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reservation.bind(("", 0))
+            self._reservations[index] = _reserve_port(self._family)
         return int(self._reservations[index].getsockname()[1])
 
     def close(self) -> None:
         for reservation in self._reservations.values():
             reservation.close()
+
+
+def _reserve_port(family: socket.AddressFamily) -> socket.socket:
+    """Return a bound socket that never listens, which keeps other allocators from its port while the peer is down."""
+    reservation = socket.socket(family)
+    for _ in range(_MAX_BIND_COUNT):
+        with contextlib.suppress(OSError):
+            reservation.bind(("", random.SystemRandom().choice(_RESERVED_PORTS)))
+            # Lets the peer bind beside it. Set before the bind, it would let two reservations share a port.
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            return reservation
+    reservation.close()
+    raise InvalidInputError(f"found no free port from {_RESERVED_PORTS[0]} to {_RESERVED_PORTS[-1]}; set base_port")
