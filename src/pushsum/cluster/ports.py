@@ -10,7 +10,7 @@ from pushsum.errors import InvalidInputError
 _MAX_PORT = 65535
 _MAX_DESCRIPTOR_COUNT = 65536
 # Below the ephemeral ports. Any stopped peer on this machine may return to the ephemeral port that it had before.
-_RESERVED_PORTS = range(10_000, 32_768)
+_RESERVED_PORTS = range(22_000, 32_768)
 _MAX_BIND_COUNT = 1000
 
 
