@@ -167,11 +167,11 @@ the departure timeout, certificates and the trainer. Sleep is SIGSTOP, not a sys
 | | Finding | State |
 |---|---|---|
 | 21 | A last peer whose partners had all left, reopened with its seeds, was never current and never applied its updates. | Fixed, rechecked |
-| 22 | With weights spanning 1,000x, kills and pauses made an update count 1.46 and 1.18 times in a stripe. At 6589910 the worst were 7.3, after an owner restarted; 3.1, for a peer with 5% of the weight; and 1.8, with only suspension and return. | **Two cases failed.** Documented up to about 2; larger values did not recur, which does not show that they are fixed |
-| 23 | After an upgrade, current peers served an update 3.7 times. The excess was in a migrated estimate before it was current. | **Failed.** Documented |
-| 24 | After a heavy stale peer returned, a peer that never went away was current with an old update at 0.14 in one stripe, against a target of 0.63. At 5817bc6 the value, 0.106, equalled the plain weighted average of a light group and the stale state. | **Failed** in all three runs. The floor is the checker's reading of "never silently replaces newer state" |
-| 25 | After kills, pauses and suspensions, a group of three dial-only peers stayed apart from the other six peers for about 55 rounds. All were connected and current, at an error of 0.36. They converged in round 62. | **Failed** in one of three runs. Cause not traced |
-| 26 | Just after a leave, with a fellow member paused, one audit counted a weight of 1 as departed, although no disk was lost. The next audit and the disks were exact. | **Failed** in one of three runs. Cause not traced |
+| 22 | With weights spanning 1,000x, kills and pauses made an update count 1.46 and 1.18 times in a stripe. At 6589910 the worst were 7.3, after an owner restarted; 3.1, for a peer with 5% of the weight; and 1.8, with only suspension and return. | Two cases failed. Both pass in the [fourth check](#fourth-check-at-f6c8fe7), but see finding 30 |
+| 23 | After an upgrade, current peers served an update 3.7 times. The excess was in a migrated estimate before it was current. | Failed. Fixed, rechecked twice |
+| 24 | After a heavy stale peer returned, a peer that never went away was current with an old update at 0.14 in one stripe, against a target of 0.63. At 5817bc6 the value, 0.106, equalled the plain weighted average of a light group and the stale state. | Failed in all three runs. Fixed, rechecked twice. The floor is the checker's reading of "never silently replaces newer state" |
+| 25 | After kills, pauses and suspensions, a group of three dial-only peers stayed apart from the other six peers for about 55 rounds. All were connected and current, at an error of 0.36. They converged in round 62. | Failed in one of three runs. [Fixed](#after-the-check); it has not recurred |
+| 26 | Just after a leave, with a fellow member paused, one audit counted a weight of 1 as departed, although no disk was lost. The next audit and the disks were exact. | Failed in one of three runs. [An inferred cause is fixed](#after-the-check); it has not recurred |
 
 ### Every run
 
@@ -205,3 +205,77 @@ The protocol's author traced two findings and reran the unchanged harness at 620
 At 3adcad7, after the last change to the protocol, the same four cases failed: **56 of 60 passed**. Finding 22 was 1.21 and 1.58,
 and finding 23 was 2.2. `uninstalls_weights` had 12 updates off on the live disks, the first by 0.08. The three upgrade cases first
 could not start without the source of 0.1, and ran separately.
+
+## Fourth check, at f6c8fe7
+
+Another language model that wrote none of the code ran this check. It kept the third harness's 60 cases, replaced one check
+(finding 27), and added 15 cases for the new promises. f6c8fe7 includes 29c732e, the last change to the protocol.
+
+**70 of 75 cases passed: all 60 old ones, and 10 of the 15 new ones.** They recorded 18,550 updates, 70,297 estimates, 1,442
+audits and 1,073 faults and recoveries.
+
+| Promise | Check | Result at f6c8fe7 |
+|---|---|---|
+| Conservation | As in the third check | Every audit balanced, and mass drift was at most 2.3e-16. |
+| Saved | As in the third check, with finding 27 | Held, over 2,703 repeats. |
+| Convergence | As in the third check | At most 24 rounds, to at most 5.1e-4. Finding 28 concerns earlier runs. |
+| Staleness, Current | As in the third check | All 12 old bases were refused, and none of 985 isolated reads was current. |
+| Progress; a withheld publish waits at most 30 rounds | Also: after random faults, a peer with 95% of the weight is paused or cut off, and an update must reach the others in 60 rounds | 83 of 84 probes passed. **Finding 31.** |
+| Same model | No coefficient exceeds 1.1, also in those two cases | One case reached 1.15. **Findings 29 and 30.** |
+| Masks: only sums are visible while 8 members update | 16 peers in one group submit about twice a round. Up to 3, an owner included, are killed, paused, suspended or cut off. `exposed_uploads` must not grow, except on peers that were cut off | 15 exposed and 14,818 aggregated uploads. **Finding 32.** |
+| `hold` exposes nothing | The updates of 3 of 14 peers reach no other estimate, through restarts. Then all update under random faults | Held. |
+| A generation replaces all earlier mass and keeps weights and receipts | Five peers miss two generations, three of them with a huge update. Publishes also overlap random faults. No estimate mixes generations, old generations' updates are refused, and new peers contribute the model | Held. Connected peers switched within 4.1 rounds, and with no load the model was bit-exact after every peer restarted. |
+| Signed settings apply without a restart | The round period goes from 0.5 to 1 to 0.4 s while 4 of 10 peers are killed, paused or cut off. Versions, `[app]` and the round rate must follow, and no running peer's round index may decrease | Held. |
+| A budget caps bytes, and a dormant peer is silent, is not current and saves nothing | 5 of 9 peers have budgets, under random faults | At most 97% of a network limit and 85% of a disk limit. **Finding 33.** |
+| Fleet metrics give the connected peers' mean and count | Windows before, during and after partitions, kills and a pause | In 38 reads, counts were exact, and means were within 0.024 standard deviations. |
+| `export --seed` reads only a current peer, and adds no weight | The first three seeds are killed, paused and cut off | Held. With no current seed, it failed and wrote nothing. |
+
+The checks of masks and budgets rely on the peers' own counters; nothing inspected what an owner receives. Not checked: 1,000
+peers, power loss, failing disks, the departure timeout, certificates, forged documents, schema changes, the trainer, and the new
+features behind NAT. The new cases have no negative controls.
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 27 | The failures of `uninstalls_weights` at 620df67 and 3adcad7 were rounding noise, not lost updates. | A fault of the check, which is [replaced](#the-check-of-updates-after-a-disk-loss) |
+| 28 | On saturated cores at 49140f1, all four groups withheld their publishes, and no peer was current for 50 rounds. After the author's fix, four cases still missed the 60 rounds at 6aacdb7, at load averages of up to 1,200. In the three that were examined, the 99th percentile of a delivery was 1.4 to 8.4 s, with rounds of 0.5 s. | Not seen at f6c8fe7, which ran under far less load |
+| 29 | Masks add coding error. With no faults, weights of 1,000, 1 and 2, and an update a round, a current estimate had a coefficient of 1.20, against at most 1.009 with plain uploads, in one run each. A marker has only four non-zero values in its tensor. | **Failed** at f6c8fe7: 1.15 before a case's first fault, probably for this reason. The promise exempts coding error but gives no bound; the check allows 10% |
+| 30 | After a peer with 95% of the weight went away, its update counted up to 1.49, 1.26 and 1.44 times in current estimates, in three runs. It exceeded 1.2 after 25 to 42 rounds of absence, and an excess lasted for 15 to 49 rounds after it returned. | Open. Last seen at f5bbb04, which has the final protocol. Documented as rare, but it occurred in 3 of 7 runs of these two cases |
+| 31 | An update that was saved 0.5 s after that peer paused was still missing from half of the model 60 rounds later, on all nine other peers, which were current. The paused peer owned two of that group's five stripes, so the uploads were probably in doubt with it; that was not traced. The swarm converged after it resumed, with exact mass. | **Failed** at f6c8fe7. The older cases wait 6 to 8 rounds after a fault before they probe |
+| 32 | With the default `small_batch_policy`, uploads are exposed after faults although enough members update. Three returning peers exposed six stripes while 13 to 16 peers updated in each round. For the other nine, the clients had fallen below 8 updating peers in one of the last four rounds. At 49140f1, peers with no fault exposed seven while 12 to 16 updated. | **Two cases failed** at f6c8fe7. Documented in [security](../docs/security.md#when-too-few-members-update) |
+| 33 | `bytes_sent` grew by up to 1,259 just after a peer's phase became `dormant`. | **Failed** at f6c8fe7. Documented since as the closing of its connections; the check is unchanged |
+
+### The check of updates after a disk loss
+
+Each update that is saved over 12 rounds after the last disk loss must be on the live disks, to within 2% of its weight plus 1e-4
+of the swarm's. The protocol's author claimed that its failures were noise. The disks of the run at 3adcad7 confirm that:
+
+| Mass missing from the live disks | 3,820 markers that no update used | 88 late updates |
+|---|---|---|
+| Fraction above 0.3 | 32% | 31% |
+| RMS in each quarter of the model | 0.40, 0.01, 0.27, 0.10 | 0.34, 0.01, 0.28, 0.09 |
+
+Nearly all of it is in shares that are in doubt with the destroyed peers. It has both signs, and stays below 1 for weights from 1
+to 1,000. A least-squares fit puts the lost fraction of the late updates below 1e-4, also at 620df67.
+
+A limit above that noise, which reaches 1.9, would hide the loss of a whole update of weight 1. So the limit is unchanged. The harness
+now copies the disks 11 rounds after the loss, and subtracts what was missing then, but only for updates that were submitted after the
+copy. In two runs of that case, the largest residual fell from 0.22 and 0.16 to below 1e-12. The old check would also have passed those two.
+
+Two controls ran on the same schedule. In one, an update of weight 1 lost 25% of one tensor. In the other, it ended on a destroyed
+disk, so the total over all disks stayed exact. The new check flagged exactly that update each time, by 0.25 and 1.01. No second
+reader has checked the replacement.
+
+### Every run
+
+| Commit | Cores | Load average | Passed | Failures |
+|---|---|---|---|---|
+| 49140f1 | 3 | About 500 | The two controls | Besides the intended failures, one converged in round 62 (28). |
+| 49140f1 | 3 | 140 to 560 | 2 of 10 new cases | 32, 33, and 30 with two missed probes. Four cases exceeded the harness's 270 s, with three missed probes, three timeouts of `suspend` and many exposed uploads between them. In one, the harness's starved recorder missed a window of metrics. |
+| 6aacdb7 | 8 | 30 to 1,200 | 68 of 75 | 28 (four cases), 32 (two), and 29 with 30. |
+| 6aacdb7 | 8 | Over 500 | 1 of 2 | The comparison of finding 29. |
+| f5bbb04 | 8 | 110 to 280 | 2 of 5 new cases | 32 (two cases), and 29 with 30. |
+| f6c8fe7 | 32 | 30 at the start, 53 at the end | 70 of 75 | 29, 31, 32 (two cases) and 33. |
+
+Between these runs, only the harness's failure messages changed.
