@@ -53,3 +53,11 @@ In the simulator, with 256 peers:
 | NAT mix: 1.2 times the bytes, 1.5 times the rounds | 1.13 and 1.6; with 30% failed punches, 1.7 and 2.1 | A relayed byte is sent twice. |
 | Busiest peer under 3.5 times the median | 3.1; with failed punches, 5.3 | |
 | No failing simulator seed | 230 of 16,000 at `6ac603b` | Most of those examined are swarms of only slow peers. Others: a handover waits for weight (22119, 27887); both wall clocks go back (9220); an update counts 2.4 times its limit (110063). |
+
+## Throughput after timers shared wake-ups
+
+With `--peers 1000 --parameters 10000 --round-period 0.5 --link unlimited --phase throughput --max-rounds 60`, plain uploads, one
+run each: 954 peer-rounds a second before and 1,775 after, on an otherwise idle 32-core machine. The final code gave 1,047 on another
+machine. All of these runs failed the benchmark's check. In the last, the only one whose message was kept, the cause was the 60-round
+limit: 60.4 rounds from the start and 82.3 after the load, with exact weight. With 0.5 s rounds one timeout is four rounds. The cause
+of the slow start, at 15 busy cores, was not traced.
