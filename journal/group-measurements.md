@@ -58,6 +58,6 @@ In the simulator, with 256 peers:
 
 With `--peers 1000 --parameters 10000 --round-period 0.5 --link unlimited --phase throughput --max-rounds 60`, plain uploads, one
 run each: 954 peer-rounds a second before and 1,775 after, on an otherwise idle 32-core machine. The final code gave 1,047 on another
-machine. All of these runs failed the benchmark's check. In the last, the only one whose message was kept, the cause was the 60-round
+machine, with the default warm-up instead of 30 rounds. All of these runs failed the benchmark's check. In the last, the only one whose message was kept, the cause was the 60-round
 limit: 60.4 rounds from the start and 82.3 after the load, with exact weight. With 0.5 s rounds one timeout is four rounds. The cause
 of the slow start, at 15 busy cores, was not traced.

@@ -59,3 +59,7 @@ updates, and no limit changed. The results did not state the warm-up; they now d
 | 10 | 12.51 to 12.54 | 3 |
 
 We did not measure it on 1,000 real peers, which take longer to join.
+
+Two later changes had a second reader too, and both stand. The independent harness subtracts what was lost before an update existed,
+with the same limit, so it can hide no loss of that update. A scenario's departures wait for its earlier joins, which keeps the
+schedule's own order and removes no fault.
