@@ -187,7 +187,7 @@ The machine's load average was 23 to 350, on 32 cores.
 
 Of the two harness faults, one case destroyed every public peer and then expected a join; it now keeps one. And the progress
 check required equal coefficients in different stripes, although an absent member keeps its part of the stripes whose owners
-still counted it. It now compares peers stripe by stripe, with the same bounds. No second reader has checked these corrections.
+still counted it. It now compares peers stripe by stripe, with the same bounds. A [second reader](second-reading.md) has checked these corrections.
 
 ### After the check
 
