@@ -1,11 +1,12 @@
-"""Accounts for mass that arrives out of order, so that an owner never publishes a mean that magnifies an update.
+"""Accounts for mass that arrives out of order, so that an owner can withhold a mean that may magnify an update.
 
 Most mass that moves is a correction, `weight * (new - old)`. It makes a weighted average only while its receiver still
 holds `old`. If the receiver has exchanged mass with another group since, the correction is late: an update may have
 come by both paths, and count twice. Late mass is credited and gossiped like any other. Only the publish waits:
 
-- The swarm has `weight * update` of each update in all, so a mean over more weight than any peer has is always safe.
-  A lighter group waits until it has averaged with such weight, or until the heaviest peer is taken to be gone.
+- The swarm has `weight * update` of each update in all, so a mean over more weight than any peer has is safe, unless a
+  large negative correction is outstanding. A lighter group waits until it has averaged with such weight, or until the
+  heaviest peer is taken to be gone.
 - Any group waits while much of its mean is stale mass that gossip has yet to spread.
 
 Every wait ends after `MAX_WITHHOLDING_ROUNDS`, since connected peers must keep averaging.
