@@ -14,8 +14,8 @@ from pushsum.arrays import Array, Buffer
 from pushsum.codec.updates import LoggedUpdate
 from pushsum.ledger.lineage import Lineage, LineageEntry
 from pushsum.ledger.records import Location, Record
-from pushsum.ledger.shares import Block, Purpose, Share
-from pushsum.protocol.messages import MAX_HEADER_SIZE_BYTES, MESSAGE_SERIALIZER, Message
+from pushsum.ledger.shares import Block, Contact, Purpose, Share
+from pushsum.protocol.messages import MAX_HEADER_SIZE_BYTES, MESSAGE_SERIALIZER, Goodbye, Message, UnknownMessage
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.tensors.schema import TensorSchema
 from tests.fuzzing import fuzz_parser, limit_memory
@@ -29,7 +29,7 @@ MEMBER_NAMES = {
         Addresses DialBackRequest RouteRequest RouteReply IntroductionRequest Introduction Resignation
         ForwardedDelivery PieceInventory PieceRequest PieceReply UploadOffer UploadInvitation MaskedUpload
         UploadOutcome
-        ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply""",
+        ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged
@@ -126,6 +126,36 @@ def test_layout_is_pinned_and_a_shared_buffer_is_written_once():
 
 def test_appended_fields_take_their_defaults_in_older_data():
     assert Serializer(ExtendedSample).decode(encode_value(Sample, Sample("a", b"x"))) == ExtendedSample("a", b"x")
+
+
+def test_appended_fields_are_ignored_in_remote_data_and_refused_in_stored_data():
+    data = encode_value(list[ExtendedSample], [ExtendedSample("a", b"x", 2.0, {1: True})])
+    assert Serializer(list[Sample], MAX_HEADER_SIZE_BYTES).decode(data) == [Sample("a", b"x")]
+    with pytest.raises(DecodeError, match="2 to 2 values, got 4"):
+        Serializer(list[Sample]).decode(data)
+
+
+@pytest.mark.parametrize(
+    ("header", "expected_message"),
+    [
+        (b'[[6,[[1,2,"a:1",null,{"new":[]}],7,0,"new"]],[3]]', Goodbye(Contact(1, 2, "a:1"), 7)),
+        (b'[[9999,[0,"new"]],[3]]', UnknownMessage()),
+    ],
+)
+def test_message_of_a_later_release_decodes(header, expected_message):
+    frame = build_frame(header)
+    assert MESSAGE_SERIALIZER.decode(frame + bytes(-len(frame) % 8) + b"new") == expected_message
+
+
+@pytest.mark.parametrize(
+    "header",
+    [b"[[9,[[1,2],1,[[99,[]]],0.0,0]],[]]", b"[[9,[[1,2,3],1,[],0.0,0]],[]]", b"[[-1,[]],[]]", b'[["new",[]],[]]'],
+    ids=["unknown share", "longer tuple", "negative tag", "string tag"],
+)
+def test_extension_that_is_not_safe_to_ignore_is_refused(header):
+    assert MESSAGE_SERIALIZER.decode(build_frame(b"[[9,[[1,2],1,[],0.0,0]],[]]")).channel == (1, 2)
+    with pytest.raises(DecodeError):
+        MESSAGE_SERIALIZER.decode(build_frame(header))
 
 
 @pytest.mark.parametrize(

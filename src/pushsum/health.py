@@ -22,6 +22,8 @@ def describe_health(status: Status) -> Health:
     """Return the lines that `pushsum status` opens with."""
     network = f"{status.reachability}, {status.address or 'dial-only'}; "
     network += f"{format_count(status.connection_count, 'connection')}, {status.relayed_connection_count} relayed"
+    if status.incompatible_version is not None:
+        network += f"; the fleet is split: {_describe_split(status.protocol_version, status.incompatible_version)}"
     group = "none yet"
     if status.group_id is not None:
         group = f"{status.group_id}, {format_count(status.group_size, 'member')}; "
@@ -55,6 +57,13 @@ def _describe_estimate(status: Status) -> str:
     if status.is_stale:
         return f"not current: no publish within {status.staleness_limit_rounds} rounds"
     return "not current: waiting for its group to publish"
+
+
+def _describe_split(version: int, other_version: int) -> str:
+    if other_version == version:
+        return "some peers lack a protocol feature that others require"
+    age = "newer" if other_version > version else "older"
+    return f"this peer uses protocol version {version}, and others the {age} version {other_version}"
 
 
 def _describe_publish(status: Status) -> str:

@@ -113,6 +113,11 @@ class Status:
     budget_remaining_s: float | None = None
     budget_remaining_network_bytes: int | None = None
     budget_remaining_disk_bytes: int | None = None
+    protocol_version: int = 0
+    # The highest protocol version of the incompatible peers that it has met in the last 64 rounds, or None.
+    incompatible_version: int | None = None
+    # Addresses that it does not dial, because an incompatible peer answered there.
+    incompatible_contact_count: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,6 +8,9 @@ Both directions check every value against its annotation, so nothing is written 
 
 A tag is the member's index in its union. Renaming anything, appending a member to a union, or appending a field that
 has a default therefore keeps the format. Disk format 1 used class names as tags, which still decode.
+
+Remote data may come from a later release, so fields after a dataclass's last known one are ignored there. In stored
+data they are an error, since the next snapshot would drop them.
 """
 
 import dataclasses
@@ -55,11 +58,18 @@ class DecodeError(ValueError):
 class Serializer(Generic[T]):
     """Encodes and decodes values of one annotated type."""
 
-    def __init__(self, annotation: Any, max_header_size_bytes: int | None = None) -> None:
-        """Set `max_header_size_bytes` for remote data. Decoding takes up to about 40 times that much memory."""
+    def __init__(
+        self, annotation: Any, max_header_size_bytes: int | None = None, *, unknown_member: T | None = None
+    ) -> None:
+        """Set `max_header_size_bytes` for remote data. Decoding takes up to about 40 times that much memory.
+
+        If `unknown_member` is set, a tag after the last one of the union `annotation` decodes as that value.
+        """
         self._is_remote = max_header_size_bytes is not None
         self._max_header_size_bytes = max_header_size_bytes or 2**32
-        self._encode, self._decode = _compile(annotation)
+        self._encode, self._decode = _compile(annotation, self._is_remote)
+        if unknown_member is not None:
+            self._encode, self._decode = _compile_union(typing.get_args(annotation), self._is_remote, unknown_member)
 
     def encode(self, value: T) -> list[Buffer]:
         """Return the encoding as flat byte buffers, which alias the arrays in `value`."""
@@ -117,7 +127,7 @@ def _decompress_header(data: Buffer, max_size_bytes: int) -> bytes:
 
 
 @cache
-def _compile(annotation: Any) -> tuple[_Encoder, _Decoder]:
+def _compile(annotation: Any, is_remote: bool) -> tuple[_Encoder, _Decoder]:
     origin, arguments = typing.get_origin(annotation), typing.get_args(annotation)
     if annotation in _PLAIN_TYPES:
         return (lambda value, _: _check_type(value, annotation)), (lambda tree, _: _check_type(tree, annotation))
@@ -135,25 +145,24 @@ def _compile(annotation: Any) -> tuple[_Encoder, _Decoder]:
     if origin in (np.ndarray, NDArray):
         return _encode_array, _decode_array
     if origin in (types.UnionType, typing.Union):
-        return _compile_union(arguments)
+        return _compile_union(arguments, is_remote)
     if origin is list or (origin is tuple and arguments[-1] is Ellipsis):
-        return _compile_collection(origin, arguments[0], iter)
+        return _compile_collection(origin, *_compile(arguments[0], is_remote), iter)
     if origin is dict:
-        return _compile_collection(dict, types.GenericAlias(tuple, arguments), dict.items)
+        return _compile_collection(dict, *_compile(types.GenericAlias(tuple, arguments), is_remote), dict.items)
     if origin is tuple:
-        return _compile_product(
-            arguments, len(arguments), partial(_check_length, len(arguments)), lambda *values: values
-        )
+        return _compile_product(arguments, len(arguments), partial(_check_length, len(arguments)), tuple, is_remote)
     fields = dataclasses.fields(annotation)
     names = [field.name for field in fields]
     required_count = sum(field.default is field.default_factory is dataclasses.MISSING for field in fields)
     hints = typing.get_type_hints(annotation)
     get_values = attrgetter(*names) if len(names) > 1 else lambda value: [getattr(value, name) for name in names]
-    return _compile_product(tuple(hints[name] for name in names), required_count, get_values, annotation)
+    return _compile_product(tuple(hints[name] for name in names), required_count, get_values, annotation, is_remote)
 
 
-def _compile_collection(container: Any, item: Any, get_items: Callable[[Any], Any]) -> tuple[_Encoder, _Decoder]:
-    encode, decode = _compile(item)
+def _compile_collection(
+    container: Any, encode: _Encoder, decode: _Decoder, get_items: Callable[[Any], Any]
+) -> tuple[_Encoder, _Decoder]:
     return (
         lambda value, buffers: [encode(element, buffers) for element in get_items(value)],
         lambda tree, buffers: container([decode(element, buffers) for element in _check_type(tree, list)]),
@@ -161,10 +170,14 @@ def _compile_collection(container: Any, item: Any, get_items: Callable[[Any], An
 
 
 def _compile_product(
-    annotations: tuple[Any, ...], required_count: int, get_values: Callable[[Any], Any], construct: Callable[..., Any]
+    annotations: tuple[Any, ...],
+    required_count: int,
+    get_values: Callable[[Any], Any],
+    product_type: Any,
+    is_remote: bool,
 ) -> tuple[_Encoder, _Decoder]:
     plain = [(index, each) for index, each in enumerate(annotations) if each in _PLAIN_TYPES]
-    nested = [(index, *_compile(each)) for index, each in enumerate(annotations) if each not in _PLAIN_TYPES]
+    nested = [(index, *_compile(each, is_remote)) for index, each in enumerate(annotations) if each not in _PLAIN_TYPES]
 
     def encode_product(value: Any, buffers: _Buffers) -> Any:
         tree = list(get_values(value))
@@ -178,33 +191,44 @@ def _compile_product(
     def decode_product(tree: Any, buffers: list[memoryview]) -> Any:
         count = len(_check_type(tree, list))
         if not required_count <= count <= len(annotations):
-            raise TypeError(f"expected a list of {required_count} to {len(annotations)} values, got {count}")
+            if count < required_count or product_type is tuple or not is_remote:
+                raise TypeError(f"expected a list of {required_count} to {len(annotations)} values, got {count}")
+            del tree[len(annotations) :]
         for index, expected_type in plain:
             if index < count and type(tree[index]) is not expected_type:
                 _check_type(tree[index], expected_type)
         for index, _, decode in nested:
             if index < count:
                 tree[index] = decode(tree[index], buffers)
-        return construct(*tree)
+        return tuple(tree) if product_type is tuple else product_type(*tree)
 
     return encode_product, decode_product
 
 
-def _compile_union(members: tuple[Any, ...]) -> tuple[_Encoder, _Decoder]:
+def _compile_union(members: tuple[Any, ...], is_remote: bool, unknown_member: Any = None) -> tuple[_Encoder, _Decoder]:
     if members[1:] == (types.NoneType,):
-        encode, decode = _compile(members[0])
+        encode, decode = _compile(members[0], is_remote)
         return (
             lambda value, buffers: None if value is None else encode(value, buffers),
             lambda tree, buffers: None if tree is None else decode(tree, buffers),
         )
-    encoders = {member: (tag, _compile(member)[0]) for tag, member in enumerate(members)}
-    decoders = {key: _compile(member)[1] for tag, member in enumerate(members) for key in (tag, member.__name__)}
+    encoders = {member: (tag, _compile(member, is_remote)[0]) for tag, member in enumerate(members)}
+    decoders = {
+        key: _compile(member, is_remote)[1] for tag, member in enumerate(members) for key in (tag, member.__name__)
+    }
 
     def encode_member(value: Any, buffers: _Buffers) -> Any:
         tag, encode_fields = encoders[type(value)]
         return [tag, encode_fields(value, buffers)]
 
-    return encode_member, lambda tree, buffers: decoders[tree[0]](tree[1], buffers)
+    def decode_member(tree: Any, buffers: list[memoryview]) -> Any:
+        if (decode_fields := decoders.get(tree[0])) is not None:
+            return decode_fields(tree[1], buffers)
+        if unknown_member is None or _check_type(tree[0], int) < 0:
+            raise ValueError(f"expected a tag from 0 to {len(members) - 1}, got {tree[0]!r:.40}")
+        return unknown_member
+
+    return encode_member, decode_member
 
 
 def _check_type(value: Any, expected_type: type) -> Any:

@@ -16,7 +16,7 @@ from pushsum.cli.watching import check_interval, watch_results
 from pushsum.errors import InvalidInputError
 from pushsum.escaping import escape_controls
 from pushsum.fleet.metrics_recorder import OMITTED_NAMES_WARNING
-from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, NO_WINDOW_NOTICE, FleetMetrics
+from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, NO_WINDOW_NOTICE, SPLIT_WARNING, FleetMetrics
 from pushsum.peer.client import Client
 from pushsum.peer.metrics import format_fleet_metrics
 
@@ -100,6 +100,8 @@ def build_view(metrics: FleetMetrics) -> RenderableType:
         table.add_row(Text(escape_controls(name) + age), f"{value.mean:.5g}", f"{value.example_count:,.0f}", trend)
     title = f"Window of {latest.round_count} rounds, ended {metrics.get_age_s(latest):.0f} s ago"
     warnings = [Text(OMITTED_NAMES_WARNING, style="yellow")] if latest.has_omitted_names else []
+    if latest.split_fraction:
+        warnings.append(Text(SPLIT_WARNING.format(latest.split_fraction), style="yellow"))
     return Group(Text(f"{title} at swarm round {latest.end_round_index}"), table, *warnings)
 
 

@@ -22,7 +22,7 @@ _FIELDS_HIDDEN_IN_LIVE_VIEW = {
     *("round_period_s", "staleness_limit_rounds", "parameter_count", "partner_joined_weights", "last_refusal"),
     *("address", "is_current", "is_stale", "rounds_since_mix", "is_waiting_for_weight"),
     *("group_id", "group_size", "owned_stripe_count", "reachability", "relayed_connection_count"),
-    *("generation", "pending_generation"),
+    *("generation", "pending_generation", "protocol_version", "incompatible_version", "incompatible_contact_count"),
     *("is_throttled", "is_budget_spent", "budget_remaining_s"),
     *("budget_remaining_network_bytes", "budget_remaining_disk_bytes"),
 }

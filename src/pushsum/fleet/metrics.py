@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from pushsum.errors import ProtocolError
-from pushsum.fleet.metrics_history import MetricsHistory
+from pushsum.fleet.metrics_history import MetricsHistory, list_metrics_neighbors
 from pushsum.fleet.metrics_messages import MetricNames, MetricShare, MetricsMessage, MetricsReply, MetricsRequest
 from pushsum.fleet.metrics_recorder import MetricRecorder, is_valid_name
 from pushsum.fleet.metrics_results import FleetMetrics, MetricValue
@@ -85,8 +85,8 @@ class MetricsAggregator:
     def hand_over(self) -> None:
         """Give all mass, and what was recorded in the open window, to the neighbor that was heard last."""
         self._add_mass(self._take_recorded_mass())
-        if self._connections:
-            connection = max(self._connections, key=lambda each: each.heard_at)
+        if neighbors := list_metrics_neighbors(self._connections):
+            connection = max(neighbors, key=lambda each: each.heard_at)
             self._send_message(connection, MetricShare(tuple(mass.encode() for mass in self._masses.values())))
             self._send_names(connection)
         self._masses.clear()
@@ -142,6 +142,7 @@ class MetricsAggregator:
         if clock.swarm_round < mass.end_round_index + mass.round_count / 2:
             mass.is_current = MetricValue(float(self._is_current()), 1.0)
             mass.bytes_sent_per_round = MetricValue((byte_count - self._opening_byte_count) / mass.round_count, 1.0)
+            mass.is_split = MetricValue(float(self._connections.incompatible.get_recent_version() is not None), 1.0)
             mass.markers[self._draw_marker_id()] = 1.0
             self._add_mass(mass)
         self._opened_at, self._closed_round, self._opening_byte_count = clock.now, mass.end_round_index, byte_count
@@ -167,7 +168,7 @@ class MetricsAggregator:
         )
         window = mass.estimate_window(self._names) if has_mixed and is_settled else None
         # A result for far fewer peers than are connected is this peer's own mass, returned by new neighbors.
-        if window is not None and 2 * window.peer_count > len(self._connections):
+        if window is not None and 2 * window.peer_count > len(list_metrics_neighbors(self._connections)):
             self._history.add_windows((window,))
         del self._masses[mass.end_round_index]
         self._prune_names()
@@ -183,7 +184,8 @@ class MetricsAggregator:
 
     def _choose_receiver(self) -> Connection | None:
         """Take the connections in turn. One that has been silent since its last share is skipped, as it may be dead."""
-        self._pushed_at = {each: self._pushed_at.get(each, -math.inf) for each in self._connections}
+        neighbors = list_metrics_neighbors(self._connections)
+        self._pushed_at = {each: self._pushed_at.get(each, -math.inf) for each in neighbors}
         candidates = [each for each, pushed_at in self._pushed_at.items() if each.heard_at > pushed_at]
         # A tunnel costs its relay as many bytes again.
         return min(

@@ -11,6 +11,7 @@ from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, Metric
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES
+from pushsum.protocol.versions import Feature
 from pushsum.serialization import DecodeError, Serializer
 
 _NEIGHBOR_COUNT = 3
@@ -47,10 +48,10 @@ class MetricsHistory:
 
     def catch_up(self, window_duration_s: float) -> bool:
         """Ask neighbors for the windows that this peer may lack, unless it just has. Return False while waiting."""
-        clock = self._clock
-        if self._connections and clock.now >= self._asked_at + _CATCH_UP_TIMEOUT_S + window_duration_s / 2:
+        clock, neighbors = self._clock, list_metrics_neighbors(self._connections)
+        if neighbors and clock.now >= self._asked_at + _CATCH_UP_TIMEOUT_S + window_duration_s / 2:
             # Public peers tend to run longest, and to receive the most shares.
-            neighbors = sorted(self._connections, key=lambda each: (each.contact.address is None, self._rng.random()))
+            neighbors.sort(key=lambda each: (each.contact.address is None, self._rng.random()))
             window_count = min((clock.now - self._caught_up_at) / window_duration_s + 2, MAX_WINDOW_COUNT)
             self._asked, self._asked_at = neighbors[:_NEIGHBOR_COUNT], clock.now
             for connection in self._asked:
@@ -75,6 +76,11 @@ class MetricsHistory:
             self.add_windows(tuple(each for each in windows if each.end_round_index <= self._clock.swarm_round))
             if windows:
                 self._caught_up_at = self._asked_at
+
+
+def list_metrics_neighbors(connections: Connections) -> list[Connection]:
+    """Return those of `connections` whose other end takes part in fleet metrics."""
+    return [each for each in connections if Feature.FLEET_METRICS in each.features]
 
 
 def decode_metrics(data: Buffer) -> FleetMetrics:

@@ -7,6 +7,7 @@ from pushsum.errors import InvalidInputError
 # Twelve hours by default. With the longest names, that still fits one message.
 MAX_WINDOW_COUNT = 720
 NO_WINDOW_NOTICE = "No window has finished yet. A connected peer has one after three windows, 3 minutes by default."
+SPLIT_WARNING = "The fleet is split: {:.1%} of these peers meet peers with another protocol."
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,6 +34,8 @@ class MetricsWindow:
     mixing_error: float
     # True if `metrics` lacks a name, usually because the fleet recorded more than the limit.
     has_omitted_names: bool
+    # The fraction of the peers that had recently met a peer with an incompatible protocol, which no field counts.
+    split_fraction: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)

@@ -27,8 +27,9 @@ _MAX_SETTLED_CHANGE = 0.02
 _MAX_PEER_COUNT = 1e9
 # Below the limit of float32.
 _MAX_FLOAT = 1e38
-# end_round_index, round_count, peer weight, current fraction, bytes a round, marker count, has_omitted_names
-_HEADER = struct.Struct("<QIfffB?")
+# end_round_index, round_count, peer weight, current fraction, bytes a round, split fraction, marker count,
+# has_omitted_names
+_HEADER = struct.Struct("<QIffffB?")
 # An id and its mass.
 _MARKER = struct.Struct("<If")
 # A name's hash, its mean and its weight.
@@ -43,9 +44,10 @@ def hash_name(name: str) -> int:
 class WindowMass:
     end_round_index: int
     round_count: int
-    # Each peer adds a weight of 1 to these two.
+    # Each peer adds a weight of 1 to these three.
     is_current: MetricValue = ZERO_VALUE
     bytes_sent_per_round: MetricValue = ZERO_VALUE
+    is_split: MetricValue = ZERO_VALUE
     markers: dict[int, float] = field(default_factory=dict)
     # By the hash of the name.
     values: dict[int, MetricValue] = field(default_factory=dict)
@@ -57,20 +59,19 @@ class WindowMass:
     @classmethod
     def decode(cls, data: bytes) -> Self:
         try:
-            end_round_index, round_count, weight, fraction, byte_count, marker_count, has_omitted = _HEADER.unpack_from(
-                data
-            )
+            end_round_index, round_count, weight, *means, marker_count, has_omitted = _HEADER.unpack_from(data)
             offset = _HEADER.size + marker_count * _MARKER.size
             markers = dict(_MARKER.iter_unpack(data[_HEADER.size : offset]))
             values = {key: MetricValue(mean, count) for key, mean, count in _VALUE.iter_unpack(data[offset:])}
         except struct.error as error:
             raise ProtocolError(f"malformed metric share of {len(data)} bytes: {error}") from error
-        magnitudes = [weight, fraction, 1 - fraction, byte_count, *markers.values()]
+        current_fraction, _, split_fraction = means
+        magnitudes = [weight, *means, 1 - current_fraction, 1 - split_fraction, *markers.values()]
         magnitudes += [number for each in values.values() for number in (abs(each.mean), each.example_count)]
         if not all(0 <= each <= _MAX_FLOAT for each in magnitudes):
             raise ProtocolError("a metric share has a value that is negative or not finite")
-        peer_values = MetricValue(fraction, weight), MetricValue(byte_count, weight)
-        return cls(end_round_index, round_count, *peer_values, markers, values, has_omitted)
+        is_current, bytes_sent, is_split = (MetricValue(mean, weight) for mean in means)
+        return cls(end_round_index, round_count, is_current, bytes_sent, is_split, markers, values, has_omitted)
 
     def encode(self) -> bytes:
         header = _HEADER.pack(
@@ -79,6 +80,7 @@ class WindowMass:
             min(self.is_current.example_count, _MAX_FLOAT),
             self.is_current.mean,
             self.bytes_sent_per_round.mean,
+            self.is_split.mean,
             len(self.markers),
             self.has_omitted_names,
         )
@@ -90,6 +92,7 @@ class WindowMass:
         """Every peer keeps the lowest ids and hashes, so those lose no mass anywhere."""
         self.is_current = combine_values(self.is_current, other.is_current)
         self.bytes_sent_per_round = combine_values(self.bytes_sent_per_round, other.bytes_sent_per_round)
+        self.is_split = combine_values(self.is_split, other.is_split)
         for key, mass in other.markers.items():
             self.markers[key] = self.markers.get(key, 0.0) + mass
         for key, value in other.values.items():
@@ -134,6 +137,7 @@ class WindowMass:
             {name: metrics[name] for name in sorted(metrics)},
             mixing_error,
             self.has_omitted_names or len(metrics) < len(self.values),
+            self.is_split.mean,
         )
 
     def _estimate_peer_count(self) -> float:

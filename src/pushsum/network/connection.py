@@ -12,6 +12,7 @@ import socket
 import ssl
 import time
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
 from pushsum.arrays import Buffer
 from pushsum.errors import ProtocolError
@@ -26,6 +27,7 @@ from pushsum.network.link import Link
 from pushsum.network.multiplexer import Channel, Multiplexer, is_tunnel_frame
 from pushsum.network.pipe import Pipe
 from pushsum.network.tunnel import TunnelPipe
+from pushsum.protocol.versions import IncompatibleProtocolError
 
 _RECORD_SIZE_BYTES = 16 * 1024
 # The tunnel payload that can be ahead of a carrier's own frame, both in its pipe and unsent in the kernel.
@@ -49,6 +51,13 @@ _CERTIFICATE_ALERTS = {
 _OTHER_AUTHORITY_VERIFY_CODES = (2, 7, 18, 19, 20, 21)
 
 _logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class VersionRefused(Disconnected):
+    """The connection ended because the remote preamble names another protocol version."""
+
+    error: IncompatibleProtocolError
 
 
 class Connection:
@@ -317,7 +326,7 @@ class Connection:
             self._writer.clear()
             self._refuse(_describe_tls_error(error))
         except ProtocolError as error:
-            self._refuse(str(error))
+            self._refuse(error)
 
     def _finish_handshake(self) -> None:
         self._link.counters["handshakes"] += 1
@@ -409,13 +418,16 @@ class Connection:
             self._reserved_size_bytes = 0
             self._reader = FrameReader(self._link.max_frame_size_bytes)
 
-    def _refuse(self, reason: str) -> None:
+    def _refuse(self, reason: str | ProtocolError) -> None:
         self._has_failed = True
         if self._is_closing:
             self.abort()
         else:
             refused_host = self._remote_host if self.connection_id < 0 and not self._is_reported else None
-            self._link.emit_event(Disconnected(self.connection_id, reason, refused_host))
+            if isinstance(reason, IncompatibleProtocolError):
+                self._link.emit_event(VersionRefused(self.connection_id, str(reason), error=reason))
+            else:
+                self._link.emit_event(Disconnected(self.connection_id, str(reason), refused_host))
             self._multiplexer.close()
             self.close()
 

@@ -10,8 +10,8 @@ import numpy as np
 
 from pushsum.arrays import Buffer
 from pushsum.errors import ProtocolError
+from pushsum.protocol.versions import PROTOCOL_VERSION, check_version
 
-PROTOCOL_VERSION = 2
 MAGIC = b"pushsum"
 PREAMBLE = MAGIC + bytes([PROTOCOL_VERSION])
 FRAME_HEADER = struct.Struct("<Q")
@@ -63,10 +63,7 @@ class FrameReader:
     def _check_preamble(self) -> None:
         if self._header[: len(MAGIC)] != MAGIC:
             raise ProtocolError(f"expected the pushsum preamble, got {bytes(self._header)!r}")
-        if self._header[-1] != PROTOCOL_VERSION:
-            raise ProtocolError(
-                f"the remote peer uses protocol version {self._header[-1]}, this peer uses {PROTOCOL_VERSION}"
-            )
+        check_version(self._header[-1])
         self.has_preamble = True
 
     def _parse_header(self) -> None:

@@ -13,6 +13,7 @@ from typing import Any
 
 from pushsum.arrays import Buffer
 from pushsum.errors import PushsumError, StorageError
+from pushsum.network.connection import VersionRefused
 from pushsum.network.events import Connected, Disconnected, FrameReceived, NetworkEvent
 from pushsum.peer.run_budget import BudgetSchedule
 from pushsum.protocol.core import PeerCore
@@ -142,6 +143,8 @@ class BatchProcessor:
                 self.core.handle_message(connection_id, message, now)
         elif isinstance(event, Connected):
             self.core.handle_connected(connection_id, event.remote_host, now, event.remote_port, event.local_address)
+        elif isinstance(event, VersionRefused):
+            self.core.handle_version_refusal(connection_id, event.error, now)
         elif isinstance(event, Disconnected):
             if event.refused_host is not None:
                 # The core records refusals only for connections that it knows.

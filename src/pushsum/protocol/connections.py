@@ -15,7 +15,9 @@ from pushsum.ledger.shares import Contact
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.effects import Dial, Effects, Punch, Relay, Tunnel
+from pushsum.protocol.incompatible_peers import IncompatiblePeers
 from pushsum.protocol.messages import Addresses, Hello, Introduction, Message, Ping, Progress
+from pushsum.protocol.versions import REQUIRED_FEATURES, Feature
 
 _ROUND_TRIP_DECAY = 0.9
 _BACKOFF_FACTOR = 4 / 3
@@ -57,6 +59,9 @@ class Connection:
     remote: Contact | None = None
     lineage: Lineage | None = None
     generation_number: int = 0
+    # What both ends have. An incompatible connection is closed instead.
+    features: Feature = REQUIRED_FEATURES
+    is_incompatible: bool = False
     # False if the other end has another generation or round period; see `handshake.restrict_message`.
     can_mix: bool = True
     # Request key -> when it was sent.
@@ -109,6 +114,7 @@ class Connections:
         self._build_hello = build_hello
         self._start_traversal = start_traversal
         self._on_closed = on_closed
+        self.incompatible = IncompatiblePeers(clock)
         self.dials_from_punch_port = True
         # Above 1 in a group whose few owners each serve many members that cannot punch.
         self.min_timeout_factor = 1
@@ -193,23 +199,26 @@ class Connections:
 
     def connect(self, contact: Contact) -> Connection | None:
         """Return the connection to that peer. If there is none yet, start to connect and return None."""
-        connection = self._by_peer_id.get(contact.peer_id)
-        if connection is None and contact.address is not None:
+        if (connection := self._by_peer_id.get(contact.peer_id)) is not None:
+            return connection
+        self.incompatible.observe_contact(contact)
+        if contact.address is not None:
             self.dial(contact.address, contact.peer_id)
-        elif connection is None and self._may_retry(contact.peer_id, contact.peer_id):
+        elif self._may_retry(contact.peer_id, contact.peer_id):
             self._start_traversal(contact)
-        return connection
+        return None
 
     def dial(self, address: str, expected_peer_id: int | None = None) -> None:
-        """Dial `address`, unless that is under way or has just been tried."""
+        """Dial `address`, unless that is under way or has just been tried. A blocked address fails at once."""
         if address in self._dials or not self._may_retry(address, expected_peer_id):
             return
         if occupant := next((each for each in self if each.contact.address == address and not each.is_relayed), None):
             self._record_outcome(address, DialOutcome(self._clock.now, occupant.contact.peer_id))
             self.confirm_alive(occupant)
+        elif self.incompatible.is_blocked(address):
+            self.record_failure(address, self.incompatible.request_recheck(address))
         else:
-            self._dials[address] = self._add(self._take_id(), address)
-            self._start_dial(self._dials[address], address, self.dials_from_punch_port)
+            self._open_dial(address)
 
     def probe(self, address: str, *, from_punch_port: bool) -> None:
         connection = self._add(self._take_id(), None)
@@ -374,6 +383,8 @@ class Connections:
         clock, timeout_s = self._clock, self.timeout_s
         if self.dials_from_punch_port and self._by_peer_id and clock.is_due(self._keepalive_at):
             self._renew_mappings()
+        if (address := self.incompatible.take_due_address(is_isolated=not self)) and address not in self._dials:
+            self._open_dial(address)
         for connection in list(self._waiting):
             if not self._is_waiting(connection):
                 self._waiting.pop(connection, None)
@@ -438,6 +449,10 @@ class Connections:
     def _take_id(self) -> int:
         self._next_id += 1
         return self._next_id - 1
+
+    def _open_dial(self, address: str) -> None:
+        self._dials[address] = self._add(self._take_id(), address)
+        self._start_dial(self._dials[address], address, self.dials_from_punch_port)
 
     def _start_dial(self, connection: Connection, address: str, from_punch_port: bool) -> None:
         connection.is_outbound, connection.is_from_punch_port = True, from_punch_port

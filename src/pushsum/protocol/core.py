@@ -26,6 +26,7 @@ from pushsum.protocol.handover import Throttle
 from pushsum.protocol.hosts import join_address
 from pushsum.protocol.messages import AuditReply, AuditRequest, ExportRequest, Message
 from pushsum.protocol.router import Router
+from pushsum.protocol.versions import PROTOCOL_VERSION, IncompatibleProtocolError
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
 
@@ -172,6 +173,12 @@ class PeerCore:
             # An established connection may be cut at any time; only a failed dial says that the peer is gone.
             reason = refusal or failure or "the connection failed"
             router.connections.remove(connection, reason if connection.remote is None else None)
+
+    def handle_version_refusal(self, connection_id: int, error: IncompatibleProtocolError, now: float) -> None:
+        """Report a connection that was closed because the remote peer uses another protocol version."""
+        router = self._set_time(now)
+        if (connection := router.connections.get(connection_id)) is not None:
+            router.refuse_connection(connection, error)
 
     def get_deadline(self) -> float:
         """Return the latest time at which to call `advance`, which may be infinity."""
@@ -339,6 +346,9 @@ class PeerCore:
             generation=state.generation_number,
             pending_generation=state.download.generation.number if state.download else None,
             settings_version=router.settings_version,
+            protocol_version=PROTOCOL_VERSION,
+            incompatible_version=router.connections.incompatible.get_recent_version(),
+            incompatible_contact_count=len(router.connections.incompatible.list_addresses()),
         )
 
     def _build_estimate(self, values: Array, round_index: int, is_current: bool) -> Estimate:

@@ -18,6 +18,7 @@ from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection
 from pushsum.protocol.hosts import is_wildcard, join_address, split_address
 from pushsum.protocol.messages import Addresses, Hello, ModelDescription
+from pushsum.protocol.versions import REQUIRED_FEATURES, SUPPORTED_FEATURES, IncompatibleProtocolError
 from pushsum.tensors.schema import format_names
 
 # A refusal that is among this many recent ones is not logged again.
@@ -83,6 +84,8 @@ class Handshake:
             state.generation_number,
             self._clock.period_s,
             settings_version,
+            SUPPORTED_FEATURES.value,
+            REQUIRED_FEATURES.value,
         )
 
     def can_mix(self, connection: Connection, hello: Hello, settings_version: int) -> bool:
@@ -118,12 +121,15 @@ class Handshake:
             self.model_mismatch = f"{connection.dialed_address}: {reason:.2000}"
         raise ProtocolError(f"{reason:.2000}")
 
-    def record_refusal(self, connection: Connection | None, reason: str) -> None:
+    def record_refusal(self, connection: Connection | None, reason: str | ProtocolError) -> None:
+        """Count and log `reason`. An incompatible protocol is logged for one host only, since thousands may have it."""
         remote = connection and (connection.dialed_address or connection.remote_host)
         refusal = f"{remote or 'a peer that dialed'}: {reason}"
         self._counters["connections_refused"] += 1
-        if refusal not in self._logged_refusals:
-            self._logged_refusals.append(refusal)
+        is_incompatible = isinstance(reason, IncompatibleProtocolError)
+        self._counters["connections_incompatible"] += is_incompatible
+        if (log_key := str(reason) if is_incompatible else refusal) not in self._logged_refusals:
+            self._logged_refusals.append(log_key)
             _logger.warning("Refused the connection with %s", refusal)
         self.last_refusal = refusal
 

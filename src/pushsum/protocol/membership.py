@@ -18,6 +18,8 @@ from pushsum.protocol.messages import Shuffle
 from pushsum.protocol.writer import StateWriter
 
 _SHUFFLE = "shuffle"
+# The lost addresses, followed by incompatible ones. After its own upgrade, a peer needs those to find the swarm.
+_MAX_SAVED_LOST_COUNT = 2 * tuning.VIEW_SIZE
 _logger = logging.getLogger(__name__)
 
 
@@ -35,6 +37,7 @@ class Membership:
         self._writer = writer
         self._clock = clock
         self._connections = connections
+        self._incompatible = connections.incompatible
         self._rng = rng
         self._complete_shuffle = complete_shuffle
         self.seeds = list(dict.fromkeys(seeds))
@@ -46,6 +49,8 @@ class Membership:
         saved = writer.state.contacts
         # Peer id -> (contact, age in shuffles).
         self._view = {contact.peer_id: (contact, 0) for contact in saved.view}
+        for contact in saved.view:
+            self._incompatible.observe_contact(contact)
         # In the order of their next retry.
         self._lost = list(saved.lost)
         self.rendezvous = saved.rendezvous
@@ -62,7 +67,8 @@ class Membership:
     @property
     def is_alone(self) -> bool:
         """True if the peer knows of no other member of the swarm, reachable or not."""
-        if self._view or self._lost or not self._vacated_seeds.issuperset(self.seeds):
+        has_contacts = self._view or self._lost or self._incompatible.list_addresses()
+        if has_contacts or not self._vacated_seeds.issuperset(self.seeds):
             return False
         return all(each.has_left for each in self._writer.state.ledger.observations.values())
 
@@ -110,6 +116,7 @@ class Membership:
         contact, address = connection.contact, connection.contact.address
         was_lost = address in self._lost or connection.dialed_address in self._failed_seeds
         self._failed_seeds.discard(connection.dialed_address)
+        was_lost |= self._incompatible.unblock_address(address)
         if address is not None:
             is_known = contact.peer_id in self._view and self._view[contact.peer_id][0] == contact
             self._vacated_seeds.discard(address)
@@ -135,14 +142,18 @@ class Membership:
         if shuffle.is_reconnect:
             self._retry_addresses(2)
 
-    def remove_failed(self, address: str) -> None:
+    def remove_failed(self, address: str, *, is_incompatible: bool) -> None:
+        """Move `address` to the lost addresses. If it `is_incompatible`, it is blocked instead, and not retried."""
         self._dialed.discard(address)
         self._failed_seeds.update({address} & set(self.seeds))
         outcome = self._connections.get_outcome(address)
         if address in self.seeds and address not in self._logged_seeds and outcome and not self._connections:
             self._logged_seeds.add(address)
             _logger.warning("Cannot reach seed %s: %s", address, outcome.failure)
-        if self._remove_address(address) and address not in self._lost:
+        was_in_view = self._remove_address(address)
+        if is_incompatible:
+            self._lost = [each for each in self._lost if each != address]
+        elif (self._incompatible.unblock_address(address) or was_in_view) and address not in self._lost:
             if len(self._lost) >= tuning.VIEW_SIZE:
                 del self._lost[self._rng.randrange(len(self._lost))]
             self._lost.append(address)
@@ -219,6 +230,9 @@ class Membership:
             observation = ledger.observations.get(contact.peer_id)
             if contact.address is None or contact.peer_id == ledger.peer_id or (observation and observation.has_left):
                 continue
+            self._incompatible.observe_contact(contact)
+            if self._incompatible.is_blocked(contact.address):
+                continue
             if contact.peer_id in self._view:
                 self._view[contact.peer_id] = min(self._view[contact.peer_id], (contact, age), key=lambda each: each[1])
             # A shuffle does not restore a lost address, or small swarms would circulate dead ones forever.
@@ -237,6 +251,7 @@ class Membership:
     def _save(self) -> None:
         """Save a view that is filling at once. In a full one, most saved contacts stay useful for long."""
         saved = self._writer.state.contacts
-        current = SavedContacts(tuple(self.list_contacts()), tuple(sorted(self._lost)), self.rendezvous)
+        lost = [*self._lost, *self._incompatible.list_addresses()][:_MAX_SAVED_LOST_COUNT]
+        current = SavedContacts(tuple(self.list_contacts()), tuple(sorted(lost)), self.rendezvous)
         if current != saved and (len(saved.view) < tuning.SHUFFLE_SIZE or self._rng.random() < 1 / 4):
             self._writer.write(current)

@@ -54,6 +54,9 @@ class Hello:
     generation_number: int
     round_period_s: float
     settings_version: int
+    # Masks of `versions.Feature`: what the sender has, and what it needs the receiver to have.
+    features: int
+    required_features: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -477,7 +480,12 @@ class ExportReply:
     refusal: str | None
 
 
-# A message's index is its tag on the wire, so new ones go at the end.
+@dataclass(frozen=True, slots=True)
+class UnknownMessage:
+    """What a message that a later release has added decodes as. It is ignored."""
+
+
+# A message's index is its tag on the wire, so new ones go at the end. See docs/wire-format.md#compatibility.
 Message = (
     Hello
     | ModelDescription
@@ -523,8 +531,9 @@ Message = (
     | ExportRequest
     | ExportReply
     | MetricsMessage
+    | UnknownMessage
 )
-MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES)
+MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 
 
 def get_max_message_size(schema: TensorSchema) -> int:

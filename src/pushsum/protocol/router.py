@@ -39,6 +39,7 @@ from pushsum.protocol.share_receiver import Origin, ShareReceiver
 from pushsum.protocol.transfers import Transfers
 from pushsum.protocol.traversal import Traversal
 from pushsum.protocol.validation import check_estate, check_message
+from pushsum.protocol.versions import IncompatibleProtocolError, negotiate_features
 from pushsum.protocol.writer import StateWriter
 from pushsum.settings import SwarmSettings
 
@@ -46,7 +47,7 @@ from pushsum.settings import SwarmSettings
 MAX_CHANNEL_COUNT = 20_000
 _EXPIRY_PERIOD_S = 86400.0
 # These do not keep a connection from being closed as idle.
-_BACKGROUND_TYPES = (messages.Ping, *get_args(MetricsMessage))
+_BACKGROUND_TYPES = (messages.Ping, messages.UnknownMessage, *get_args(MetricsMessage))
 _Handlers = dict[type, Callable[[Connection, Any], object]]
 
 
@@ -170,6 +171,9 @@ class Router:
 
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
         self.connections.record_message(connection, resets_idle_time=not isinstance(message, _BACKGROUND_TYPES))
+        if isinstance(message, messages.UnknownMessage):
+            self.counters["unknown_messages"] += 1
+            return
         if not connection.can_mix:
             if (restricted := restrict_message(message)) is None:
                 return
@@ -189,8 +193,14 @@ class Router:
             elif not isinstance(message, messages.Addresses):
                 raise ProtocolError(f"expected a Hello, got {type(message).__name__}")
         except ProtocolError as error:
-            self.handshake.record_refusal(connection, str(error))
-            self.connections.close(connection, str(error))
+            self.refuse_connection(connection, error)
+
+    def refuse_connection(self, connection: Connection, error: ProtocolError) -> None:
+        if isinstance(error, IncompatibleProtocolError):
+            self.connections.incompatible.record_refusal(connection.dialed_address, error)
+            connection.is_incompatible = True
+        self.handshake.record_refusal(connection, error)
+        self.connections.close(connection, str(error))
 
     def advance(self) -> None:
         self.clock.deadline = math.inf
@@ -344,6 +354,7 @@ class Router:
         self.membership.add_partner(connection)
 
     def _handle_introduction(self, via: Connection, introduction: messages.Introduction) -> None:
+        self.connections.incompatible.observe_contact(introduction.contact)
         self.traversal.handle_introduction(via, introduction, self._state.ledger.peer_id, self.reachability.is_public)
 
     def _handle_hello(self, connection: Connection, hello: messages.Hello) -> None:
@@ -357,6 +368,7 @@ class Router:
         # The answering Hello goes out first, so that a refused dialer learns the reason too.
         if not connection.is_outbound:
             self.connections.send(connection, self._build_hello(connection))
+        connection.features = negotiate_features(hello.features, hello.required_features)
         if not self.handshake.has_compatible_model(hello):
             self.connections.send(connection, self.handshake.describe_model())
         elif contact.peer_id == ledger.peer_id:
@@ -459,4 +471,4 @@ class Router:
     def _handle_closed(self, connection: Connection, failed_address: str | None) -> None:
         self.counters["exchanges_broken"] += sum(key in self._state.outboxes for key in connection.requests)
         if failed_address is not None:
-            self.membership.remove_failed(failed_address)
+            self.membership.remove_failed(failed_address, is_incompatible=connection.is_incompatible)

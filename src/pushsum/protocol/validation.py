@@ -92,6 +92,8 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             _check_range("the number of punch_addresses", len(message.punch_addresses), 0, 2)
         case messages.Hello():
             _check_range("joined_weight", message.joined_weight, 0, MAX_UNITS)
+            for features in (message.features, message.required_features):
+                _check_range("a feature mask", features, 0, 2**64 - 1)
 
 
 def check_estate(estate: Estate, stripe_count: int) -> None:

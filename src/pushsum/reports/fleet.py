@@ -4,7 +4,7 @@ import os
 from datetime import UTC, datetime
 
 from pushsum.fleet.metrics_recorder import OMITTED_NAMES_WARNING
-from pushsum.fleet.metrics_results import NO_WINDOW_NOTICE, FleetMetrics
+from pushsum.fleet.metrics_results import NO_WINDOW_NOTICE, SPLIT_WARNING, FleetMetrics
 from pushsum.reports.figures import PlotSpec, render_series
 from pushsum.reports.page import write_page
 
@@ -31,6 +31,9 @@ def write_fleet_report(path: str | os.PathLike[str], metrics: FleetMetrics) -> N
     for spec in _BUILT_IN_PLOTS:
         series = {key: [(each.end_round_index, getattr(each, key)) for each in metrics.windows] for key in spec.labels}
         plots[spec.title] = render_series(spec, series, _X_LABEL, limits)
+    notes = [OMITTED_NAMES_WARNING] if latest.has_omitted_names else []
+    if latest.split_fraction:
+        notes.append(SPLIT_WARNING.format(latest.split_fraction))
     summary = {
         "live_peers": latest.peer_count,
         "current": f"{latest.current_fraction:.1%}",
@@ -38,6 +41,6 @@ def write_fleet_report(path: str | os.PathLike[str], metrics: FleetMetrics) -> N
         "latest_window": f"{metrics.get_age_s(latest):.0f} s earlier",
         "read_at": f"{datetime.now(UTC):%Y-%m-%d %H:%M} UTC",
         "round_period": f"{metrics.round_period_s:g} s",
-        "notes": [OMITTED_NAMES_WARNING] if latest.has_omitted_names else [],
+        "notes": notes,
     }
     write_page(path, _TITLE, summary, plots)

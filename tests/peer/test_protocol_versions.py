@@ -1,0 +1,99 @@
+"""Real peers beside a process that emulates a later release."""
+
+import contextlib
+import subprocess
+import sys
+
+import pytest
+
+from pushsum import PeerTimeoutError, describe_health
+from pushsum.cluster.ports import PortAllocator
+from pushsum.protocol.versions import PROTOCOL_VERSION
+from tests.peer.support import wait_for_average, wait_until
+
+NEXT_VERSION_PATCH = """
+from pushsum.network import framing
+from pushsum.protocol import versions
+
+versions.PROTOCOL_VERSION += 1
+framing.PREAMBLE = framing.MAGIC + bytes([versions.PROTOCOL_VERSION])
+"""
+# Every message gets two more fields, and is preceded by a message with a new tag.
+EXTENDED_MESSAGES_PATCH = """
+import dataclasses, typing
+from pushsum.peer import batch
+from pushsum.protocol import connections, messages
+from pushsum.serialization import Serializer
+
+added_fields = [("added_data", bytes, b"added"), ("added_count", int, 7)]
+extended = {
+    base: dataclasses.make_dataclass(base.__name__, added_fields, bases=(base,), frozen=True)
+    for base in typing.get_args(messages.Message)
+}
+Added = dataclasses.make_dataclass("Added", added_fields)
+serializer = Serializer(typing.Union[(*extended.values(), Added)], messages.MAX_HEADER_SIZE_BYTES)
+batch.MESSAGE_SERIALIZER.encode = serializer.encode
+send_message = connections.Connections.send
+
+def send_extended_messages(self, connection, message, **options):
+    values = [getattr(message, field.name) for field in dataclasses.fields(message)]
+    for each in (Added(), extended[type(message)](*values)):
+        send_message(self, connection, each, **options)
+
+connections.Connections.send = send_extended_messages
+"""
+PEER_SCRIPT = """
+import sys
+from pushsum import Peer
+from tests.peer.support import create_model
+
+with Peer(sys.argv[1], credentials=sys.argv[2], model=create_model(3.0), listen=sys.argv[3]):
+    print("ready", flush=True)
+    sys.stdin.read()
+"""
+
+
+@pytest.fixture
+def run_patched_peer(swarm, tmp_path, pytestconfig):
+    """Return a context manager that runs one peer with the value 3, always at the address that it yields."""
+    credentials_path = swarm.enroll_device("patched")
+
+    @contextlib.contextmanager
+    def run_peer(patch):
+        command = [sys.executable, "-c", patch + PEER_SCRIPT, tmp_path / "patched", credentials_path, address]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with subprocess.Popen(command, cwd=pytestconfig.rootpath, **pipes) as process:
+            assert process.stdout.readline() == b"ready\n"
+            yield address
+
+    with contextlib.closing(PortAllocator("127.0.0.1", None, 1)) as ports:
+        address = f"127.0.0.1:{ports.allocate_port(0)}"
+        yield run_peer
+
+
+def test_release_with_added_fields_and_messages_mixes(open_peer, run_patched_peer):
+    with run_patched_peer(EXTENDED_MESSAGES_PATCH) as address:
+        peer = open_peer(value=1.0, seeds=[address])
+        wait_for_average([peer], 2.0)
+        status = peer.get_status()
+    assert status.counters["unknown_messages"] > 0
+    assert (status.last_refusal, status.incompatible_version) == (None, None)
+
+
+def test_another_version_is_reported_and_its_address_is_rechecked(open_peer, run_patched_peer):
+    with run_patched_peer(NEXT_VERSION_PATCH) as address:
+        peer = open_peer(value=1.0, seeds=[address], listen=None)
+        wait_until(lambda: peer.get_status().incompatible_contact_count == 1)
+        status = peer.get_status()
+    assert (status.protocol_version, status.incompatible_version) == (PROTOCOL_VERSION, PROTOCOL_VERSION + 1)
+    assert f"the newer version {PROTOCOL_VERSION + 1}" in describe_health(status).network
+    assert not status.is_current
+    with run_patched_peer(""):
+        wait_for_average([peer], 2.0)
+        assert peer.get_status().incompatible_contact_count == 0
+
+
+def test_adoption_through_incompatible_seeds_names_both_versions(open_peer, run_patched_peer):
+    expected_message = f"protocol version {PROTOCOL_VERSION + 1}, this peer uses {PROTOCOL_VERSION}"
+    with run_patched_peer(NEXT_VERSION_PATCH) as address, pytest.raises(PeerTimeoutError, match=expected_message):
+        open_peer(seeds=[address], adopt=True, join_timeout_s=3)
