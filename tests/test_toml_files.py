@@ -61,6 +61,23 @@ def test_expensive_structure_is_refused_in_little_memory(text):
         parse_toml(text.encode(), "source")
 
 
+@pytest.mark.parametrize("text", [".com .org " * 40, ".[{=" * 15_000], ids=["suffixes", "delimiters"])
+@pytest.mark.parametrize(
+    "template", ['a = "\\"{}"', "a = '{}'", 'a = """\n""{}\\""""', "a = '''\n'{}'''", "a = 1 # {}", '"{}" = 1']
+)
+def test_strings_and_comments_do_not_count_as_structure(template, text):
+    document = template.format(text)
+    assert parse_toml(document.encode(), "source") == tomllib.loads(document)
+
+
+@pytest.mark.parametrize("value", ['"#"', '"\\\\"', "'\\'", "'\"'", '""', '"""a""""', "'''a''''", '""""\\"""x"""'])
+def test_a_long_key_after_any_string_is_refused(value):
+    document = f"table = {{first = {value}, {'a.' * 40}a = 1}}"
+    assert tomllib.loads(document)
+    with pytest.raises(InvalidInputError, match="dotted key"):
+        parse_toml(document.encode(), "source")
+
+
 def test_fuzzed_settings_are_parsed_or_refused():
     samples = [format_settings(SwarmSettings()).encode(), b'round_period_s = 1\nmixing = "pairs"']
     fuzz_parser(

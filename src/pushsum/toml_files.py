@@ -18,8 +18,11 @@ MAX_FILE_SIZE_BYTES = 4 * 2**20
 # tomllib takes about 1 kB for each table, and memory that is quadratic in the number of parts of a dotted key.
 _MAX_DELIMITER_COUNT = 50_000
 _MAX_KEY_PART_COUNT = 32
-_KEY_PART = r"""(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
-_LONG_KEY_PATTERN = re.compile(rf"(?:\.[ \t]*+{_KEY_PART}[ \t]*+){{{_MAX_KEY_PART_COUNT}}}")
+_LONG_KEY_PATTERN = re.compile(rf"(?:\.[ \t]*+[\w-]++[ \t]*+){{{_MAX_KEY_PART_COUNT}}}")
+# For text without escapes. An unterminated string matches too, which keeps the search linear.
+_STRING_OR_COMMENT_PATTERN = re.compile(
+    r"""(["'])\1\1.*?(?:\1\1\1\1?\1?|\Z) | "[^"\n]*"? | '[^'\n]*'? | \#[^\n]*""", re.DOTALL | re.VERBOSE
+)
 
 
 def read_toml(path: str | os.PathLike[str]) -> dict[str, Any]:
@@ -36,16 +39,22 @@ def parse_toml(data: bytes, source: object) -> dict[str, Any]:
     # A failed save or copy leaves an empty file, which would silently select every default.
     if not text.strip():
         raise InvalidInputError(f"{source} is empty")
-    if sum(map(text.count, ".[{=")) > _MAX_DELIMITER_COUNT:
-        raise InvalidInputError(f"{source} exceeds the limit of {_MAX_DELIMITER_COUNT} keys, dots, tables and arrays")
-    if _LONG_KEY_PATTERN.search(text):
-        raise InvalidInputError(f"{source} has a dotted key of more than {_MAX_KEY_PART_COUNT} parts")
+    _check_structure(text, source)
     try:
         return tomllib.loads(text)
     except (ValueError, RecursionError) as error:
         raise InvalidInputError(
             f"{source} is not valid TOML: {error!s:.300}{_describe_character(text, error)}"
         ) from error
+
+
+def _check_structure(text: str, source: object) -> None:
+    """Refuse `text` if its keys, tables and arrays would be expensive to parse. Strings and comments do not count."""
+    structure = _STRING_OR_COMMENT_PATTERN.sub("_", text.replace("\\\\", "_").replace('\\"', "_"))
+    if sum(map(structure.count, ".[{=")) > _MAX_DELIMITER_COUNT:
+        raise InvalidInputError(f"{source} exceeds the limit of {_MAX_DELIMITER_COUNT} keys, dots, tables and arrays")
+    if _LONG_KEY_PATTERN.search(structure):
+        raise InvalidInputError(f"{source} has a dotted key of more than {_MAX_KEY_PART_COUNT} parts")
 
 
 def _describe_character(text: str, error: Exception) -> str:

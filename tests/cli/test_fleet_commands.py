@@ -9,6 +9,8 @@ import pytest
 import safetensors.numpy
 
 from pushsum import Client, GenerationMismatchError, StaleUpdateError, Trainer
+from pushsum.fleet.signed_settings import decode_settings
+from pushsum.identity.credentials import load_credentials
 
 
 @pytest.fixture
@@ -65,6 +67,18 @@ def test_files_are_installed_over_http_and_an_old_swarm_directory_is_reported(st
     assert run_command("configure", swarm.directory, "--socket", "data.sock")["number"] == 2
     assert "--number 3" in run_command("configure", "backup", "--socket", "data.sock", exit_code=1)["message"]
     assert "--number 6" in run_command("publish", "backup", "model", "--socket", "data.sock", exit_code=1)["message"]
+
+
+@pytest.mark.parametrize(
+    "value", [["клавиатура"] * 2800, "😀" * 16_000, [0] * 32_000, "." * 65_000], ids=["words", "emoji", "zeros", "dots"]
+)
+def test_an_app_table_within_the_limit_reaches_the_peer_and_new_credentials(start_peer, run_command, swarm, value):
+    start_peer()
+    text = json.dumps(value, ensure_ascii=False, separators=(",", ":"))
+    (swarm.directory / "swarm.toml").write_text(f"[app]\nvalue = {text}\n", encoding="utf-8")
+    run_command("configure", swarm.directory, "--socket", "data.sock")
+    assert Client("data.sock").get_settings().app == {"value": value}
+    assert decode_settings(load_credentials(swarm.enroll_device()).signed_settings).app == {"value": value}
 
 
 @pytest.mark.parametrize(

@@ -44,7 +44,8 @@ def parse_settings_file(values: Mapping[str, Any], source: object) -> SignedSett
             raise InvalidInputError(
                 f"{source}: {APP_TABLE_NAME}.{name:.100} must be a JSON value, so no date, time, nan or inf: {error}"
             ) from error
-    if (size_bytes := len(json.dumps(app))) > MAX_APP_TABLE_SIZE_BYTES:
+    size_bytes = len(json.dumps(app, ensure_ascii=False, separators=(",", ":")).encode())
+    if size_bytes > MAX_APP_TABLE_SIZE_BYTES:
         raise InvalidInputError(
             f"{source}: [{APP_TABLE_NAME}] takes {size_bytes} bytes as JSON; the limit is {MAX_APP_TABLE_SIZE_BYTES}"
         )
