@@ -44,6 +44,22 @@ def test_the_view_fits_a_standard_terminal_and_keeps_names_as_text():
     assert all(expected in text for expected in (*names, "1,000", "99.0%", "2.0 MB", "ended 120 s ago"))
 
 
+@pytest.mark.parametrize(
+    ("encoding", "expected_name"),
+    [("utf-8", "éя"), ("latin-1", r"é\u044f"), ("cp1251", r"\xe9я"), ("ascii", r"\xe9\u044f")],
+)
+def test_the_table_is_printed_in_any_encoding(monkeypatch, encoding, expected_name):
+    monkeypatch.setattr(Client, "get_fleet_metrics", lambda *_: create_fleet_metrics(["éя"], window_count=30))
+    result = CliRunner(charset=encoding).invoke(main, ["metrics", "api.sock"], catch_exceptions=False)
+    assert expected_name in result.stdout
+    assert ("▁" if encoding == "utf-8" else "_") * 24 in result.stdout
+
+
+def test_a_path_that_the_encoding_lacks_does_not_fail_a_command(tmp_path):
+    result = CliRunner(charset="latin-1").invoke(main, ["init", str(tmp_path / "я")], catch_exceptions=False)
+    assert result.exit_code == 0 and r"\u044f" in result.stdout
+
+
 def test_the_view_dates_a_metric_that_the_latest_window_lacks():
     metrics = create_fleet_metrics(["accuracy"])
     windows = (*metrics.windows[:-1], replace(metrics.latest_window, metrics={}, has_omitted_names=True))

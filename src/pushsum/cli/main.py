@@ -2,7 +2,9 @@
 
 import contextlib
 import importlib
+import io
 import os
+import sys
 from collections.abc import Iterator
 
 import click
@@ -85,3 +87,6 @@ def _escape_errors() -> Iterator[None]:
 @click.version_option(package_name="pushsum")
 def main() -> None:
     """Average a model across devices by durable push-sum gossip, with no server."""
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        # As on standard error: a name or path that the encoding lacks is escaped, instead of failing the command.
+        sys.stdout.reconfigure(errors="backslashreplace")

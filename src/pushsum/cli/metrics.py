@@ -22,6 +22,7 @@ from pushsum.peer.metrics import format_fleet_metrics
 
 _TREND_LENGTH = 24
 _TREND_BARS = "▁▂▃▄▅▆▇█"
+_ASCII_TREND_BARS = "_.:-=+*#"
 # A smaller range, relative to the values, is within the aggregation's error and must not fill the bars.
 _MIN_TREND_RANGE = 0.01
 
@@ -108,7 +109,8 @@ def build_view(metrics: FleetMetrics) -> RenderableType:
 def _format_trend(values: Sequence[float]) -> str:
     minimum = min(values)
     span = max(max(values) - minimum, _MIN_TREND_RANGE * abs(minimum)) or 1.0
-    return "".join(_TREND_BARS[round((value - minimum) / span * (len(_TREND_BARS) - 1))] for value in values)
+    bars = _ASCII_TREND_BARS if Console().options.ascii_only else _TREND_BARS
+    return "".join(bars[round((value - minimum) / span * (len(bars) - 1))] for value in values)
 
 
 def _check_report_path(path: Path) -> None:
