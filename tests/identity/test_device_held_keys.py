@@ -85,6 +85,61 @@ def test_key_and_request_from_openssl(swarm, key_format):
     assert load_credentials("credentials").identity == identity
 
 
+@pytest.fixture
+def run_openssl():
+    """Return a function that returns the output of `openssl`. The files `key` and `self-signed` exist."""
+    if not shutil.which("openssl"):
+        pytest.skip("the openssl command is not installed")
+
+    def run_process(arguments):
+        return subprocess.check_output(["openssl", *arguments.split()])
+
+    run_process("genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out key")
+    run_process("req -x509 -key key -subj /CN=phone -out self-signed")
+    return run_process
+
+
+@pytest.mark.parametrize(
+    ("arguments", "encoding", "message"),
+    [
+        ("req -new -key key -subj /CN=phone -sha1", "latin-1", "signed with SHA-1"),
+        ("req -new -key key -subj /CN=phone", "utf-16", "not UTF-16"),
+        ("req -new -key key -subj /CN=phone", "utf-16-be", "not UTF-16"),
+        ("req -new -newkey ed25519 -nodes -keyout other -subj /CN=phone", "latin-1", "P-256"),
+        ("x509 -in self-signed", "latin-1", "PEM block 'CERTIFICATE'"),
+        ("pkey -in key", "latin-1", "PEM block 'PRIVATE KEY'"),
+    ],
+)
+def test_the_refusal_of_a_request_names_the_cause(run_openssl, arguments, encoding, message):
+    with pytest.raises(InvalidInputError, match=message):
+        verify_certificate_request(run_openssl(arguments).decode("latin-1").encode(encoding))
+
+
+@pytest.mark.parametrize(
+    ("arguments", "encoding", "message"),
+    [
+        ("pkcs12 -export -inkey key -in self-signed -passout pass:", "latin-1", "PKCS #12"),
+        ("pkcs8 -topk8 -in key -passout pass:secret", "latin-1", "it is encrypted"),
+        ("pkcs8 -topk8 -in key -passout pass:secret -outform DER", "latin-1", "it is encrypted"),
+        ("ec -in key -aes128 -passout pass:secret", "latin-1", "it is encrypted"),
+        ("pkey -in key", "utf-16", "not UTF-16"),
+        ("pkey -in key -pubout", "latin-1", "PEM block 'PUBLIC KEY'"),
+        ("pkey -in key -pubout -outform DER", "latin-1", "it is a public key"),
+        ("x509 -in self-signed -outform DER", "latin-1", "it is a certificate$"),
+        ("req -new -key key -subj /CN=phone -outform DER", "latin-1", "it is a certificate request"),
+        ("ecparam -genkey -name secp384r1", "latin-1", "P-256, got secp384r1"),
+        ("genpkey -algorithm ed25519", "latin-1", "P-256, got ed25519"),
+        ("genpkey -algorithm RSA", "latin-1", "P-256, got rsa"),
+    ],
+)
+def test_the_refusal_of_a_key_names_the_cause(swarm, tmp_path, run_openssl, arguments, encoding, message):
+    (tmp_path / "other").write_bytes(run_openssl(arguments).decode("latin-1").encode(encoding))
+    with pytest.raises(CredentialsError, match=message):
+        install_certificate(request_certificate(swarm), "other", "credentials")
+    with pytest.raises(CredentialsError, match=message):
+        create_certificate_request("phone", "other")
+
+
 def test_refused_requests_change_nothing(swarm):
     request_certificate(swarm)
     request_certificate(swarm, "stolen", "stolen-key")

@@ -12,7 +12,7 @@ from pushsum.fleet.documents import DocumentKind, parse_document
 from pushsum.identity.authority import open_authority
 from pushsum.identity.credentials import load_credentials
 from pushsum.identity.document_store import DocumentStore
-from tests.fuzzing import fuzz_parser
+from tests.fuzzing import fuzz_parser, limit_memory
 
 
 @pytest.fixture(params=DocumentKind, ids=lambda kind: kind.name)
@@ -85,6 +85,14 @@ def test_document_is_not_valid_as_another_kind(sender, kind):
     for other_kind in set(DocumentKind) - {kind}:
         with pytest.raises(CredentialsError, match=f"not a {other_kind.label}"):
             parse_document(other_kind, sender.newest[kind].data)
+
+
+@pytest.mark.parametrize(
+    "data", [b"\xff" * 2**20, b"\x30\x83\x0f\x00\x00" + b"\x30\x00" * 0x78000], ids=["long tag", "empty elements"]
+)
+def test_largest_malformed_document_is_refused_in_little_memory(data):
+    with limit_memory(), pytest.raises(CredentialsError, match="not a revocation list"):
+        parse_document(DocumentKind.REVOCATION_LIST, data)
 
 
 def test_saved_document_that_cannot_be_verified_is_not_ignored(credentials, sender, kind, tmp_path, monkeypatch):

@@ -8,13 +8,14 @@ from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.x509.oid import NameOID
+from cryptography.x509.oid import NameOID, SignatureAlgorithmOID
 
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.identity.installation import read_private_key
+from pushsum.identity.key_files import describe_pem_blocks, read_private_key
 from pushsum.private_files import write_private_file
 
 MAX_REQUEST_SIZE_BYTES = 64 * 1024
+_DER_SEQUENCE_TAG = b"\x30"
 # Names are also file names. X.509 limits a common name to 64 characters.
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
@@ -28,7 +29,7 @@ def create_certificate_request(name: str, key_path: str | os.PathLike[str]) -> b
     try:
         key = serialization.load_pem_private_key(key_pem.encode(), password=None)
     except (TypeError, ValueError, UnsupportedAlgorithm) as error:
-        raise CredentialsError(f"{key_path} is not an unencrypted private key") from error
+        raise CredentialsError(f"the private key in {key_path} is invalid: {error!s:.300}") from error
     if not isinstance(key, ec.EllipticCurvePrivateKey) or not isinstance(key.curve, ec.SECP256R1):
         raise CredentialsError(f"{key_path} must hold an elliptic-curve key on P-256")
     request = x509.CertificateSigningRequestBuilder(build_name(name)).sign(key, hashes.SHA256())
@@ -42,10 +43,15 @@ def verify_certificate_request(data: bytes) -> ec.EllipticCurvePublicKey:
     try:
         request = x509.load_pem_x509_csr(data) if b"-----BEGIN" in data else x509.load_der_x509_csr(data)
         key, is_signed = request.public_key(), request.is_signature_valid
-    except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
-        raise InvalidInputError(f"request is not a PKCS #10 certificate request in PEM or DER: {error}") from error
+    except (ValueError, x509.InvalidVersion) as error:
+        reason = error if data.startswith(_DER_SEQUENCE_TAG) else describe_pem_blocks(data)
+        raise InvalidInputError(f"request is not a PKCS #10 certificate request in PEM or DER: {reason}") from error
+    except UnsupportedAlgorithm as error:
+        raise InvalidInputError(f"the certificate request must use P-256 and SHA-256: {error}") from error
     if not isinstance(key, ec.EllipticCurvePublicKey) or not isinstance(key.curve, ec.SECP256R1):
         raise InvalidInputError("the key in the certificate request must be an elliptic-curve key on P-256")
+    if request.signature_algorithm_oid == SignatureAlgorithmOID.ECDSA_WITH_SHA1:
+        raise InvalidInputError("the certificate request is signed with SHA-1, which is insecure; use SHA-256")
     if not is_signed:
         raise InvalidInputError("the certificate request has an invalid signature")
     return key

@@ -156,6 +156,8 @@ def read_credentials(path: str | os.PathLike[str]) -> Credentials:
 def parse_credentials(data: bytes, source: object) -> CredentialsContent:
     """Parse a credentials file or a certificate file. Errors name `source`."""
     try:
+        if data.lstrip().startswith(b"-----BEGIN "):
+            raise InvalidInputError(f"{source} is not valid TOML but a bare PEM file, which lacks the swarm's settings")
         content = parse_toml(data, source)
         if (version := content.get("format_version")) != FORMAT_VERSION:
             raise InvalidInputError(f"{source} has format_version {version!r:.100}, expected {FORMAT_VERSION}")

@@ -5,7 +5,6 @@ A certificate file is a credentials file without `private_key`, so it is not sec
 
 import dataclasses
 import os
-import re
 import ssl
 from pathlib import Path
 
@@ -15,18 +14,12 @@ from pushsum.identity.credentials import (
     Identity,
     check_validity_period,
     format_credentials,
-    format_pem,
     parse_credentials,
     read_credentials,
     verify_credentials,
 )
-from pushsum.private_files import create_private_directory, create_temporary_copy, read_small_file, write_private_file
-
-_MAX_KEY_SIZE_BYTES = 64 * 1024
-_PEM_KEY_PATTERN = re.compile(rb"-----BEGIN ((?:\w+ )?PRIVATE KEY)-----([\w+/=\s]+)-----END")
-_DER_SEQUENCE_TAG = b"\x30"
-# Version 1 and an octet string open a SEC 1 key, which is what OpenSSL writes as DER.
-_SEC1_PREFIX = b"\x02\x01\x01\x04"
+from pushsum.identity.key_files import read_private_key
+from pushsum.private_files import create_private_directory, create_temporary_copy, write_private_file
 
 
 def install_certificate(
@@ -57,17 +50,6 @@ def install_certificate(
         _check_same_device(read_credentials(path), credentials)
     write_private_file(path, [data], overwrite=is_renewal)
     return credentials.identity
-
-
-def read_private_key(path: str | os.PathLike[str]) -> str:
-    """Return the key in a PEM file or a PKCS #8 or SEC 1 DER file, as one PEM block."""
-    data = read_small_file(path, _MAX_KEY_SIZE_BYTES)
-    if (match := _PEM_KEY_PATTERN.search(data)) and not match[1].startswith(b"ENCRYPTED"):
-        label, lines = match[1].decode(), match[2].decode().split()
-        return "\n".join([f"-----BEGIN {label}-----", *lines, f"-----END {label}-----", ""])
-    if data.startswith(_DER_SEQUENCE_TAG):
-        return format_pem("EC PRIVATE KEY" if _SEC1_PREFIX in data[:8] else "PRIVATE KEY", data)
-    raise CredentialsError(f"{path} is not an unencrypted private key in PEM or DER")
 
 
 def _check_same_device(old: Credentials, new: Credentials) -> None:
