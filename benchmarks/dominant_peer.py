@@ -1,5 +1,6 @@
 """Searches for magnified updates where they are most likely: small groups, one dominant peer, and frequent faults."""
 
+import itertools
 import logging
 import multiprocessing
 import random
@@ -10,12 +11,12 @@ import click
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import SnapshotPolicy
 from pushsum.testing.simulator.faults import FaultSchedule
-from pushsum.testing.simulator.history import PromiseViolationError
+from pushsum.testing.simulator.history import PromiseViolationError, require
 from pushsum.testing.simulator.marked_workload import MarkedWorkload
 from pushsum.testing.simulator.network import LinkModel
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
-from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from pushsum.testing.simulator.swarm_checks import start_stability_check, wait_for_convergence
 
 FAULT_NAMES = ["crash", "power_loss", "pause", "partition", "cut", "suspend", "sleep", "power_loss", "pause"]
 
@@ -41,8 +42,11 @@ def create_swarm(seed: int, rng: random.Random) -> Swarm:
     return swarm
 
 
-def run_seed(seed: int) -> int | str:
-    """Return the rounds from the last fault to convergence, or the violation."""
+def run_seed(seed: int, is_settled: bool = False) -> int | str:
+    """Return the rounds from the last fault to convergence, or the violation.
+
+    With `is_settled`, the faults start once the swarm has settled, and the stability check applies.
+    """
     logging.disable()
     rng = random.Random(seed)
     swarm = create_swarm(seed, rng)
@@ -51,6 +55,9 @@ def run_seed(seed: int) -> int | str:
     rates = {"update": 1, "training": 0.15} | dict.fromkeys(rng.sample(FAULT_NAMES, 3), 0.25)
     try:
         swarm.run_rounds(4)
+        if is_settled:
+            wait_for_convergence(swarm)
+            require(start_stability_check(swarm), "stability", "a swarm without faults did not settle")
         for _ in range(24):
             if heaviest.node:
                 swarm.submit_update(heaviest.name)
@@ -58,18 +65,20 @@ def run_seed(seed: int) -> int | str:
         schedule.heal_swarm()
         return wait_for_convergence(swarm)
     except PromiseViolationError as violation:
-        return f"seed {seed}: {violation}"
+        return f"seed {seed} (is_settled={is_settled}): {violation}"
 
 
 @click.command(help=__doc__)
 @click.option("--seeds", "seed_count", default=200, show_default=True)
 @click.option("--first-seed", default=0, show_default=True)
-def main(seed_count: int, first_seed: int) -> None:
-    with multiprocessing.Pool() as pool:
-        results = pool.map(run_seed, range(first_seed, first_seed + seed_count), chunksize=1)
+@click.option("--jobs", "job_count", type=click.IntRange(1), help="Processes.  [default: all cores]")
+def main(seed_count: int, first_seed: int, job_count: int | None) -> None:
+    runs = list(itertools.product(range(first_seed, first_seed + seed_count), (False, True)))
+    with multiprocessing.Pool(job_count) as pool:
+        results = pool.starmap(run_seed, runs, chunksize=1)
     violations = [result for result in results if isinstance(result, str)]
     mean_rounds = statistics.mean(result for result in results if isinstance(result, int))
-    click.echo("\n".join([*violations, f"{len(violations)} of {seed_count} seeds failed; {mean_rounds:.1f} rounds"]))
+    click.echo("\n".join([*violations, f"{len(violations)} of {len(runs)} runs failed; {mean_rounds:.1f} rounds"]))
     raise SystemExit(bool(violations))
 
 

@@ -85,7 +85,7 @@ class BatchAccountant:
                 version.change_count += 1
                 delta = self._client.updates[receipt.update_id].astype(np.float64) * receipt.scale
                 version.held.add(Amount(0, delta, 0, self._client.weight, version.held.generation))
-                self._oracle.raise_marker_limits(delta)
+                self._oracle.record_update(delta)
             case records.Started():
                 self._start_incarnation(record)
             case records.Activated():
@@ -103,6 +103,7 @@ class BatchAccountant:
             case records.RolledBack():
                 self._roll_back(record)
             case records.GenerationSwitched():
+                self._oracle.stability_bound = None
                 version.held.add(replace(_NOTHING, generation=self._oracle.generations[self._state.generation_number]))
             case records.Left():
                 self._oracle.left_ids.add(version.chain[0].incarnation)
@@ -140,6 +141,7 @@ class BatchAccountant:
     def _record_join(self) -> None:
         peer_id = self._version.chain[0].incarnation
         self._oracle.joined_weights[peer_id] = self._client.units
+        self._oracle.stability_bound = None
         self._obligations.join_ids |= {peer_id}
 
     def _get_next_id(self, receiver: int, masked_stripe_index: int | None = None) -> ShareId:
@@ -301,6 +303,7 @@ class BatchAccountant:
         fork = chain[record.fork_depth]
         version.rollbacks |= {(fork.client, fork.incarnation)}
         self._oracle.check_rollback(self._name, fork.client)
+        self._oracle.stability_bound = None
         version.held.add(fork.owed, -1)
         # What is written off now cannot be owed again for a later fork.
         branch = _add_to_chain(chain[record.fork_depth :], fork.owed, -1)

@@ -52,6 +52,7 @@ class EstimateChecker:
         self._has_stale_weight &= not is_current and state.holding.weight > 0
         if is_current:
             self._oracle.check_markers(self._history.name, state.holding.estimate)
+            self._oracle.check_stability(self._history.name, state.holding.estimate)
             if (is_silent or not node.sockets) and not self._oracle.is_last_peer(self._history):
                 details = f"is current with {len(node.sockets)} connections, {silence_s:.4g} s after it could last mix"
                 self._report("current", details)

@@ -31,6 +31,7 @@ from pushsum.testing.simulator.history import (
     require,
 )
 from pushsum.testing.simulator.scheduler import Scheduler
+from pushsum.testing.simulator.stability import StabilityBound
 
 RETENTION_S = 30 * 86400.0
 # Markers are never rounded, so this only has to cover differences that are too small to be sent.
@@ -58,6 +59,8 @@ class Oracle:
         self.record_counts: Counter[str] = Counter()
         # If set, it collects the first violation of each check after which a run can go on. Otherwise they are raised.
         self.violations: dict[str, str] | None = None
+        # Set once the swarm has settled. A join, a rollback or a generation changes the average, and clears it.
+        self.stability_bound: StabilityBound | None = None
         self._size, self._has_disks = size, has_disks
         self._marker_indexes, self._marker_limits = marker_indexes, np.zeros(len(marker_indexes))
 
@@ -150,6 +153,15 @@ class Oracle:
 
     def raise_marker_limits(self, values: Array) -> None:
         np.maximum(self._marker_limits, np.abs(values[self._marker_indexes]), out=self._marker_limits)
+
+    def record_update(self, delta: Array) -> None:
+        self.raise_marker_limits(delta)
+        if self.stability_bound is not None:
+            self.stability_bound.add_update(delta)
+
+    def check_stability(self, name: str, estimate: Array) -> None:
+        if self.stability_bound is not None and not (ratio := self.stability_bound.measure_ratio(estimate)) <= 1:
+            self.report_violation(PromiseViolationError("stability", f"{name} has moved {ratio:.3g} times its limit"))
 
     def check_markers(self, name: str, estimate: Array) -> None:
         """Check that no update counts in `estimate` for more than its own size, or than it has in the target."""

@@ -18,9 +18,9 @@ from pushsum.testing.simulator.history import (
     Version,
     require,
 )
+from pushsum.testing.simulator.stability import TARGET_ERROR, StabilityBound
 from pushsum.testing.simulator.swarm import Swarm
 
-TARGET_ERROR = 1e-3
 MAX_CONVERGENCE_ROUNDS = 60
 MAX_HANDOVER_ROUNDS = 6
 # Two of the shortest timeouts, which matter only if rounds are shorter still.
@@ -84,6 +84,25 @@ def wait_for_convergence(
     return round_count - _STABLE_ROUND_COUNT + 1
 
 
+def start_stability_check(swarm: Swarm) -> bool:
+    """Run until the swarm is settled, and check every later current estimate against its average.
+
+    Return False, and check nothing, if it has no weight or does not settle within `MAX_CONVERGENCE_ROUNDS`.
+    """
+    oracle = swarm.oracle
+    for _ in range(MAX_CONVERGENCE_ROUNDS):
+        if (total := oracle.compute_total(oracle.list_live())).weight <= 0:
+            break
+        weight = total.weight / UNITS_PER_WEIGHT
+        bound = StabilityBound(swarm.schema, total.mass / weight, MASS_TOLERANCE * oracle.magnitude / weight)
+        if _is_settled(swarm, bound, total):
+            swarm.scheduler.log_event("swarm", "settled")
+            oracle.stability_bound = bound
+            return True
+        swarm.run_rounds(1)
+    return False
+
+
 def compute_broadcast_rounds(swarm: Swarm) -> float:
     """Return the rounds that the fastest public peer needs to send the model, as float64, to each other peer."""
     configs, links = [each.config for each in swarm.devices.values()], swarm.network.links
@@ -145,6 +164,23 @@ def _lacks_weight(swarm: Swarm, devices: list[Device]) -> bool:
     joined = sum({history.client.index: history.client.units for history in swarm.oracle.histories}.values())
     is_missing = held < sum(own_joins) and (held < max(own_joins) or 2 * held < max(joined, sum(own_joins)))
     return is_missing and any((status := each.get_status()) and status.is_waiting_for_weight for each in devices)
+
+
+def _is_settled(swarm: Swarm, bound: StabilityBound, total: Amount) -> bool:
+    """Return whether every estimate is within `bound`, no share is in flight, and only remainders are unpublished.
+
+    A remainder is mass that would move the average of `total` by less than `bound`.
+    """
+    for device in swarm.devices.values():
+        held = device.history.current.held
+        if device.state is None or held.weight < 0:
+            return False
+        estimate = device.state.holding.estimate.astype(np.float64)
+        unpublished = held.mass - held.weight / UNITS_PER_WEIGHT * estimate
+        average = (total.mass - unpublished) * (UNITS_PER_WEIGHT / total.weight)
+        if max(bound.measure_ratio(estimate), bound.measure_ratio(average)) > 1:
+            return False
+    return not swarm.oracle.list_in_flight(swarm.oracle.list_live())
 
 
 def _check_convergence(swarm: Swarm, devices: list[Device]) -> None:
