@@ -20,6 +20,7 @@ from pushsum.testing.simulator.history import (
 )
 from pushsum.testing.simulator.stability import TARGET_ERROR, StabilityBound
 from pushsum.testing.simulator.swarm import Swarm
+from pushsum.testing.simulator.withheld_mass import list_withheld_shares, subtract_withheld_mass
 
 MAX_CONVERGENCE_ROUNDS = 60
 MAX_HANDOVER_ROUNDS = 6
@@ -185,6 +186,8 @@ def _is_settled(swarm: Swarm, bound: StabilityBound, total: Amount) -> bool:
 
 def _check_convergence(swarm: Swarm, devices: list[Device]) -> None:
     total = swarm.oracle.compute_total([device.history for device in devices])
+    if devices and devices[0].state is not None:
+        total = subtract_withheld_mass(swarm, devices, total, devices[0].state.holding.estimate)
     # If all the weight was on lost disks, there is no target.
     for device in devices if total.weight > 0 else ():
         name, served = device.history.name, device.get_estimate()
@@ -205,6 +208,7 @@ def _check_convergence(swarm: Swarm, devices: list[Device]) -> None:
 
 def _check_settlement(swarm: Swarm, due_ids: set[ShareId]) -> None:
     open_ids = due_ids.intersection(swarm.oracle.list_in_flight(swarm.oracle.list_live()))
+    open_ids.difference_update(list_withheld_shares(swarm, list(swarm.devices.values())))
     require(not open_ids, "settlement", f"the shares {sorted(open_ids)[:4]} between live disks were never credited")
 
 
