@@ -159,6 +159,7 @@ def test_refused_requests_change_nothing(swarm):
         ("new", new_request.replace(b"admin", b"other"), {}, "invalid signature"),
         ("new", build_request(ec.derive_private_key(1234, ec.SECP384R1())), {}, "P-256"),
         ("new", b"text", {}, "not a PKCS #10"),
+        ("new", b"", {}, "it is empty"),
     ]:
         with pytest.raises(InvalidInputError, match=message):
             sign_certificate_request(swarm.directory, name, request, **options)

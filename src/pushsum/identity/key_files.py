@@ -48,6 +48,8 @@ def read_private_key(path: str | os.PathLike[str]) -> str:
 
 def describe_pem_blocks(data: bytes) -> str:
     """Return what `data`, which is not valid DER, holds instead. No part of a key is quoted."""
+    if not data.strip():
+        return "it is empty"
     if not (labels := _PEM_LABEL_PATTERN.findall(data)):
         return "it has no PEM block; a PEM file must be saved as ASCII or UTF-8, not UTF-16"
     return f"its PEM block {labels[-1].decode()!r} is damaged or of another type"
