@@ -141,6 +141,26 @@ def test_app_with_the_old_schema_gets_an_error_while_its_peer_keeps_mixing(swarm
     assert is_near(open_peer("old").get_estimate().tensors, 4)
 
 
+@pytest.mark.parametrize("history", ["adopts", "contributes", "has joined"])
+@pytest.mark.parametrize("earlier_generation_count", [0, 1])
+def test_app_that_started_before_its_generation_opens_after_it(swarm, open_peer, history, earlier_generation_count):
+    def read_new_app():
+        with open_peer("early", model=create_model(0, 8), seeds=[first.address], adopt=history == "adopts") as peer:
+            return peer.wait_for_estimate()
+
+    # Its download takes several batches, so the refused peer saves only a part of it.
+    old_model = create_model(1, 2_000_000)
+    first = open_peer(model=old_model)
+    if history == "has joined":
+        open_peer("early", model=old_model, seeds=[first.address]).suspend(TIMEOUT_S)
+    for _ in range(earlier_generation_count):
+        first.install_generation(sign_generation(swarm.directory, old_model))
+    with pytest.raises(InvalidInputError, match="'kernel' has shape"):
+        read_new_app()
+    first.install_generation(sign_generation(swarm.directory, create_model(2, 8)), allow_schema_change=True)
+    assert is_near(read_new_app().tensors, 2)
+
+
 def test_model_that_matches_no_generation_is_refused_on_resume(open_peer):
     _, second = open_poisoned_swarm(open_peer, ["first", "second"])
     second.close()

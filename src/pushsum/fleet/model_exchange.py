@@ -64,8 +64,8 @@ class ModelExchange:
         self._inventory_at = self._active_at = clock.now
 
     @property
-    def has_newer_partner(self) -> bool:
-        return any(each.generation_number > self._state.generation_number for each in self._connections)
+    def partner_generation_number(self) -> int:
+        return max((each.generation_number for each in self._connections), default=0)
 
     @property
     def is_outdated(self) -> bool:

@@ -25,13 +25,18 @@ def check_opening_peer(config: PeerConfig, core: PeerCore, schema: TensorSchema 
     state, download = core.state, core.state.download
     if is_new and (mismatch := core.find_model_mismatch()):
         raise InvalidInputError(f"model does not match the swarm's at {mismatch}")
-    if is_new and core.has_newer_partner:
-        if download is not None:
-            check_schema(download.generation.number, download.generation.schema, schema)
-        return False
-    if schema in (None, state.schema):
+    is_same_schema = schema in (None, state.schema)
+    if is_same_schema and not is_new:
         return True
-    if download.generation.schema == schema if download else core.has_newer_partner:
+    # A download that an earlier run began may be obsolete, so no schema is compared until the newest one is known.
+    if core.partner_generation_number > (download.generation.number if download else state.generation_number):
+        return False
+    if is_new and download and core.partner_generation_number > state.generation_number:
+        check_schema(download.generation.number, download.generation.schema, schema)
+        return False
+    if is_same_schema:
+        return True
+    if download and download.generation.schema == schema:
         return False
     check_saved_schema(config, state, schema)
     if is_new:

@@ -94,9 +94,9 @@ class PeerCore:
         return self._router.settings
 
     @property
-    def has_newer_partner(self) -> bool:
-        """Whether a connected peer is in a later generation. Its signed document may not have arrived yet."""
-        return self._router.models.has_newer_partner
+    def partner_generation_number(self) -> int:
+        """The latest generation that a connected peer is in, or 0. Its signed document may not have arrived yet."""
+        return self._router.models.partner_generation_number
 
     def apply_settings(self, settings: SwarmSettings, version: int, now: float) -> None:
         """Use signed settings. If their values differ, the peer reconnects and looks for a group again."""
