@@ -110,16 +110,15 @@ def test_a_buffer_or_frozen_parameter_without_an_average_stays_local(join_traine
     assert repr((module.buffer, module.frozen)) == expected_values
 
 
-@pytest.mark.parametrize("kind", [*UNSUPPORTED_TENSORS, "lazy", "lazy_buffer", "omitted"])
+@pytest.mark.parametrize("kind", [*UNSUPPORTED_TENSORS, "lazy", "omitted"])
 def test_an_unsupported_trainable_tensor_is_named_and_can_be_excluded(tmp_path, join_trainer, kind):
     layers = {
         "lazy": nn.LazyLinear(2),
-        "lazy_buffer": nn.LazyBatchNorm1d(affine=False),
         "omitted": create_hooked_layer(delete_entry),
     }
     layer = layers[kind] if kind in layers else nn.ParameterDict({"weight": UNSUPPORTED_TENSORS[kind]()})
     module = create_module().append(layer)
-    with pytest.raises(InvalidInputError, match=r"tensor '2\.(weight|running_mean)' cannot be averaged"):
+    with pytest.raises(InvalidInputError, match=r"tensor '2\.weight' cannot be averaged"):
         join_trainer(module)
     assert list(tmp_path.iterdir()) == []
     trainer = join_trainer(module, exclude=["2"])

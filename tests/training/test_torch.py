@@ -59,7 +59,7 @@ def test_two_peers_train_a_real_state_dict(tmp_path, swarm, dtype):
     models[1].frozen.load_state_dict(models[0].frozen.state_dict())
     before = {name: tensor.clone() for name, tensor in models[1].state_dict().items()}
     parameter_ids = list(map(id, models[1].parameters()))
-    settings = pushsum.TrainerSettings(steps_per_update=4, drift_gain=0)
+    settings = pushsum.TrainerSettings(steps_per_update=4)
     with (
         join_swarm(tmp_path / "a", swarm, models[0], settings=settings) as first,
         join_swarm(tmp_path / "b", swarm, models[1], settings=settings, seeds=[first.peer.address]) as second,

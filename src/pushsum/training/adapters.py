@@ -1,7 +1,6 @@
 """How the trainer reads and writes a model's tensors, and the adapter for a dictionary of NumPy arrays."""
 
 import abc
-import enum
 from collections.abc import MutableMapping
 from typing import Any
 
@@ -9,18 +8,8 @@ import numpy as np
 
 from pushsum.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
+from pushsum.training.roles import TensorRole, create_initial_state, infer_roles
 from pushsum.training.selection import TensorSelection
-
-
-class TensorRole(enum.Enum):
-    # Changed by gradient steps. Its updates are rounded.
-    PARAMETER = enum.auto()
-    # A running statistic. It is neither rounded nor offset, since either can invalidate it.
-    STATISTIC = enum.auto()
-    # A statistic that must stay positive.
-    VARIANCE = enum.auto()
-    # Frozen, excluded, or of a kind that has no average. The trainer neither submits nor overwrites it.
-    LOCAL = enum.auto()
 
 
 class ModelAdapter(abc.ABC):
@@ -43,6 +32,10 @@ class ModelAdapter(abc.ABC):
     def write_tensor(self, name: str, values: Array) -> None:
         """Overwrite the tensor, in place if it is mutable, rounding `values` to its dtype."""
 
+    @abc.abstractmethod
+    def reset_optimizer_state(self) -> None:
+        """Reset the optimizer state that is reachable from the model."""
+
     def compute_constants(self) -> dict[str, str]:
         """Return a digest of each frozen tensor's values, by name."""
         return {}
@@ -50,10 +43,6 @@ class ModelAdapter(abc.ABC):
     def create_prefixed_adapter(self) -> "ModelAdapter | None":
         """Return an adapter whose names keep the prefixes of the model's wrappers, or None if it has no wrapper."""
         return None
-
-
-def get_buffer_role(name: str) -> TensorRole:
-    return TensorRole.VARIANCE if name.endswith("running_var") else TensorRole.STATISTIC
 
 
 def create_unsupported_error(name: str, reason: str) -> InvalidInputError:
@@ -77,7 +66,7 @@ def list_shared_names(adapter: ModelAdapter) -> list[str]:
     """Return the names of the tensors that are averaged: no local tensors, and tied tensors once."""
     names_by_key: dict[object, str] = {}
     for name, role in sorted(adapter.get_roles().items()):
-        if role is not TensorRole.LOCAL:
+        if role.is_averaged:
             names_by_key.setdefault(adapter.get_storage_key(name), name)
     if not names_by_key:
         raise InvalidInputError("model has no trainable floating-point tensor that is not excluded")
@@ -87,6 +76,12 @@ def list_shared_names(adapter: ModelAdapter) -> list[str]:
 def copy_shared_tensors(adapter: ModelAdapter) -> Tensors:
     """Return what a peer joins with. 16-bit tensors become float32."""
     return {name: np.array(adapter.read_tensor(name)) for name in list_shared_names(adapter)}
+
+
+def copy_optimizer_state(adapter: ModelAdapter) -> Tensors:
+    """Return the floating-point optimizer state that is part of the model."""
+    names = [name for name, role in adapter.get_roles().items() if role is TensorRole.OPTIMIZER_STATE]
+    return {name: np.array(adapter.read_tensor(name)) for name in names}
 
 
 class NumpyAdapter(ModelAdapter):
@@ -103,23 +98,32 @@ class NumpyAdapter(ModelAdapter):
         self._tensors = tensors
         self._selection = selection or TensorSelection()
         self._selection.check_patterns(tensors)
+        self._initial_state = {
+            name: create_initial_state(name, tensors[name])
+            for name, role in infer_roles(tensors).items()
+            if role is TensorRole.OPTIMIZER_STATE and isinstance(tensors[name], np.ndarray | np.generic)
+        }
 
     def get_roles(self) -> dict[str, TensorRole]:
         excluded_keys = {self.get_storage_key(name) for name in self._tensors if self._selection.is_excluded(name)}
         return {
-            name: TensorRole.LOCAL if self.get_storage_key(name) in excluded_keys else self._get_role(name)
-            for name in self._tensors
+            name: TensorRole.LOCAL if self.get_storage_key(name) in excluded_keys or not self._is_float(name) else role
+            for name, role in infer_roles(self._tensors).items()
         }
 
-    def _get_role(self, name: str) -> TensorRole:
+    def reset_optimizer_state(self) -> None:
+        for name in self._initial_state.keys() & self._tensors.keys():
+            self.write_tensor(name, self._initial_state[name])
+
+    def _is_float(self, name: str) -> bool:
         tensor = self._tensors[name]
         if not isinstance(tensor, np.ndarray | np.generic):
             raise create_unsupported_error(name, f"it must be a NumPy array, got {type(tensor).__name__}")
         if tensor.dtype.kind in "biu":
-            return TensorRole.LOCAL
+            return False
         if tensor.dtype.kind != "f" and tensor.dtype.name != "bfloat16":
             raise create_unsupported_error(name, f"it has the unsupported dtype {tensor.dtype}")
-        return get_buffer_role(name) if name.endswith(("running_mean", "running_var")) else TensorRole.PARAMETER
+        return True
 
     def get_storage_key(self, name: str) -> object:
         return id(self._tensors[name])

@@ -1,7 +1,7 @@
 """The trainer state that is saved atomically with each update: a line of JSON, then any deferred progress."""
 
 import json
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from itertools import accumulate
 from typing import Any
 
@@ -35,6 +35,9 @@ class Checkpoint:
     weight: float | None = None
     deferral: Deferral | None = None
     deferred_progress: Tensors = field(default_factory=dict)
+    # The generation that the trainer was in, and its `DivergenceGuard.recent_steps`.
+    generation: int = 0
+    recent_steps: tuple[tuple[float, float], ...] = ()
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
@@ -54,7 +57,7 @@ def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
         raise InvalidInputError(
             f"user_state makes the checkpoint {size_bytes} bytes; the limit is {MAX_CHECKPOINT_SIZE_BYTES}"
         )
-    header["weight"] = checkpoint.weight
+    header.update(weight=checkpoint.weight, generation=checkpoint.generation, recent_steps=checkpoint.recent_steps)
     if checkpoint.deferral is None:
         return json.dumps(header).encode()
     sizes = {name: values.size for name, values in progress.items() if values.size}
@@ -71,12 +74,19 @@ def decode_checkpoint(data: bytes | None) -> Checkpoint:
     try:
         match header := json.loads(line):
             case {"format": name, "step_count": int(step_count), "user_state": dict(user_state)} if name == _FORMAT:
+                checkpoint = Checkpoint(
+                    step_count,
+                    user_state,
+                    header.get("weight"),
+                    generation=header.get("generation", 0),
+                    recent_steps=tuple((norm, count) for norm, count in header.get("recent_steps", ())),
+                )
                 if "deferral" not in header:
-                    return Checkpoint(step_count, user_state, header.get("weight"))
+                    return checkpoint
                 bounds = _compute_bounds(header["sizes"])
                 vectors = np.split(decode_vector(payload, bounds), bounds[1:-1])
                 progress = dict(zip(header["sizes"], vectors, strict=True))
-                return Checkpoint(step_count, user_state, header["weight"], Deferral(**header["deferral"]), progress)
+                return replace(checkpoint, deferral=Deferral(**header["deferral"]), deferred_progress=progress)
     except (ValueError, KeyError, TypeError, ProtocolError):
         pass
     raise InvalidInputError(f"the peer's checkpoint is not in the format {_FORMAT!r}, so a trainer did not write it")

@@ -8,7 +8,9 @@ import numpy as np
 
 from pushsum.arrays import Array
 from pushsum.errors import InvalidInputError
-from pushsum.training.adapters import ModelAdapter, TensorRole, clip_values, create_unsupported_error, widen_values
+from pushsum.training.adapters import ModelAdapter, clip_values, create_unsupported_error, widen_values
+from pushsum.training.jax_roles import infer_leaf_roles
+from pushsum.training.roles import TensorRole, create_initial_state
 from pushsum.training.selection import TensorSelection, format_names
 
 _FLOAT_DTYPE_NAMES = ("float16", "bfloat16", "float32", "float64")
@@ -21,8 +23,14 @@ class JaxAdapter(ModelAdapter):
         self._selection = selection
         self._leaves: dict[str, Any] = {}
         self._structure: Any = jax.tree_util.tree_structure(None)
+        self._structural_roles: dict[str, TensorRole] = {}
         self.set_tree(tree)
         selection.check_patterns(self._leaves)
+        self._initial_state = {
+            name: create_initial_state(name, np.array(leaf))
+            for name, leaf in self._leaves.items()
+            if self._structural_roles[name] is TensorRole.OPTIMIZER_STATE and _is_numeric_array(leaf)
+        }
 
     def get_tree(self) -> Any:
         self.has_unread_write = False
@@ -32,8 +40,9 @@ class JaxAdapter(ModelAdapter):
         leaves, structure = jax.tree_util.tree_flatten(tree)
         if any(isinstance(leaf, jax.core.Tracer) for leaf in leaves):
             raise InvalidInputError("params contains a tracer; use the trainer outside of jax.jit and jax.grad")
-        names = list(self._leaves) if structure == self._structure else _list_leaf_names(tree)
-        self._leaves = dict(zip(names, leaves, strict=True))
+        if structure != self._structure:
+            self._structural_roles = infer_leaf_roles(tree, _list_leaf_names(tree))
+        self._leaves = dict(zip(self._structural_roles, leaves, strict=True))
         self._structure = structure
         # Whether a leaf has been written since the last `get_tree`.
         self.has_unread_write = False
@@ -58,6 +67,10 @@ class JaxAdapter(ModelAdapter):
         self._leaves[name] = self._create_leaf(name, values)
         self.has_unread_write = True
 
+    def reset_optimizer_state(self) -> None:
+        for name in self._initial_state.keys() & self._leaves.keys():
+            self.write_tensor(name, self._initial_state[name])
+
     def create_tree(self, tensors: dict[str, Array]) -> Any:
         """Return a tree like the current one, with the values of `tensors` in the leaves that they name."""
         leaves = self._leaves | {name: self._create_leaf(name, values) for name, values in tensors.items()}
@@ -81,18 +94,11 @@ class JaxAdapter(ModelAdapter):
             raise create_unsupported_error(name, f"it has the unsupported dtype {leaf.dtype}")
         if isinstance(leaf, jax.Array) and not leaf.is_fully_addressable:
             raise create_unsupported_error(name, "it is sharded over several processes")
-        return self._get_float_role(name)
+        return self._structural_roles[name]
 
-    def _get_float_role(self, name: str) -> TensorRole:
-        """Recognize a normalization layer's statistics as a mean and a variance with the same parent."""
-        # Flax NNX wraps each leaf in a variable.
-        stem = name.removesuffix(".value")
-        key = stem.rpartition(".")[2]
-        for pair in (("mean", "var"), ("running_mean", "running_var")):
-            sibling_names = {stem.removesuffix(key) + sibling + name.removeprefix(stem) for sibling in pair}
-            if key in pair and sibling_names <= self._leaves.keys():
-                return TensorRole.VARIANCE if key == pair[1] else TensorRole.STATISTIC
-        return TensorRole.PARAMETER
+
+def _is_numeric_array(leaf: object) -> bool:
+    return isinstance(leaf, jax.Array | np.ndarray | np.generic) and jax.numpy.issubdtype(leaf.dtype, np.number)
 
 
 def _list_leaf_names(tree: Any) -> list[str]:

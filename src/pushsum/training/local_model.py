@@ -12,9 +12,16 @@ import numpy as np
 
 from pushsum.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
-from pushsum.training.adapters import ModelAdapter, TensorRole
+from pushsum.training.adapters import ModelAdapter
+from pushsum.training.lazy_buffers import LazyBuffers
 from pushsum.training.model_guard import ModelGuard
+from pushsum.training.roles import TensorRole
 from pushsum.training.rounding import compute_total_norm, round_tensor
+
+# A statistic of any name is non-negative if it has this many local values and none is negative, unless the estimate
+# has a negative value above this fraction of its RMS.
+_MIN_SIGN_SAMPLE_SIZE = 32
+_MAX_NOISE_RATIO = 0.1
 
 
 class LocalModel:
@@ -24,9 +31,12 @@ class LocalModel:
         self._adapter = adapter
         roles = adapter.get_roles()
         # The averaged tensors. A parameter that is frozen later stays among them.
-        self._roles = {name: roles[name] for name in estimate if roles[name] is not TensorRole.LOCAL}
-        self._local_shapes = {name: values.shape for name, values in estimate.items() if name not in self._roles}
-        self._origin: Tensors = {}
+        self._roles = {name: roles[name] for name in estimate if roles[name].is_averaged}
+        self._shapes = {name: values.shape for name, values in estimate.items()}
+        statistics = {name: estimate[name] for name, role in self._roles.items() if role is not TensorRole.PARAMETER}
+        self.lazy_buffers = LazyBuffers(adapter, statistics)
+        self._origin: Tensors = dict(statistics)
+        self.optimizer_reset_count = 0
         self.load_estimate(estimate, keep_progress=False)
 
     def load_estimate(self, estimate: Tensors, *, keep_progress: bool, offset: Tensors | None = None) -> None:
@@ -36,30 +46,28 @@ class LocalModel:
         """
         self._guard.check_structure()
         progress = self._compute_progress() if keep_progress else {}
-        for name, role in self._roles.items():
+        for name, role in self._select_roles().items():
             current = self._adapter.read_tensor(name)
             base = np.asarray(estimate[name], dtype=current.dtype)
             values = base + progress[name] if keep_progress else base
             if offset and role is TensorRole.PARAMETER:
                 values = values + offset[name]
-            if role is TensorRole.VARIANCE:
-                # Quantization noise can push a small variance below zero. Keep the local value there, and count
-                # the difference as progress, so that the next step repairs the estimate.
-                valid_values = _repair_variance(values, current)
-                progress[name] = valid_values - base
-                values = valid_values
+            if role is not TensorRole.PARAMETER:
+                values = _repair_statistic(role, values, base, current)
+                # A repair counts as progress, so that the next step applies it to the estimate.
+                progress[name] = values - base
             self._adapter.write_tensor(name, np.asarray(values))
         # Read back only after every write, because tied names share storage.
-        for name in self._roles:
+        for name in self._select_roles():
             self._origin[name] = self._adapter.read_tensor(name) - progress.get(name, 0)
 
     def select_valid_values(self, estimate: Tensors) -> Tensors:
         """Return the averaged tensors of `estimate`, with the local value where a variance is not positive."""
         return {
-            name: _repair_variance(estimate[name], self._adapter.read_tensor(name))
-            if role is TensorRole.VARIANCE
-            else estimate[name]
-            for name, role in self._roles.items()
+            name: estimate[name]
+            if role is TensorRole.PARAMETER
+            else _repair_statistic(role, estimate[name], estimate[name], self._adapter.read_tensor(name))
+            for name, role in self._select_roles().items()
         }
 
     def check_model(self) -> None:
@@ -84,13 +92,24 @@ class LocalModel:
         """Return the L2 norm of the progress since the last step."""
         return compute_total_norm(self._compute_progress())
 
+    def measure_parameter_norms(self) -> tuple[float, float]:
+        """Return the L2 norms of the parameters' progress and of their values without it. Statistics are omitted."""
+        names = [name for name, role in self._roles.items() if role is TensorRole.PARAMETER]
+        progress = self._compute_progress()
+        progress_norm = compute_total_norm({name: progress[name] for name in names})
+        return progress_norm, compute_total_norm({name: self._origin[name] for name in names})
+
+    def reset_optimizer_state(self) -> None:
+        self._adapter.reset_optimizer_state()
+        self.optimizer_reset_count += 1
+
     def round_progress(self, step_ratio: float) -> Tensors:
         """Return the progress with its parameters rounded, or raise InvalidInputError if it is not finite."""
         return self._round_parameters(self._compute_finite_progress(), step_ratio)
 
     def add_progress(self, progress: Tensors) -> None:
         """Move the model as training would. The tensors of `progress` may be flat."""
-        for name in progress.keys() & self._roles.keys():
+        for name in progress.keys() & self._select_roles().keys():
             origin = self._origin[name]
             self._adapter.write_tensor(name, np.asarray(origin + progress[name].reshape(origin.shape), origin.dtype))
 
@@ -103,7 +122,7 @@ class LocalModel:
         if scale != 1:
             progress = {name: np.asarray(scale * values) for name, values in progress.items()}
         step = self._round_parameters(progress, step_ratio)
-        for name in self._roles:
+        for name in self._select_roles():
             self._origin[name] = self._adapter.read_tensor(name) - (progress[name] - step[name])
         return self._add_local_zeros(step)
 
@@ -112,7 +131,7 @@ class LocalModel:
         return self._add_local_zeros(
             {
                 name: np.asarray(scale * np.subtract(target[name], estimate[name], dtype=self._origin[name].dtype))
-                for name in self._roles
+                for name in self._select_roles()
             }
         )
 
@@ -133,12 +152,25 @@ class LocalModel:
         return progress
 
     def _compute_progress(self) -> Tensors:
-        return {name: np.asarray(self._adapter.read_tensor(name) - origin) for name, origin in self._origin.items()}
+        return {name: np.asarray(self._adapter.read_tensor(name) - self._origin[name]) for name in self._select_roles()}
+
+    def _select_roles(self) -> dict[str, TensorRole]:
+        """Return the roles of the tensors that are averaged now."""
+        return {name: role for name, role in self._roles.items() if not self.lazy_buffers.is_local(name)}
 
     def _add_local_zeros(self, delta: Tensors) -> Tensors:
-        zeros: dict[str, Array] = {name: np.zeros(shape, np.float32) for name, shape in self._local_shapes.items()}
-        return delta | zeros
+        return delta | {name: np.zeros(shape, np.float32) for name, shape in self._shapes.items() if name not in delta}
 
 
-def _repair_variance(values: Array, local_values: Array) -> Array:
-    return np.where(values > 0, values, np.where(local_values >= 0, local_values, 1))
+def _repair_statistic(role: TensorRole, values: Array, estimate: Array, local_values: Array) -> Array:
+    """Return `values`, which is `estimate` plus any progress, with `local_values` where it is negative by mistake.
+
+    Quantization noise can cause that, and so can adding this peer's decrease of a statistic to the swarm's.
+    """
+    if role is TensorRole.VARIANCE:
+        return np.where(values > 0, values, np.where(local_values >= 0, local_values, 1))
+    max_noise = 0.0
+    if values.size >= _MIN_SIGN_SAMPLE_SIZE and (local_values >= 0).all():
+        max_noise = _MAX_NOISE_RATIO * np.sqrt(np.mean(np.square(estimate, dtype=np.float64)))
+    is_non_negative = ((estimate >= 0) | (estimate >= -max_noise).all()) & (local_values >= 0)
+    return np.where((values < 0) & is_non_negative, local_values, values)

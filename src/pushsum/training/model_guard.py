@@ -3,10 +3,15 @@
 A swarm's tensors are fixed, so training any other tensor would make the peers' models differ without a sign.
 """
 
+import logging
+
 from pushsum.arrays import Tensors
 from pushsum.errors import InvalidInputError
-from pushsum.training.adapters import ModelAdapter, TensorRole, list_shared_names
+from pushsum.training.adapters import ModelAdapter, list_shared_names
+from pushsum.training.roles import TensorRole
 from pushsum.training.selection import format_names
+
+_logger = logging.getLogger(__name__)
 
 
 class ModelGuard:
@@ -15,7 +20,8 @@ class ModelGuard:
         self._adapter = adapter
         self._shapes = {name: values.shape for name, values in estimate.items()}
         self.check_structure()
-        self._check_joined(list_shared_names(adapter))
+        if buffer_names := self._list_missing_names(list_shared_names(adapter)):
+            _logger.warning("buffers that the peer lacks are not averaged: %s", format_names(buffer_names))
         self._constants = adapter.compute_constants()
 
     def check_structure(self) -> None:
@@ -25,7 +31,7 @@ class ModelGuard:
             raise InvalidInputError(f"the peer has tensors that the model lacks: {format_names(unknown_names)}")
         self._check_joined([name for name, role in roles.items() if role is TensorRole.PARAMETER])
         for name, peer_shape in self._shapes.items():
-            if (shape := self._adapter.get_shape(name)) != peer_shape:
+            if roles[name] is TensorRole.PARAMETER and (shape := self._adapter.get_shape(name)) != peer_shape:
                 raise InvalidInputError(f"tensor {name!r} has shape {shape} in the model but {peer_shape} in the peer")
 
     def check_constants(self) -> None:
@@ -39,9 +45,12 @@ class ModelGuard:
                 "list them in include to average them, or in exclude to keep them on this peer"
             )
 
-    def _check_joined(self, names: list[str]) -> None:
+    def _list_missing_names(self, names: list[str]) -> list[str]:
         joined_keys = {self._adapter.get_storage_key(name) for name in self._shapes}
-        if missing_names := [name for name in names if self._adapter.get_storage_key(name) not in joined_keys]:
+        return [name for name in names if self._adapter.get_storage_key(name) not in joined_keys]
+
+    def _check_joined(self, names: list[str]) -> None:
+        if missing_names := self._list_missing_names(names):
             raise InvalidInputError(
                 f"the model has trainable tensors that the peer lacks: {format_names(missing_names)}; "
                 "a swarm's tensors are fixed at the join, so list them in exclude to keep them on this peer, "

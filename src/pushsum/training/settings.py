@@ -1,7 +1,7 @@
 """The trainer's settings. journal/trainer.md has the measurements behind each default."""
 
 import math
-from dataclasses import dataclass, fields
+from dataclasses import KW_ONLY, dataclass, fields
 
 from pushsum.errors import InvalidInputError
 
@@ -10,11 +10,7 @@ from pushsum.errors import InvalidInputError
 class TrainerSettings:
     # Local steps between updates. More steps need fewer rounds, but fit the peer's own data more.
     steps_per_update: int = 200
-    # These four have no effect. Programs written for version 0.1 pass them.
-    max_step_scale: float = 1.5
-    drift_gain: float = 0.05
-    drift_decay: float = 0.95
-    estimate_smoothing: float = 0.6
+    _: KW_ONLY
     # Shortest time between updates, which bounds traffic and flash writes. A faster loop sleeps in `step()`.
     min_update_interval_rounds: float = 1.0
     # Local steps that take this long can miss their round's upload phase, so the next ones start from the next
@@ -24,11 +20,12 @@ class TrainerSettings:
     mix_timeout_rounds: float = 5.0
     # After a long absence, cancel the pull of this peer's outdated estimate on the swarm's average.
     rebase: bool = True
+    # A step is dropped above this multiple of the recent steps' norm, or of twice the model's; see `DivergenceGuard`.
+    max_step_ratio: float = 5.0
 
     def __post_init__(self) -> None:
-        ranges = {"steps_per_update": (1, math.inf), "max_step_scale": (1, math.inf)}
-        ranges |= {"drift_gain": (0, 1), "drift_decay": (0, 1), "mix_timeout_rounds": (0, 1e6)}
-        ranges |= {"estimate_smoothing": (0, 0.99), "min_update_interval_rounds": (0, 1e6)}
+        ranges = {"steps_per_update": (1, math.inf), "max_step_ratio": (1, math.inf)}
+        ranges |= {"mix_timeout_rounds": (0, 1e6), "min_update_interval_rounds": (0, 1e6)}
         for field in fields(self):
             value = getattr(self, field.name)
             minimum, maximum = ranges.get(field.name, (0, math.inf))

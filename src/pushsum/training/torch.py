@@ -28,7 +28,7 @@ class TorchTrainer(BaseTrainer[torch.nn.Module]):
         submitted as progress, and the progress so far is still part of the next update.
         """
         check_module("module", module)
-        source_state = self._adapter.module.state_dict()
+        source_state = self._adapter.module.state_dict(keep_vars=True)
         source = {name: source_state[key] for name, key in map_plain_names(self._adapter.module, source_state).items()}
         # The destination's own state dict has its wrappers' prefixes and its layers' version metadata.
         state = module.state_dict()
@@ -67,7 +67,8 @@ def _check_same_entries(source: dict[str, Any], destination: dict[str, Any]) -> 
     for name, expected in source.items():
         actual = destination[name]
         are_dense = all(isinstance(value, torch.Tensor) and is_dense(value) for value in (expected, actual))
-        if are_dense and actual.shape != expected.shape:
+        # A layer may resize a buffer when it loads it.
+        if isinstance(expected, torch.nn.Parameter) and are_dense and actual.shape != expected.shape:
             raise InvalidInputError(
                 f"tensor {name!r} has shape {tuple(actual.shape)} in module, expected {tuple(expected.shape)}"
             )

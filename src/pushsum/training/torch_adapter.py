@@ -8,9 +8,11 @@ import torch
 from pushsum.arrays import Array
 from pushsum.errors import InvalidInputError
 from pushsum.tensors.schema import MAX_MAGNITUDE
-from pushsum.training.adapters import ModelAdapter, TensorRole, create_unsupported_error, get_buffer_role
+from pushsum.training.adapters import ModelAdapter, create_unsupported_error
+from pushsum.training.roles import TensorRole, get_statistic_role, infer_roles
 from pushsum.training.selection import TensorSelection
 from pushsum.training.torch_names import map_plain_names
+from pushsum.training.torch_optimizers import reset_optimizers
 from pushsum.training.torch_tensors import compute_digest, describe_unsupported, is_dense, read_values, write_values
 
 
@@ -35,7 +37,7 @@ class TorchAdapter(ModelAdapter):
 
     def compute_constants(self) -> dict[str, str]:
         roles = self.get_roles()
-        shared_keys = {self.get_storage_key(name) for name, role in roles.items() if role is not TensorRole.LOCAL}
+        shared_keys = {self.get_storage_key(name) for name, role in roles.items() if role.is_averaged}
         return {
             self.plain_names[name]: compute_digest(value)
             for name in self._list_selected_names()
@@ -56,6 +58,9 @@ class TorchAdapter(ModelAdapter):
 
     def write_tensor(self, name: str, values: Array) -> None:
         write_values(self._get_tensor(name), values)
+
+    def reset_optimizer_state(self) -> None:
+        reset_optimizers(self.module)
 
     def _scan_module(self) -> None:
         module = self.module
@@ -101,13 +106,12 @@ class TorchAdapter(ModelAdapter):
                 return TensorRole.LOCAL
             if reason or self._paths[name] in self._unlisted_paths:
                 raise create_unsupported_error(plain_name, reason or "it is trainable, but state_dict() omits it")
-            return TensorRole.PARAMETER
-        if reason and isinstance(tensor, torch.nn.UninitializedBuffer):
-            raise create_unsupported_error(plain_name, reason)
-        # A buffer with infinite or nearly infinite entries is a constant attention mask, which cannot be averaged.
-        if reason or (np.abs(read_values(tensor)) > MAX_MAGNITUDE).any():
+            # Keras stores its statistics as frozen parameters.
+            return TensorRole.PARAMETER if tensor.requires_grad else infer_roles([name])[name]
+        # A buffer with NaN, infinite or nearly infinite entries is a placeholder or a mask, which cannot be averaged.
+        if reason or not (np.abs(read_values(tensor)) <= MAX_MAGNITUDE).all():
             return TensorRole.LOCAL
-        return get_buffer_role(name)
+        return get_statistic_role(name)
 
     def _get_value(self, name: str) -> object:
         # Looked up on every access, because `module.to()` and `self.buffer = ...` replace buffers.

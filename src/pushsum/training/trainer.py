@@ -17,7 +17,6 @@ from pushsum.arrays import Array, Tensors
 from pushsum.errors import (
     BudgetError,
     GenerationMismatchError,
-    InvalidInputError,
     PeerStateError,
     PeerTimeoutError,
     PeerUnavailableError,
@@ -25,7 +24,6 @@ from pushsum.errors import (
 from pushsum.ledger.weights import to_units
 from pushsum.peer.config import check_path, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, PeerInterface
-from pushsum.peer.peer import Peer
 from pushsum.results import Estimate
 from pushsum.storage.store import STATE_NAME
 from pushsum.training.adapters import ModelAdapter, NumpyAdapter, copy_shared_tensors
@@ -33,6 +31,7 @@ from pushsum.training.checkpoint import Checkpoint, decode_checkpoint
 from pushsum.training.interruption import CallInterruptedError, Waiter
 from pushsum.training.local_model import LocalModel
 from pushsum.training.peer_monitor import POLL_INTERVAL_ROUNDS, PeerMonitor
+from pushsum.training.peer_opening import close_peer, open_peer
 from pushsum.training.rounding import UPDATE_STEP_RATIO
 from pushsum.training.selection import TensorSelection
 from pushsum.training.settings import TrainerSettings
@@ -115,8 +114,16 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
     @property
     def generation(self) -> int:
-        """The generation of the model. When it changes, reset the optimizer's state, which belongs to the old model."""
+        """The generation of the model."""
         return self._saver.generation
+
+    @property
+    def optimizer_reset_count(self) -> int:
+        """How often a new generation or a diverged step has invalidated the optimizer state.
+
+        The trainer resets PyTorch optimizers, and state that is part of `model`. Reset other state when this changes.
+        """
+        return self._local_model.optimizer_reset_count
 
     @property
     def app_settings(self) -> dict[str, Any]:
@@ -180,8 +187,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         adapter = cls.create_adapter(model, TensorSelection(include, exclude))
         check_path("data_directory", data_directory)
         is_resumed = os.path.exists(os.path.join(data_directory, STATE_NAME))
-        peer = _open_peer(
+        peer = open_peer(
             adapter,
+            is_resumed=is_resumed,
             data_directory=data_directory,
             credentials=credentials,
             weight=None if is_resumed else weight,
@@ -194,7 +202,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             trainer = cls(peer, model, settings, include=include, exclude=exclude, interrupt_event=interrupt_event)
             trainer.weight = weight
         except BaseException as error:
-            _close_peer(peer, type(error))
+            close_peer(peer, type(error))
             raise
         trainer._owns_peer = True
         return trainer
@@ -202,6 +210,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     def step(self) -> None:
         """Call after each optimizer step. It may change the model in place, so not between forward and backward."""
         self._check_process()
+        self._local_model.lazy_buffers.record_step()
         self.step_count += 1
         if self.step_count - self._interval_step_count >= self.settings.steps_per_update:
             self._finish_interval()
@@ -216,7 +225,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     def synchronize(self) -> bool:
         """Submit the progress so far, wait until it is published, and load the estimate. Return whether it was saved.
 
-        False means that the peer is unavailable, and the next call retries, or that the progress was stale.
+        False means that the peer is unavailable, and the next call retries, or that the progress was discarded.
         """
         self._check_process()
         is_saved = False
@@ -271,7 +280,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             if exception_type is None and not self._is_forked() and not self._is_suspended:
                 self.synchronize()
             elif self._owns_peer and not self._is_forked():
-                _close_peer(self.peer, exception_type)
+                close_peer(self.peer, exception_type)
         finally:
             self.close()
 
@@ -363,33 +372,3 @@ class Trainer(BaseTrainer[MutableMapping[str, Array]]):
     @staticmethod
     def create_adapter(model: MutableMapping[str, Array], selection: TensorSelection) -> ModelAdapter:
         return NumpyAdapter(model, selection)
-
-
-def _close_peer(peer: PeerInterface, error_type: type[BaseException] | None) -> None:
-    """An application that cannot use the generation may not return for long, so it hands its weight over first."""
-    with contextlib.closing(peer), contextlib.suppress(PeerTimeoutError, PeerUnavailableError):
-        if error_type is GenerationMismatchError and peer.get_status().contact_count:
-            peer.suspend()
-
-
-def _open_peer(adapter: ModelAdapter, **arguments: Any) -> Peer:
-    """Open a peer with the model's plain names, unless its data directory or its swarm has the wrappers' prefixes."""
-    constants, prefixed_adapter = adapter.compute_constants(), adapter.create_prefixed_adapter()
-
-    def open_with_names(source: ModelAdapter) -> Peer:
-        with contextlib.ExitStack() as cleanup:
-            peer = cleanup.enter_context(Peer(model=copy_shared_tensors(source), constants=constants, **arguments))
-            if prefixed_adapter:
-                # After generation 0 a peer resumes with any names, and only this call reports a mismatch.
-                peer.get_estimate()
-            cleanup.pop_all()
-            return peer
-
-    try:
-        return open_with_names(adapter)
-    except InvalidInputError:
-        # Version 0.1 kept the prefixes.
-        if prefixed_adapter:
-            with contextlib.suppress(InvalidInputError):
-                return open_with_names(prefixed_adapter)
-        raise

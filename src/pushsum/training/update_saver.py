@@ -7,6 +7,7 @@ intervals is submitted later.
 
 import contextlib
 import logging
+import math
 import secrets
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -17,6 +18,7 @@ from pushsum.errors import BudgetError, InvalidInputError, PeerUnavailableError,
 from pushsum.peer.interface import PeerInterface
 from pushsum.results import Estimate, Receipt
 from pushsum.training.checkpoint import Checkpoint, Deferral, encode_checkpoint
+from pushsum.training.divergence import DivergenceGuard
 from pushsum.training.interruption import Waiter
 from pushsum.training.local_model import LocalModel
 from pushsum.training.peer_monitor import PeerMonitor, UnpublishedUpdate
@@ -71,6 +73,11 @@ class UpdateSaver:
         self._on_update = on_update
         # That of the estimate from which the model's progress was trained.
         self.generation = monitor.estimate.generation
+        self._divergence_guard = DivergenceGuard(settings, checkpoint.recent_steps)
+        # The trainer's `step_count` when its progress was last submitted or discarded.
+        self._origin_step_count = checkpoint.step_count
+        if checkpoint.generation != self.generation:
+            self._reset_generation_state()
         if checkpoint.deferral and checkpoint.deferral.generation != self.generation:
             checkpoint = Checkpoint()
         local_model.add_progress(checkpoint.deferred_progress)
@@ -112,7 +119,7 @@ class UpdateSaver:
             self._load_estimate(keep_progress=True)
 
     def save_progress(self, step_ratio: float, timeout_rounds: float, *, is_last: bool = False) -> bool:
-        """End an interval. Return False if the progress was discarded as stale."""
+        """End an interval. Return False if the progress was discarded as stale or diverged."""
         monitor = self._monitor
         self._local_model.check_model()
         try:
@@ -158,11 +165,16 @@ class UpdateSaver:
         return True
 
     def _submit_step(self, step_ratio: float) -> bool:
-        checkpoint, scale, base_round_index = self._encode_checkpoint(), 1.0, self._base_round_index
+        scale, base_round_index, total_step_count = 1.0, self._base_round_index, self._build_checkpoint().step_count
+        step_count = total_step_count - self._origin_step_count
         if self._deferral and not self._monitor.is_alone:
             self.defer_interval()
             scale = 0.0 if self._deferral.unpublished_norm else 1 / self._deferral.interval_count
             base_round_index = self._deferral.base_round_index
+            step_count = min(total_step_count, self._settings.steps_per_update)
+        if self._drop_diverged_step(scale, step_count):
+            return False
+        checkpoint, self._origin_step_count = self._encode_checkpoint(), total_step_count
         # With no other peer the estimate has not moved, so the base is never outdated.
         base = None if self._monitor.is_alone else Estimate({}, base_round_index, is_current=True)
         self._deferral = self._loaded_estimate = None
@@ -171,17 +183,48 @@ class UpdateSaver:
             delta = self._local_model.take_step(scale, step_ratio)
             return self._save_update(_Update(delta, checkpoint, self.generation, base, self._build_checkpoint().weight))
 
+    def _drop_diverged_step(self, scale: float, step_count: int) -> bool:
+        """Return whether `scale` times the progress is over the limit, and if so reset the model and its optimizer."""
+        norm, model_norm = self._local_model.measure_parameter_norms()
+        norm *= scale
+        if not math.isfinite(norm):
+            # `take_step` raises an error that names the tensor.
+            return False
+        if norm <= (limit := self._divergence_guard.compute_limit(model_norm, step_count)):
+            self._divergence_guard.record_step(norm, step_count)
+            return False
+        logger.warning(
+            "dropped a diverged step: its L2 norm is %.3g, and the limit is %.3g; "
+            "lower the learning rate, or raise max_step_ratio=%g if such steps are intended",
+            norm,
+            limit,
+            self._settings.max_step_ratio,
+        )
+        self._counters["diverged_updates"] += 1
+        self._reset_training_state()
+        return True
+
+    def _reset_training_state(self) -> None:
+        """Discard the progress, and the optimizer state, whose momentum would repeat it."""
+        self._load_estimate(keep_progress=False)
+        self._local_model.reset_optimizer_state()
+
+    def _reset_generation_state(self) -> None:
+        self._divergence_guard.clear_steps()
+        self._local_model.reset_optimizer_state()
+
     @contextlib.contextmanager
     def _undo_invalid_progress(self) -> Iterator[None]:
         """Reset the model if the progress is not finite or is over max_update_norm, so that the caller can go on."""
         try:
             yield
         except InvalidInputError:
-            self._load_estimate(keep_progress=False)
+            self._reset_training_state()
             raise
 
     def _encode_checkpoint(self, deferred_progress: Tensors | None = None) -> bytes:
-        checkpoint = self._build_checkpoint()
+        recent_steps = tuple(self._divergence_guard.recent_steps)
+        checkpoint = replace(self._build_checkpoint(), generation=self.generation, recent_steps=recent_steps)
         if deferred_progress:
             checkpoint = replace(checkpoint, deferral=self._deferral, deferred_progress=deferred_progress)
         return encode_checkpoint(checkpoint)
@@ -229,10 +272,11 @@ class UpdateSaver:
         self._local_model.load_estimate(self._monitor.estimate.tensors, keep_progress=keep_progress, offset=offset)
         self._loaded_estimate = self._monitor.estimate
         if not keep_progress:
-            self._deferral = None
+            self._deferral, self._origin_step_count = None, self._build_checkpoint().step_count
         if self._loaded_estimate.generation != self.generation:
             self.generation = self._loaded_estimate.generation
             logger.info("loaded generation %d, and discarded the local progress", self.generation)
+            self._reset_generation_state()
             self.start_interval()
 
     def _rebase_stale_mass(self) -> None:

@@ -1,0 +1,52 @@
+"""Opens a trainer's peer with the tensors that its data directory or its swarm already has."""
+
+import contextlib
+from collections.abc import Iterator
+from typing import Any
+
+from pushsum.arrays import Tensors
+from pushsum.errors import GenerationMismatchError, InvalidInputError, PeerTimeoutError, PeerUnavailableError
+from pushsum.peer.interface import PeerInterface
+from pushsum.peer.peer import Peer
+from pushsum.training.adapters import ModelAdapter, copy_optimizer_state, copy_shared_tensors
+from pushsum.training.model_guard import ModelGuard
+from pushsum.training.roles import TensorRole
+
+
+def open_peer(adapter: ModelAdapter, *, is_resumed: bool, **arguments: Any) -> Peer:
+    """Return `Peer(**arguments)` with the first schema of `adapter` that matches, or raise the first one's error."""
+    constants, errors = adapter.compute_constants(), []
+    for model in _iterate_models(adapter, is_resumed):
+        try:
+            with contextlib.ExitStack() as cleanup:
+                peer = cleanup.enter_context(Peer(model=model, constants=constants, **arguments))
+                # After generation 0 a peer resumes with any schema, and only this call reports a mismatch.
+                estimate = peer.get_estimate()
+                if model is None:
+                    ModelGuard(adapter, estimate.tensors)
+                cleanup.pop_all()
+                return peer
+        except InvalidInputError as error:
+            errors.append(error)
+    if is_resumed and isinstance(errors[0], GenerationMismatchError):
+        close_peer(Peer(constants=constants, **arguments), GenerationMismatchError)
+    raise errors[0]
+
+
+def close_peer(peer: PeerInterface, error_type: type[BaseException] | None) -> None:
+    """Close `peer`. After a `GenerationMismatchError` it may not return for long, so it hands its weight over first."""
+    with contextlib.closing(peer), contextlib.suppress(PeerTimeoutError, PeerUnavailableError):
+        if error_type is GenerationMismatchError and peer.get_status().contact_count:
+            peer.suspend()
+
+
+def _iterate_models(adapter: ModelAdapter, is_resumed: bool) -> Iterator[Tensors | None]:
+    yield copy_shared_tensors(adapter)
+    # Version 0.1 kept the prefixes of wrappers, and version 0.2 the optimizer state.
+    if prefixed_adapter := adapter.create_prefixed_adapter():
+        yield copy_shared_tensors(prefixed_adapter)
+    if optimizer_state := copy_optimizer_state(adapter):
+        yield copy_shared_tensors(adapter) | optimizer_state
+    if is_resumed and {TensorRole.STATISTIC, TensorRole.VARIANCE}.intersection(adapter.get_roles().values()):
+        # The saved schema, because a forward pass may have created or resized buffers since the first join.
+        yield None

@@ -1,0 +1,86 @@
+"""The role of each tensor in training, and the roles that follow from the key paths of a model's tensors."""
+
+import enum
+import itertools
+import re
+from collections.abc import Collection
+
+import numpy as np
+
+from pushsum.arrays import Array
+
+_OPTIMIZER_KEYS = {"opt_state", "opt_states", "optimizer", "optimizer_state", "optimizer_state_dict"}
+_OPTIMIZER_KEYS |= {"exp_avg", "exp_avg_sq", "max_exp_avg_sq", "momentum_buffer"}
+_STATISTIC_KEYS = {
+    "batch_stats",
+    "running_mean",
+    "running_var",
+    "moving_mean",
+    "moving_variance",
+    "mean_ema",
+    "var_ema",
+}
+_VARIANCE_KEY_PATTERN = re.compile(r"(.*_)?(var|variance|std|stddev)(_ema)?")
+# The accumulators of gradients in Optax and PyTorch.
+_MOMENT_KEYS = {"trace", "mu", "nu", "nu_max", "ema", "e_g", "e_x", "acc_grads", "grad_acc", "sum_of_squares"}
+_MOMENT_KEYS |= {"m", "v", "v_row", "v_col", "exp_avg", "exp_avg_sq", "max_exp_avg_sq", "momentum_buffer"}
+
+
+class TensorRole(enum.Enum):
+    # Changed by gradient steps. Its updates are rounded.
+    PARAMETER = enum.auto()
+    # A running statistic. It is neither rounded nor offset, since either can invalidate it.
+    STATISTIC = enum.auto()
+    # A statistic that must stay positive.
+    VARIANCE = enum.auto()
+    # It stays on this peer, and is reset with the model.
+    OPTIMIZER_STATE = enum.auto()
+    # Frozen, excluded, or of a kind that has no average. The trainer neither submits nor overwrites it.
+    LOCAL = enum.auto()
+
+    @property
+    def is_averaged(self) -> bool:
+        return self not in (TensorRole.OPTIMIZER_STATE, TensorRole.LOCAL)
+
+
+def infer_roles(names: Collection[str]) -> dict[str, TensorRole]:
+    """Return the role of each of `names`, which are key paths that are joined with dots or slashes.
+
+    The siblings of a subtree named "params" are not parameters: they are Flax collections or fields of a train state.
+    """
+    paths = {name: _split_name(name) for name in names}
+    all_paths = set(paths.values())
+    state_paths = {path[: path.index("params")] for path in all_paths if "params" in path[:-1]}
+
+    def infer_role(name: str, path: tuple[str, ...]) -> TensorRole:
+        if _OPTIMIZER_KEYS.intersection(itertools.takewhile(lambda key: key != "params", path)):
+            return TensorRole.OPTIMIZER_STATE
+        is_collection = "params" not in path and any(path[: len(parent)] == parent for parent in state_paths)
+        is_pair = path[-1] in ("mean", "var") and {(*path[:-1], "mean"), (*path[:-1], "var")} <= all_paths
+        has_statistic_key = _STATISTIC_KEYS.intersection(path) or name.endswith(("running_mean", "running_var"))
+        return get_statistic_role(name) if is_collection or is_pair or has_statistic_key else TensorRole.PARAMETER
+
+    return {name: infer_role(name, path) for name, path in paths.items()}
+
+
+def get_statistic_role(name: str) -> TensorRole:
+    """Return VARIANCE or STATISTIC for a tensor that is known not to be a parameter."""
+    path = _split_name(name)
+    is_variance = _VARIANCE_KEY_PATTERN.fullmatch(path[-1]) and "log" not in path[-1].split("_")
+    return TensorRole.VARIANCE if is_variance or "var_ema" in path else TensorRole.STATISTIC
+
+
+def create_initial_state(name: str, values: Array) -> Array:
+    """Return the values to which the optimizer state `name` is reset, given its `values` at the join.
+
+    A moment is zero even if it was restored from a checkpoint. Other state may be a hyperparameter, and keeps `values`.
+    """
+    if _MOMENT_KEYS.intersection(_split_name(name)) or not values.any():
+        # This view allocates one element.
+        return np.broadcast_to(np.zeros((), values.dtype), values.shape)
+    return np.array(values)
+
+
+def _split_name(name: str) -> tuple[str, ...]:
+    # Flax NNX wraps each leaf in a variable.
+    return tuple(re.split(r"[./]", name.removesuffix(".value")))
