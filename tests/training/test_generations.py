@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from pushsum import GenerationMismatchError, Trainer, read_holdings, sign_generation, sign_settings
+from pushsum import GenerationMismatchError, Trainer, TrainerSettings, read_holdings, sign_generation, sign_settings
 from tests.peer.support import wait_until
 from tests.protocol.support import assert_converges_to, create_swarm
 from tests.protocol.test_generations import MODEL_VALUE, POISON, publish_model, wait_for_generation
@@ -13,7 +13,7 @@ from tests.training.simulated_peer import Phone
 @pytest.mark.parametrize("steps_per_update", [1, 3])
 def test_step_that_was_trained_on_the_old_generation_is_not_saved(monkeypatch, steps_per_update):
     swarm = create_swarm("abc")
-    phone = Phone(monkeypatch, swarm, "c", steps_per_update=steps_per_update)
+    phone = Phone(monkeypatch, swarm, "c", steps_per_update=steps_per_update, max_step_ratio=np.inf)
     phone.take_steps(3, POISON)
     publish_model(swarm, "a")
     phone.take_steps(1, POISON, duration_rounds=3)
@@ -38,7 +38,8 @@ def test_deferred_progress_of_the_old_generation_is_not_resumed(monkeypatch):
 
 
 def test_switch_between_the_last_status_and_the_submit_discards_the_step(swarm, join_trainer, monkeypatch):
-    trainer = join_trainer(model := {"w": np.zeros(4)}, trainer_class=Trainer)
+    settings = TrainerSettings(max_step_ratio=np.inf)
+    trainer = join_trainer(model := {"w": np.zeros(4)}, trainer_class=Trainer, settings=settings)
     submit_update = trainer.peer.submit_update
 
     def switch_and_submit(*arguments, **options):
