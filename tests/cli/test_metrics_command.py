@@ -33,7 +33,7 @@ def test_watching_through_a_seed_outlives_the_peer(swarm_factory, start_command,
         while not (windows := [each for each in next(results).get("windows", ()) if each["metrics"]]):
             peer.record_metric("loss", 2.5, example_count=4)
         assert (windows[0]["peer_count"], windows[0]["metrics"]["loss"]["mean"]) == (1, 2.5)
-        assert "\npushsum_fleet_peers 1\n" in CliRunner().invoke(main, [*arguments, "--prometheus"]).stdout
+        assert "\npushsum_fleet_peers 1.0\n" in CliRunner().invoke(main, [*arguments, "--prometheus"]).stdout
     assert any(result.get("error_type") == "PeerUnavailableError" for result in results)
 
 

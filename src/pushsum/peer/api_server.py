@@ -14,7 +14,6 @@ from pushsum.peer.api_formats import encode_estimate, encode_join_receipt
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes, create_json_response
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
-from pushsum.peer.metrics import CONTENT_TYPE, format_fleet_metrics, format_metrics
 from pushsum.results import Estimate
 from pushsum.tensors.safetensors_io import decode_safetensors, get_max_encoded_size
 
@@ -66,6 +65,9 @@ class ApiServer:
         return get_max_encoded_size(size) + _CHECKPOINT_FIXED_SIZE_BYTES + _CHECKPOINT_BYTES_PER_PARAMETER * size
 
     async def _get_metrics(self, _request: Request) -> Response:
+        # Imported on demand: prometheus_client takes 3 MB, and few peers are ever scraped.
+        from pushsum.peer.metrics import CONTENT_TYPE, format_fleet_metrics, format_metrics
+
         gauges = {
             "certificate_expiry_timestamp_s": self._driver.identity.expires_at.timestamp(),
             "revocation_list_number": self._driver.documents.get_number(DocumentKind.REVOCATION_LIST),

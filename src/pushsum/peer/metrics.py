@@ -3,15 +3,15 @@
 import dataclasses
 import re
 
+from prometheus_client import Metric, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+
 from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.results import Status
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 # Entries of `Status.counters` with this suffix are durations in microseconds, not totals.
 _DURATION_SUFFIX = "_us"
-_LABEL_ESCAPES = str.maketrans({"\\": r"\\", '"': r"\"", "\n": r"\n"})
-# One value, or values by their formatted labels.
-_Samples = float | dict[str, float]
 # The HELP text of any other field or counter is made from its name.
 _DESCRIPTIONS = {
     "aggregated_uploads": "Stripes with an update that went up in a sum of at least min_aggregation_count.",
@@ -93,33 +93,39 @@ _DESCRIPTIONS = {
 }
 
 
+@dataclasses.dataclass(frozen=True)
+class _FixedCollector:
+    families: list[Metric]
+
+    def collect(self) -> list[Metric]:
+        return [family for family in self.families if family.samples]
+
+
 def format_metrics(status: Status, other_gauges: dict[str, float]) -> str:
     """Return the numeric fields of `status` and `other_gauges` as gauges, and `status.counters` as counters."""
-    labels = _format_labels(peer_id=status.peer_id, phase=status.phase)
-    metrics = [_format_metric("info", "gauge", "The peer's id and phase. Always 1.", {labels: 1})]
+    info = GaugeMetricFamily("pushsum_info", "The peer's id and phase. Always 1.", labels=["peer_id", "phase"])
+    info.add_metric([status.peer_id, status.phase], 1)
+    families: list[Metric] = [info]
     for name, value in (dataclasses.asdict(status) | other_gauges).items():
         if isinstance(value, int | float):
             description = _describe_metric(name, "from the peer's status")
-            metrics.append(_format_metric(_convert_name(name), "gauge", description, float(value)))
+            families.append(GaugeMetricFamily(f"pushsum_{_convert_name(name)}", description, value))
     for name, count in sorted(status.counters.items()):
         if name.endswith(_DURATION_SUFFIX):
             stem = name.removesuffix(_DURATION_SUFFIX)
             description = _describe_metric(stem, "a recent duration")
-            metrics.append(_format_metric(f"{_convert_name(stem)}_seconds", "gauge", description, count / 1e6))
+            families.append(GaugeMetricFamily(f"pushsum_{_convert_name(stem)}_seconds", description, count / 1e6))
         else:
             description = _describe_metric(name, "in total since the peer was opened")
-            metrics.append(_format_metric(f"{_convert_name(name)}_total", "counter", description, count))
-    return "".join(metrics)
+            families.append(CounterMetricFamily(f"pushsum_{_convert_name(name)}", description, count))
+    return generate_latest(_FixedCollector(families)).decode()
 
 
 def format_fleet_metrics(metrics: FleetMetrics) -> str:
     """Return the latest window as gauges, or "" if there is none."""
     if (window := metrics.latest_window) is None:
         return ""
-    values = {_format_labels(name=name): value for name, value in window.metrics.items()}
-    means = {labels: value.mean for labels, value in values.items()}
-    example_counts = {labels: value.example_count for labels, value in values.items()}
-    gauges: list[tuple[str, str, _Samples]] = [
+    gauges: list[tuple[str, str, float]] = [
         ("peers", "Connected peers at the end of the latest window.", window.peer_count),
         ("current_ratio", "The fraction of those peers whose estimate was current.", window.current_fraction),
         ("split_ratio", "The fraction of those peers that recently met an incompatible peer.", window.split_fraction),
@@ -127,14 +133,18 @@ def format_fleet_metrics(metrics: FleetMetrics) -> str:
         ("window_age_seconds", "Time since the end of the latest window.", metrics.get_age_s(window)),
         ("mixing_error", "Standard error of the means, over the standard deviation among peers.", window.mixing_error),
         ("has_omitted_names", "1 if a recorded metric is missing, else 0.", int(window.has_omitted_names)),
-        ("metric_mean", "The mean of a recorded metric, weighted by examples.", means),
-        ("metric_examples", "The examples that the mean of a recorded metric covers.", example_counts),
     ]
-    return "".join(_format_metric(f"fleet_{name}", "gauge", text, samples) for name, text, samples in gauges)
-
-
-def _format_labels(**labels: str) -> str:
-    return "{" + ",".join(f'{name}="{value.translate(_LABEL_ESCAPES)}"' for name, value in labels.items()) + "}"
+    families = [GaugeMetricFamily(f"pushsum_fleet_{name}", description, value) for name, description, value in gauges]
+    means = GaugeMetricFamily(
+        "pushsum_fleet_metric_mean", "The mean of a recorded metric, weighted by examples.", labels=["name"]
+    )
+    example_counts = GaugeMetricFamily(
+        "pushsum_fleet_metric_examples", "The examples that the mean of a recorded metric covers.", labels=["name"]
+    )
+    for name, value in window.metrics.items():
+        means.add_metric([name], value.mean)
+        example_counts.add_metric([name], value.example_count)
+    return generate_latest(_FixedCollector([*families, means, example_counts])).decode()
 
 
 def _convert_name(name: str) -> str:
@@ -147,9 +157,3 @@ def _convert_name(name: str) -> str:
 
 def _describe_metric(name: str, source: str) -> str:
     return _DESCRIPTIONS.get(name, f"{_convert_name(name).replace('_', ' ').capitalize()}, {source}.")
-
-
-def _format_metric(name: str, kind: str, description: str, samples: _Samples) -> str:
-    name, values = f"pushsum_{name}", samples if isinstance(samples, dict) else {"": samples}
-    lines = "".join(f"{name}{labels} {value!r}\n" for labels, value in values.items())
-    return f"# HELP {name} {description}\n# TYPE {name} {kind}\n{lines}" if lines else ""
