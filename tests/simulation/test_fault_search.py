@@ -11,8 +11,7 @@ from click.testing import CliRunner
 
 from pushsum.cli.main import main
 from pushsum.protocol.fork_detector import ForkDetector
-from pushsum.testing.simulator.fault_search import run_seed
-from pushsum.testing.simulator.faults import FAULTS
+from pushsum.testing.simulator.fault_search import FAULT_NAMES, run_seed
 
 
 @pytest.mark.parametrize("first_seed", [0, 20])
@@ -22,7 +21,7 @@ def test_fixed_seeds_pass_and_cover_every_fault(first_seed):
         result = run_seed(seed)
         assert not result.failures, f"pushsum simulate --seed {seed} --trace: {result.failures}"
         counters.update(result.counters)
-    assert {*FAULTS, "RolledBack", "Left", "Adopted", "StripePublished", "ShareCredited"} <= counters.keys()
+    assert {*FAULT_NAMES, "RolledBack", "Left", "Adopted", "StripePublished", "ShareCredited"} <= counters.keys()
 
 
 def test_trace_is_identical_in_other_processes():

@@ -14,8 +14,7 @@ from rich.progress import track
 from pushsum.cli.options import parse_assignments
 from pushsum.cli.output import format_fields, json_option, print_result
 from pushsum.testing.simulator.convergence import ConvergenceConfig, simulate_convergence
-from pushsum.testing.simulator.fault_search import run_seed, run_seeds
-from pushsum.testing.simulator.faults import FAULTS
+from pushsum.testing.simulator.fault_search import FAULT_NAMES, run_seed, run_seeds
 from pushsum.testing.workloads import WORKLOAD_NAMES
 from pushsum.threads import count_usable_cores
 from pushsum.toml_files import parse_settings
@@ -35,7 +34,7 @@ def _add_convergence_option(flag: str, name: str, description: str, **options: A
 @click.option("--first-seed", type=click.IntRange(0), default=0, help="The first seed of the search.")
 @click.option("--seed", type=click.IntRange(0), help="Replay one seed of the search; with --peers, the run's seed.")
 @click.option("--jobs", "job_count", type=click.IntRange(1), help="Processes for the search.  [default: all cores]")
-@click.option("--fault", "fault_names", type=click.Choice(list(FAULTS)), multiple=True, help="Inject only these.")
+@click.option("--fault", "fault_names", type=click.Choice(FAULT_NAMES), multiple=True, help="Inject only these.")
 @click.option("--trace", "is_traced", is_flag=True, help="With --seed: print every event on standard error.")
 @click.option("--peers", "peer_count", type=click.IntRange(1, 1_000_000), help="Measure convergence at this size.")
 @_add_convergence_option(
@@ -94,7 +93,7 @@ def _search_seeds(
     fault_names: tuple[str, ...],
     is_traced: bool,
 ) -> bool:
-    fault_names = fault_names or tuple(FAULTS)
+    fault_names = fault_names or FAULT_NAMES
     if seed is None:
         _refuse_options({"is_traced"}, "needs --seed")
         seeds = range(first_seed, first_seed + search_seed_count)

@@ -47,6 +47,8 @@ class Connection:
     local_address: str | None = None
     # Where the other end's punch port has been observed, by this peer or by the one that introduced it.
     punch_addresses: tuple[str, ...] = ()
+    # For a punch or a tunnel, the public address at which the introducer knows the other end.
+    introduced_address: str | None = None
     addresses: Addresses = field(default_factory=Addresses)
     load: int = 0
     # The shares that were still waiting behind its last delivery.
@@ -82,10 +84,9 @@ class Connection:
         """Return `contact` as named by the other end, which does not know its own address if that is a wildcard."""
         if (contact.peer_id, contact.incarnation) == (self.contact.peer_id, self.contact.incarnation):
             return self.contact
-        if contact.address is None:
-            self.named_ids[contact.peer_id] = self.named_ids.pop(contact.peer_id, None)
-            if len(self.named_ids) > _MAX_NAMED_COUNT:
-                del self.named_ids[next(iter(self.named_ids))]
+        self.named_ids[contact.peer_id] = self.named_ids.pop(contact.peer_id, None)
+        if len(self.named_ids) > _MAX_NAMED_COUNT:
+            del self.named_ids[next(iter(self.named_ids))]
         return contact
 
 
@@ -126,7 +127,7 @@ class Connections:
         self._by_id: dict[int, Connection] = {}
         self._by_peer_id: dict[int, Connection] = {}
         self._dials: dict[str | None, Connection] = {}
-        # By address or, for a peer that has none, by peer id.
+        # Of dials by address, and of attempts through neighbors by peer id.
         self._outcomes: dict[str | int | None, DialOutcome] = {}
         # The connections that may be awaiting something, in a dict for its order.
         self._waiting: dict[Connection, None] = {}
@@ -171,8 +172,9 @@ class Connections:
     def relay_count(self) -> int:
         return len(self._relay_ids)
 
-    def is_dialing_address(self, address: str) -> bool:
-        return address in self._dials
+    def get_dial(self, address: str | None) -> Connection | None:
+        """Return the dial to `address` that is under way."""
+        return self._dials.get(address)
 
     def is_opening(self, connection: Connection) -> bool:
         return connection.remote is None and connection.connection_id in self._by_id
@@ -190,12 +192,16 @@ class Connections:
     def get_outcome(self, address: str | None) -> DialOutcome | None:
         return self._outcomes.get(address)
 
+    def has_dial_failed(self, address: str | None) -> bool:
+        """Return whether nobody answered the last dial to `address`."""
+        return address in self._outcomes and self._outcomes[address].peer_id is None
+
     def has_failed(self, contact: Contact, since: float) -> bool:
-        """Return whether `contact` is not connected, and has failed to answer since then."""
+        """Return whether `contact` is not connected, and has failed to answer on every route after `since`."""
         if contact.peer_id in self._by_peer_id:
             return False
-        outcome = self._outcomes.get(contact.address or contact.peer_id)
-        return outcome is not None and outcome.ended_at >= since and outcome.peer_id != contact.peer_id
+        outcomes = map(self._outcomes.get, (contact.peer_id, contact.address or contact.peer_id))
+        return all(each is not None and each.ended_at >= since and each.peer_id != contact.peer_id for each in outcomes)
 
     def connect(self, contact: Contact) -> Connection | None:
         """Return the connection to that peer. If there is none yet, start to connect and return None."""
@@ -204,7 +210,7 @@ class Connections:
         self.incompatible.observe_contact(contact)
         if contact.address is not None:
             self.dial(contact.address, contact.peer_id)
-        elif self._may_retry(contact.peer_id, contact.peer_id):
+        if self._may_retry(contact.peer_id, contact.peer_id):
             self._start_traversal(contact)
         return None
 
@@ -230,6 +236,7 @@ class Connections:
         connection, token, is_client = self._add(self._take_id(), None), introduction.token, introduction.is_initiator
         connection.is_outbound, connection.is_relayed = is_client, introduction.is_relayed
         connection.punch_addresses = introduction.punch_addresses
+        connection.introduced_address = introduction.contact.address
         if introduction.is_relayed:
             self._carrier_ids[connection.connection_id] = (via.connection_id,)
             self._effects.openings.append(Tunnel(connection.connection_id, token, via.connection_id, is_client))
@@ -257,6 +264,7 @@ class Connections:
     def register(self, connection: Connection, contact: Contact, own_peer_id: int) -> bool:
         """Record who is at the other end. Return False if the connection is a duplicate, and has been closed."""
         connection.remote = contact
+        self._outcomes.pop(contact.peer_id, None)
         if connection.dialed_address is not None:
             del self._dials[connection.dialed_address]
             self._record_outcome(connection.dialed_address, DialOutcome(self._clock.now, contact.peer_id))
@@ -364,8 +372,11 @@ class Connections:
             self._counters["dials_failed"] += address is not None and failure is not None
         elif self._by_peer_id.get(connection.remote.peer_id) is connection:
             del self._by_peer_id[connection.remote.peer_id]
-        if failure is not None and (key := address or (connection.remote.peer_id if connection.remote else None)):
-            self.record_failure(key, failure)
+        if failure is not None and address is not None:
+            self.record_failure(address, failure)
+        if failure is not None and connection.remote is not None:
+            # A peer that falls silent counts as failed on every route, so that failover waits for no relay.
+            self.record_failure(connection.remote.peer_id, failure)
         self._on_closed(connection, None if failure is None else address)
         connection.requests.clear()
 

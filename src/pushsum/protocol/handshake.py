@@ -149,5 +149,5 @@ def identify_sender(connection: Connection, peer_id: int, incarnation: int) -> C
     address, host = connection.dialed_address or connection.addresses.public, connection.remote_host
     if address is not None and connection.dialed_address is None and is_wildcard(address):
         host = split_address(connection.punch_addresses[0])[0] if connection.punch_addresses else host
-        address = join_address(host, split_address(address)[1]) if host else None
+        address = connection.introduced_address or (join_address(host, split_address(address)[1]) if host else None)
     return Contact(peer_id, incarnation, address, None if address else connection.addresses.rendezvous)

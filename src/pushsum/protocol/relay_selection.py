@@ -39,7 +39,15 @@ class RelaySelection:
             neighbors = [each for each in neighbors if self.is_better(each, carrier, target)]
         self._rng.shuffle(neighbors)
         neighbors.sort(key=lambda each: (each.contact.peer_id in member_ids) != (target.peer_id in member_ids))
-        return neighbors[:count] + [each for each in neighbors if each.contact.address][: tuning.SAMPLE_COUNT]
+        # A relay to one public peer that cannot be dialed, such as a dual-stack host, probably reaches the others.
+        proven = {self._connections.find_carrier(each) for each in self._connections if each.contact.address}
+        public = sorted((each for each in neighbors if each.contact.address), key=lambda each: each not in proven)
+        return neighbors[:count] + public[: tuning.SAMPLE_COUNT]
+
+    def choose_dialer(self, target: Contact) -> Connection | None:
+        """Return a random direct neighbor that is to dial `target` and relay, or None if `target` has no address."""
+        neighbors = [each for each in self._connections if not each.is_relayed]
+        return self._rng.choice(neighbors) if neighbors and target.address else None
 
     def compute_cost(self, relay: Connection, target: Contact) -> int:
         member_ids = self._list_member_ids()
@@ -74,7 +82,8 @@ class RelaySelection:
     def poll_loads(self, tunnel: Connection) -> None:
         """Ask the relay of `tunnel` for its load, and stay connected to the public members that could replace it."""
         connections = self._connections
-        public = [each.contact for each in self._state.counted if each.contact.address][: tuning.SAMPLE_COUNT]
+        contacts = [each.contact for each in self._state.counted if each.contact.address]
+        public = [each for each in contacts if not connections.has_dial_failed(each.address)][: tuning.SAMPLE_COUNT]
         others = filter(
             None, (connections.connect(each) for each in public if each.peer_id != self._state.ledger.peer_id)
         )

@@ -3,6 +3,9 @@
     initiator -- RouteRequest ---------> some neighbors: who is connected to that peer, and how loaded?
     initiator -- IntroductionRequest --> one of them -- Introduction --> both ends, which punch or open a tunnel
 
+Reachability is not transitive, so a public peer whose dial fails or stalls gets a relay too. If no neighbor is
+connected to it, one of them is asked to dial it, at the address that this neighbor has recorded itself.
+
 An introduction names only addresses at which a peer has been observed, never ones that it claims, so no requester can
 aim a punch at a third party. The one exception is a LAN address, which goes only to a peer behind the same router.
 """
@@ -23,6 +26,7 @@ from pushsum.protocol.messages import Introduction, IntroductionRequest, RouteRe
 from pushsum.protocol.relay_selection import FULL_LOAD, RelaySelection
 from pushsum.protocol.target_filter import TargetFilter
 
+_NO_ROUTE = "no neighbor is connected to it"
 _MAX_UNPUNCHABLE_COUNT = 1024
 # How many punches and dials other peers can make this one start within the shortest timeout.
 _MAX_REQUESTED_PUNCH_COUNT = 2 * tuning.MAX_TRAVERSAL_COUNT
@@ -51,10 +55,18 @@ class _Attempt:
     replaced: Connection | None = None
 
 
+@dataclass(frozen=True, slots=True)
+class _Dial:
+    contact: Contact
+    # When to start the search for a relay, unless the dial has reached its host by then.
+    fallback_at: float
+
+
 class Traversal:
     def __init__(
         self, state: PeerState, clock: Clock, connections: Connections, counters: Counter[str], rng: random.Random
     ) -> None:
+        self._state = state
         self._clock = clock
         self._connections = connections
         self._counters = counters
@@ -62,6 +74,9 @@ class Traversal:
         self._selection = RelaySelection(state, clock, connections, rng)
         self.targets = TargetFilter(clock, connections)
         self._attempts: dict[int, _Attempt] = {}
+        self._dials: dict[int, _Dial] = {}
+        # By requester, the request that waits for a dial to its target, and the address dialed.
+        self._pending_requests: dict[Connection, tuple[IntroductionRequest, str]] = {}
         # The peers with which a punch has failed, in a dict for its order.
         self._unpunchable_ids: dict[int, None] = {}
         self._requested_punch_times: deque[float] = deque(maxlen=_MAX_REQUESTED_PUNCH_COUNT)
@@ -76,8 +91,14 @@ class Traversal:
         return len(self._connections) + FULL_LOAD * self.avoids_relaying
 
     def connect(self, contact: Contact, *, may_relay: bool = True) -> None:
+        """Connect to `contact` through neighbors. If it has an address, wait for the caller's dial to fail first."""
         if (attempt := self._attempts.get(contact.peer_id)) is not None:
             attempt.may_relay |= may_relay
+        elif contact.address is not None:
+            delay_s = 0.0 if self._connections.has_dial_failed(contact.address) else self._connections.timeout_s / 3
+            if contact.peer_id not in self._dials:
+                self._dials[contact.peer_id] = _Dial(contact, self._clock.now + delay_s)
+                self._clock.schedule(self._clock.now + delay_s)
         elif len(self._attempts) < tuning.MAX_TRAVERSAL_COUNT:
             attempt = self._attempts[contact.peer_id] = _Attempt(contact, _Stage.PUNCHING, 0.0, True, may_relay)
             has_failed = may_relay and contact.peer_id in self._unpunchable_ids
@@ -101,6 +122,12 @@ class Traversal:
     def advance(self) -> None:
         if self._clock.now >= self._review_at:
             self._review_tunnels()
+        self._advance_dials()
+        for requester, (request, address) in list(self._pending_requests.items()):
+            if self._connections.get_dial(address) is None:
+                del self._pending_requests[requester]
+                if self._connections.get(requester.connection_id):
+                    self._introduce_peers(requester, request)
         for peer_id, attempt in list(self._attempts.items()):
             connection = self._connections.find(peer_id)
             if connection is not attempt.replaced:
@@ -129,6 +156,12 @@ class Traversal:
             attempt.replies[connection.contact.peer_id] = reply
 
     def handle_introduction_request(self, connection: Connection, request: IntroductionRequest) -> None:
+        if self._connections.find(request.peer_id) is not None:
+            self._introduce_peers(connection, request)
+        elif request.is_relayed and self._admit_request() and (address := self._dial_known_address(request.peer_id)):
+            self._pending_requests[connection] = request, address
+
+    def _introduce_peers(self, connection: Connection, request: IntroductionRequest) -> None:
         target = self._connections.find(request.peer_id)
         if target is None or target is connection or (request.is_relayed and not self._can_relay(connection, target)):
             return
@@ -177,13 +210,45 @@ class Traversal:
         admitted = introduction if introduction.is_relayed else self.targets.filter_punch(introduction)
         attempt.connection = connections.open_introduced(via, admitted)
 
+    def _dial_known_address(self, peer_id: int) -> str | None:
+        """Dial the address that `peer_id` had when it was last connected, if any, and return that address."""
+        observation = self._state.ledger.observations.get(peer_id)
+        if observation is None or observation.address is None or observation.has_left:
+            return None
+        self._connections.dial(observation.address, peer_id)
+        return observation.address
+
+    def _advance_dials(self) -> None:
+        """Start the search for a relay to each public peer whose dial has failed or stalled. The dial continues."""
+        connections = self._connections
+        for peer_id, dial in list(self._dials.items()):
+            if connections.find(peer_id) is not None or peer_id in self._attempts:
+                del self._dials[peer_id]
+            elif dial.contact.address and connections.incompatible.is_blocked(dial.contact.address):
+                del self._dials[peer_id]
+                connections.record_failure(peer_id, "its protocol is incompatible")
+                self._clock.schedule(self._clock.now)
+            elif self._needs_relay(dial) and len(self._attempts) < tuning.MAX_TRAVERSAL_COUNT:
+                del self._dials[peer_id]
+                # A dual-stack peer may have been named by its address in the other family.
+                self._dial_known_address(peer_id)
+                attempt = self._attempts[peer_id] = _Attempt(dial.contact, _Stage.FINDING_RELAY, 0.0, is_initiator=True)
+                self._start_search(attempt, _Stage.FINDING_RELAY)
+
+    def _needs_relay(self, dial: _Dial) -> bool:
+        if (connection := self._connections.get_dial(dial.contact.address)) is None:
+            return True
+        is_answering = connection.has_reached_host and not self._connections.has_dial_failed(dial.contact.address)
+        return not is_answering and self._clock.is_due(dial.fallback_at)
+
     def _review_tunnels(self) -> None:
         """A tunnel may have been opened before one end was public, after a transient failure, or on a poor relay."""
         clock, connections = self._clock, self._connections
         self._review_at = clock.now + connections.timeout_s / 3
         tunnels = [each for each in connections if each.is_relayed]
         for tunnel in tunnels:
-            if tunnel.contact.address is not None:
+            # An address that has failed is dialed again only when the tunnel is due.
+            if tunnel.contact.address is not None and not connections.has_dial_failed(tunnel.contact.address):
                 connections.dial(tunnel.contact.address)
         for tunnel in self._selection.take_due_tunnels(tuning.MAX_TRAVERSAL_COUNT // 4 - len(self._attempts)):
             attempt = _Attempt(tunnel.contact, _Stage.FINDING_RELAY, 0.0, is_initiator=True, replaced=tunnel)
@@ -263,13 +328,21 @@ class Traversal:
             return
         if is_waiting and (is_relayed or not usable):
             return
-        if not usable:
-            self._fail(attempt, "no neighbor is connected to it")
-            return
+        if usable:
+            via = min(usable, key=lambda each: self._selection.compute_cost(each, attempt.contact))
+            via.relay_count += is_relayed
+            self._request_introduction(attempt, via)
+        elif is_relayed and attempt.replaced is None and (dialer := self._selection.choose_dialer(attempt.contact)):
+            # The peer is probably gone, so nothing waits for the outcome.
+            self._connections.record_failure(attempt.contact.peer_id, _NO_ROUTE)
+            self._request_introduction(attempt, dialer)
+        else:
+            self._fail(attempt, _NO_ROUTE)
+
+    def _request_introduction(self, attempt: _Attempt, via: Connection) -> None:
+        is_relayed = attempt.stage is _Stage.FINDING_RELAY
         attempt.token = self._rng.getrandbits(62) + 1
         self._set_stage(attempt, _Stage.TUNNELING if is_relayed else _Stage.PUNCHING)
-        via = min(usable, key=lambda each: self._selection.compute_cost(each, attempt.contact))
-        via.relay_count += is_relayed
         self._connections.send(via, IntroductionRequest(attempt.contact.peer_id, attempt.token, is_relayed))
 
     def _ask_rendezvous(self, attempt: _Attempt) -> bool:
@@ -285,7 +358,7 @@ class Traversal:
         if attempt.rendezvous_dialed_at is None:
             attempt.rendezvous_dialed_at = self._clock.now
             self._connections.dial(address)
-        return self._connections.is_dialing_address(address)
+        return self._connections.get_dial(address) is not None
 
     def _end_stage(self, attempt: _Attempt) -> None:
         if attempt.connection is not None:

@@ -25,7 +25,12 @@ from pushsum.testing.simulator.swarm_checks import (
     compute_broadcast_rounds,
     wait_for_convergence,
 )
+from pushsum.testing.simulator.topology import assign_address_families, block_random_pairs
 
+# These remove routes between hosts, and last until the healed swarm has converged.
+_ROUTE_FAULT_NAMES = ("address_families", "blocked_pairs")
+FAULT_NAMES = (*FAULTS, *_ROUTE_FAULT_NAMES)
+_ROUTE_FAULT_PROBABILITY = 0.1
 _PROTOCOL_LOGGER = logging.getLogger("pushsum.protocol")
 _FAULT_WEIGHTS = {
     "update": 6,
@@ -58,7 +63,7 @@ class SeedResult:
 
 
 def run_seed(
-    seed: int, fault_names: Collection[str] = tuple(FAULTS), trace: Callable[[str], None] | None = None
+    seed: int, fault_names: Collection[str] = FAULT_NAMES, trace: Callable[[str], None] | None = None
 ) -> SeedResult:
     """Simulate one seed with a random subset of `fault_names`. Equal arguments give an identical run."""
     swarm = _draw_swarm(seed, Scheduler(trace))
@@ -68,6 +73,7 @@ def run_seed(
     previous_level = _PROTOCOL_LOGGER.level
     _PROTOCOL_LOGGER.setLevel(logging.CRITICAL)
     try:
+        _schedule_route_faults(swarm, schedule.counts, fault_names)
         _add_peers(swarm)
         _inject_faults(swarm, schedule, fault_names)
         schedule.heal_swarm()
@@ -83,7 +89,7 @@ def run_seed(
     return SeedResult(seed, failures, counters)
 
 
-def run_seeds(seeds: range, job_count: int, fault_names: Collection[str] = tuple(FAULTS)) -> Iterator[SeedResult]:
+def run_seeds(seeds: range, job_count: int, fault_names: Collection[str] = FAULT_NAMES) -> Iterator[SeedResult]:
     """Yield the result of each seed, in order, from `job_count` processes."""
     with multiprocessing.get_context("spawn").Pool(job_count) as pool:
         yield from pool.imap(functools.partial(run_seed, fault_names=fault_names), seeds)
@@ -144,10 +150,31 @@ def _add_peers(swarm: Swarm) -> None:
     swarm.run_rounds(rng.choice((0, 3)))
 
 
+def _schedule_route_faults(swarm: Swarm, counts: Counter[str], fault_names: Collection[str]) -> None:
+    """Remove routes at the start or during the other faults. The first seed stays a neighbor of every host."""
+    # A separate stream, so that a seed without these faults is the same with and without them in `fault_names`.
+    rng = random.Random(f"routes {swarm.workload.seed}")
+
+    def remove_routes(name: str) -> None:
+        counts[name] += 1
+        if name == "address_families":
+            assign_address_families(swarm.network, rng, [_FIRST_SEED_NAME])
+        else:
+            block_random_pairs(swarm.network, rng, rng.choice((0.2, 0.5, 1.0)), [_FIRST_SEED_NAME])
+        versions = {each.name: sorted(each.ip_versions) for each in swarm.network.hosts.values()}
+        swarm.scheduler.log_event("swarm", "inject", name, versions)
+
+    probability = _ROUTE_FAULT_PROBABILITY if set(fault_names) >= set(FAULT_NAMES) else 1.0
+    for name in _ROUTE_FAULT_NAMES:
+        if name in fault_names and rng.random() < probability:
+            swarm.scheduler.call_later(rng.choice((0, 4)) * rng.random() * swarm.period_s, remove_routes, name)
+
+
 def _inject_faults(swarm: Swarm, schedule: FaultSchedule, fault_names: Collection[str]) -> None:
     rng = swarm.rng
     # Leaving faults out lets the others reach states that a mixture of all would cut short.
-    names = [name for name in FAULTS if name in fault_names and rng.random() < 0.5] or sorted(fault_names)
+    allowed = [name for name in FAULTS if name in fault_names] or ["update"]
+    names = [name for name in allowed if rng.random() < 0.5] or sorted(allowed)
     swarm.scheduler.log_event("swarm", "faults", names)
     if "message_faults" in names:
         schedule.inject_message_faults()
@@ -185,6 +212,8 @@ def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
     epilogue = rng.choice(("long_partition", "final_suspend", "final_leave", None))
     if epilogue is None or len(names) < 2 or swarm.oracle.compute_total(swarm.oracle.list_live()).weight <= 0:
         return
+    # Each epilogue may take the only common neighbor from the peers that it checks.
+    swarm.network.restore_routes()
     rng.shuffle(names)
     counts[epilogue] += 1
     swarm.scheduler.log_event("swarm", epilogue, names)

@@ -2,7 +2,8 @@
 
 A connection delivers in order, as TCP does, unless `MessageFaults` says otherwise. A partition stalls traffic
 without telling either end, and healing releases it. `_connect` alone decides whether a dial reaches a listener, and
-`_is_blocked` whether a route carries traffic.
+`_is_blocked` whether a route carries traffic. Reachability is not transitive: two hosts have no route if they share no
+address family or their pair is blocked, and healing changes neither.
 """
 
 import math
@@ -21,6 +22,7 @@ from pushsum.testing.simulator.traffic import list_payloads
 _HANDSHAKE_ROUND_TRIP_COUNT = 2
 _SIZE_SAMPLE_PERIOD = 23
 PUNCH_PORT = 7401
+DUAL_STACK = frozenset((4, 6))
 
 
 def format_address(host_name: str) -> str:
@@ -58,6 +60,7 @@ class Host:
     download_s: float = 0.0
     counters: Counter[str] = field(default_factory=Counter)
     address_change_count: int = 0
+    ip_versions: frozenset[int] = DUAL_STACK
 
     @property
     def external_name(self) -> str:
@@ -142,6 +145,7 @@ class Network:
         self._rng = rng
         self.links = links
         self._offline_names: set[str] = set()
+        self._blocked_pairs: set[tuple[str, str]] = set()
         self._side: frozenset[str] = frozenset()
         self._is_one_way = False
         self._stalled_sockets: list[Socket] = []
@@ -159,13 +163,32 @@ class Network:
         (self._offline_names.add if is_offline else self._offline_names.discard)(name)
         self.release_stalled()
 
+    def set_pair_blocked(self, first: str, second: str, is_blocked: bool = True) -> None:
+        """Drop all packets between the hosts `first` and `second`, as a firewall does."""
+        self._scheduler.log_event("network", "pair", first, second, f"is_blocked={is_blocked}")
+        pairs = {(first, second), (second, first)}
+        self._blocked_pairs = self._blocked_pairs | pairs if is_blocked else self._blocked_pairs - pairs
+        self.release_stalled()
+
+    def has_route(self, source: Host, destination: Host) -> bool:
+        """Return whether packets from `source` reach `destination` in the healed network."""
+        is_blocked = (source.name, destination.name) in self._blocked_pairs
+        return not (is_blocked or source.ip_versions.isdisjoint(destination.ip_versions))
+
+    def restore_routes(self) -> None:
+        """Give every host both address families, and unblock all pairs."""
+        self._blocked_pairs.clear()
+        for host in self.hosts.values():
+            host.ip_versions = DUAL_STACK
+        self.release_stalled()
+
     def heal(self) -> None:
         self.faults = self.intercept = self.on_relayed_transfer = None
         self._offline_names.clear()
         self.set_partition(())
 
     def dial(self, process: Process, host: Host, dial: Dial) -> Socket:
-        """Start a connection. An unreachable or powered-off host never answers."""
+        """Start a connection. An unreachable or powered-off host never answers, and another address family fails."""
         external_name = dial.address.rpartition(":")[0]
         destination = self.hosts[external_name.partition(".")[0]]
         if destination.external_name != external_name:
@@ -176,6 +199,9 @@ class Network:
         )
         host.counters["dials"] += 1
         host.counters["dead_dials"] += socket.remote_host.listener is None
+        if host.ip_versions.isdisjoint(destination.ip_versions):
+            self._scheduler.call_later(0.0, self._deliver, socket, None)
+            return socket
         self._scheduler.call_later(_HANDSHAKE_ROUND_TRIP_COUNT * self.links.round_trip_s, self._connect, socket, port)
         return socket
 
@@ -244,6 +270,8 @@ class Network:
 
     def _is_blocked(self, source: Host, destination: Host) -> bool:
         if source.name in self._offline_names or destination.name in self._offline_names:
+            return True
+        if not self.has_route(source, destination):
             return True
         is_inside = source.name in self._side
         return is_inside != (destination.name in self._side) and (is_inside or not self._is_one_way)

@@ -1,0 +1,78 @@
+"""Swarms in which some peers have no route to each other, but a common neighbor."""
+
+import itertools
+import random
+
+import pytest
+
+from pushsum.testing.simulator.topology import assign_address_families, block_random_pairs
+from tests.protocol.support import (
+    add_peer,
+    assert_converges_to,
+    create_swarm,
+    submit_update,
+    sum_counter,
+    wait_for_delivery,
+)
+
+
+def create_hosts(count, nat_kinds=("none",), **options):
+    """Return a swarm with no peers. Its first host is public, and all public hosts are seeds."""
+    swarm = create_swarm("", stripe_count=6, **options)
+    kinds = dict(zip((f"host{index}" for index in range(count)), itertools.cycle(nat_kinds)))
+    for name, kind in kinds.items():
+        swarm.add_host(name, [each for each in kinds if kinds[each] == "none"], nat_kind=kind)
+    return swarm
+
+
+def average_early_updates(swarm):
+    """Submit updates before any coordinator can have demoted an owner, and return the rounds to converge."""
+    for name in swarm.hosts:
+        add_peer(swarm, name)
+    swarm.run_rounds(2)
+    for index, name in enumerate(swarm.hosts):
+        submit_update(swarm, name, 2.0 * index)
+    return assert_converges_to(swarm, len(swarm.hosts))
+
+
+def count_tunnels(swarm):
+    return sum(device.get_status().relayed_connection_count for device in swarm.devices.values())
+
+
+@pytest.mark.parametrize("nat_kinds", [("none",), ("none", "home", "none", "symmetric")])
+@pytest.mark.parametrize("group_size", [4, 48])
+@pytest.mark.parametrize("round_period_s", [0.5, 10.0])
+def test_two_address_families_converge_through_one_dual_stack_peer(nat_kinds, group_size, round_period_s):
+    swarm = create_hosts(9, nat_kinds, group_size=group_size, round_period_s=round_period_s)
+    assign_address_families(swarm.network, random.Random(0), ["host0"])
+    average_early_updates(swarm)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("group_size", [4, 48])
+def test_peers_converge_with_as_many_blocked_pairs_as_leave_common_neighbors(seed, group_size):
+    swarm = create_hosts(10, group_size=group_size, round_period_s=0.5, seed=seed)
+    block_random_pairs(swarm.network, random.Random(seed), 1.0, swarm.hosts)
+    average_early_updates(swarm)
+
+
+@pytest.mark.parametrize("kind", ["upload", "gossip", "publish"])
+def test_a_share_settles_after_its_route_is_blocked_for_good(kind):
+    swarm = create_swarm("abcdefgh", group_size=4)
+    submit_update(swarm, "a", 8.0)
+    swarm.network.set_pair_blocked(*wait_for_delivery(swarm, kind, is_lost=True))
+    assert_converges_to(swarm, 2.0)
+
+
+def test_a_blocked_address_is_dialed_rarely_and_replaces_the_tunnel_once_it_answers():
+    swarm = create_hosts(3)
+    swarm.network.set_pair_blocked("host1", "host2")
+    average_early_updates(swarm)
+    swarm.run_rounds(10)
+    dial_count = sum_counter(swarm, "dials")
+    swarm.run_rounds(20)
+    assert count_tunnels(swarm) == 2
+    assert sum_counter(swarm, "dials") - dial_count <= 2 * 20
+    swarm.network.set_pair_blocked("host1", "host2", False)
+    swarm.run_rounds(5)
+    assert count_tunnels(swarm) == 0
