@@ -87,6 +87,27 @@ After these changes, one peer of a 5M run without hosts still sent 98.8 of its 1
 They are no guarantee: in the 2,880-round run of docs/budget.md, on a machine at a load of up to 600 and before the table's last change,
 one phone sent 199.8 of 200 MB. That run's FedAvg baseline was stopped unfinished, and its figures were read from the running process.
 
+## Restarts
+
+Each opening used to start a new budget, and the docs asked the app to pass what had remained. An app that the system kills never
+learns that figure, so every kill gave the phone a full budget and a fresh burst.
+
+| Option | Verdict |
+|---|---|
+| A record in the log | Not built. It changes the disk format, and the limit must be known before recovery writes anything. |
+| Write the totals after every batch | Not built. It dirties one more page for each batch, also in an idle night. |
+| Save only the totals | Not built. A restart would still release a new burst, so a phone that is killed often spends its night early. |
+| **A 69-byte file with the totals, the elapsed time and the throttle, 0.5% ahead of the spending** | Chosen. At most 200 writes for each limit, and two for each burst. |
+
+A test kills a schedule 15 times in a night of 1 GB. It keeps its pace, and spends over 80% of the limit.
+
+A budget is identified by its two limits and not by its duration. An app that passes the time until morning then continues
+its budget, and one that passes the remaining bytes, as the old docs asked, is not charged twice.
+
+Each opening wrote 266 kB for a model of 25,000 parameters, most of it the new incarnation's copy of the pending mass. The ninth restart
+of a dormant peer with the minimum disk budget therefore failed. That is left as a refusal: exempting openings would let a crash
+loop write without bound.
+
 ## Not kept
 
 Uploading the first update of a burst coarsely too. A fine upload costs 1.4 MB against 0.4 MB, which is 2% of a burst.

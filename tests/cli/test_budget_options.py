@@ -36,3 +36,15 @@ def test_the_status_shows_what_remains(start_command, peer_arguments):
     status = Client(json.loads(process.stdout.readline())["socket_path"]).get_status()
     assert status.budget_remaining_disk_bytes is None
     assert "200.0 MB to send" in summarize_health(status)
+
+
+def test_a_kill_does_not_reset_the_budget(start_command, peer_arguments):
+    remaining_bytes = []
+    for index in range(2):
+        process = start_command(*peer_arguments, "--budget-duration-s", 28800, "--budget-disk-bytes", "100e6")
+        client = Client(json.loads(process.stdout.readline())["socket_path"])
+        client.submit_update({"w": np.ones(4)}, update_id=str(index), checkpoint=b"x" * 2_000_000)
+        remaining_bytes.append(client.get_status().budget_remaining_disk_bytes)
+        process.kill()
+        process.wait()
+    assert remaining_bytes[1] <= remaining_bytes[0] - 2_000_000

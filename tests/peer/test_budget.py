@@ -3,11 +3,13 @@
 import contextlib
 import itertools
 import math
+import types
 
 import numpy as np
 import pytest
 
-from pushsum import Budget, BudgetError, InvalidInputError, PeerTimeoutError, StorageError, read_holdings
+from pushsum import Budget, BudgetError, InvalidInputError, PeerTimeoutError, StorageError, Trainer, read_holdings
+from pushsum.peer.budget_tracker import BUDGET_FILE_NAME, BudgetTracker
 from pushsum.peer.run_budget import BudgetSchedule
 from pushsum.protocol.handover import Throttle
 from pushsum.settings import SwarmSettings
@@ -171,4 +173,107 @@ def test_a_write_above_the_disk_limit_stops_the_peer_and_loses_nothing_saved(ope
     peer.submit_update(create_tensors(1), update_id="saved")
     with pytest.raises(StorageError, match=f"would exceed budget disk_bytes={MIN_DISK_BYTES}"):
         peer.submit_update(create_tensors(2), update_id="large", checkpoint=b"x" * MIN_DISK_BYTES)
+    assert open_peer("phone", model=None).get_status().update_count == 1
+
+
+@pytest.fixture
+def budget_clock(monkeypatch):
+    """Replace both clocks of `BudgetTracker` by the attribute `now` of the result."""
+    clock = types.SimpleNamespace(now=0.0, time=lambda: clock.now)
+    monkeypatch.setattr("pushsum.peer.budget_tracker.time", clock)
+    monkeypatch.setattr("pushsum.peer.budget_tracker.read_clock", clock.time)
+    return clock
+
+
+@pytest.fixture
+def open_tracker(tmp_path, budget_clock):
+    """Return a function that starts a run of 5M parameters, as after a kill, and returns its tracker and counters."""
+    schema = TensorSchema.from_tensors({"w": np.broadcast_to(np.float32(0), 5_000_000)})
+
+    def start_run(**limits):
+        counters = {"bytes_sent": 0, "disk_bytes_written": 0}
+        tracker = BudgetTracker(Budget(**limits), tmp_path, types.SimpleNamespace(counters=counters))
+        cleanup.callback(tracker.close)
+        tracker.start_schedule(schema, SwarmSettings(), lambda: counters["bytes_sent"])
+        return tracker, counters
+
+    with contextlib.ExitStack() as cleanup:
+        yield start_run
+
+
+@pytest.mark.parametrize(
+    ("name", "counter_name"), [("network_bytes", "bytes_sent"), ("disk_bytes", "disk_bytes_written")]
+)
+def test_kills_change_neither_the_limit_nor_the_pace(open_tracker, budget_clock, name, counter_name):
+    limit_bytes, batch_bytes, spent_bytes, kill_count = 1e9, 1_700_000, 0, 16
+    for now in range(0, NIGHT_S, 10):
+        budget_clock.now = now
+        if now % (NIGHT_S // kill_count) == 0:
+            tracker, counters = open_tracker(duration_s=NIGHT_S, **{name: limit_bytes})
+        if tracker.schedule.update_throttle(now) is Throttle.NONE:
+            counters[counter_name] += batch_bytes
+            spent_bytes += batch_bytes
+        tracker.save_usage(0)
+        assert spent_bytes <= 90e6 + limit_bytes * now / (0.9 * NIGHT_S)
+    assert 0.8 * limit_bytes <= spent_bytes <= limit_bytes
+
+
+@pytest.mark.parametrize(
+    ("downtime_s", "changes", "expected_limit_bytes", "expected_duration_s"),
+    [
+        (3600, {}, 169e6, NIGHT_S - 3600),
+        (3600, {"duration_s": NIGHT_S - 3600}, 169e6, NIGHT_S - 3600),
+        (3600, {"duration_s": 60}, 169e6, 60),
+        (3600, {"duration_s": 2 * NIGHT_S}, 169e6, 2 * NIGHT_S - 3600),
+        (-10 * NIGHT_S, {}, 169e6, NIGHT_S),
+        (3600, {"network_bytes": 170e6}, 170e6, NIGHT_S),
+        (NIGHT_S, {}, 200e6, NIGHT_S),
+    ],
+)
+def test_a_budget_resumes_only_with_equal_limits_and_within_its_duration(
+    open_peer, open_tracker, budget_clock, downtime_s, changes, expected_limit_bytes, expected_duration_s
+):
+    limits = {"duration_s": NIGHT_S, "network_bytes": 200e6}
+    open_tracker(**limits)[0].save_usage(outgoing_bytes=30_000_000)
+    budget_clock.now += downtime_s
+    tracker, _ = open_tracker(**limits | changes)
+    status = tracker.schedule.complete_status(open_peer().get_status(), budget_clock.now)
+    assert tracker.max_bytes_sent == status.budget_remaining_network_bytes == expected_limit_bytes
+    assert status.budget_remaining_s == expected_duration_s
+
+
+@pytest.mark.parametrize("data", [bytes(69), b"\xff" * 200, b"short"], ids=["zeros", "erased", "truncated"])
+def test_a_damaged_budget_file_is_reported_and_replaced(open_tracker, tmp_path, caplog, data):
+    (tmp_path / BUDGET_FILE_NAME).write_bytes(data)
+    open_tracker(duration_s=NIGHT_S, network_bytes=200e6)[0].save_usage(outgoing_bytes=30_000_000)
+    assert "damaged" in caplog.text
+    assert open_tracker(duration_s=NIGHT_S, network_bytes=200e6)[0].max_bytes_sent == 169e6
+
+
+@pytest.mark.parametrize(
+    ("name", "limit_bytes"), [("network_bytes", MIN_NETWORK_BYTES), ("disk_bytes", MIN_DISK_BYTES)]
+)
+def test_a_throttled_peer_stays_throttled_across_restarts(open_pair, open_peer, name, limit_bytes):
+    limits = {"duration_s": NIGHT_S, name: limit_bytes}
+    host, phone = open_pair(**limits)
+    total = submit_updates_until(phone, lambda: phone.get_status().phase == "dormant")
+    for _ in range(2):
+        before = phone.get_status()
+        phone.close()
+        phone = open_peer("phone", model=None, budget=Budget(**limits))
+        after = phone.get_status()
+        assert after.is_throttled and after.weight == 0
+        assert getattr(after, f"budget_remaining_{name}") <= getattr(before, f"budget_remaining_{name}")
+    assert Trainer(phone, create_tensors(0)).is_interrupted == after.is_budget_spent
+    wait_until(lambda: has_converged(host, create_tensors(0)["w"] + total / 3))
+
+
+def test_the_disk_limit_covers_the_writes_of_earlier_runs(open_peer, monkeypatch):
+    monkeypatch.setattr(BudgetSchedule, "update_throttle", lambda *_: Throttle.NONE)
+    budget, checkpoint = Budget(duration_s=NIGHT_S, disk_bytes=MIN_DISK_BYTES), b"x" * (MIN_DISK_BYTES // 2)
+    with open_peer("phone", model=create_tensors(0), budget=budget) as peer:
+        peer.submit_update(create_tensors(1), update_id="saved", checkpoint=checkpoint)
+    peer = open_peer("phone", model=None, budget=budget)
+    with pytest.raises(StorageError, match="earlier runs"):
+        peer.submit_update(create_tensors(2), update_id="refused", checkpoint=checkpoint)
     assert open_peer("phone", model=None).get_status().update_count == 1

@@ -141,7 +141,7 @@ class Cluster:
         """Start a peer and return once its join is saved. An existing data directory is resumed.
 
         A `dial_only` peer needs an earlier peer that listens. `Shaping` describes the link and `slowdown`.
-        `budget` applies anew after each restart.
+        `budget` also applies after each restart.
         """
         _check_integer("index", index, 0)
         shaping = Shaping(slowdown, bandwidth_bits_per_s, delay_s, piece_duration_s, punch_failure_fraction)

@@ -15,7 +15,7 @@ from pushsum.arrays import Buffer
 from pushsum.errors import PushsumError, StorageError
 from pushsum.network.connection import VersionRefused
 from pushsum.network.events import Connected, Disconnected, FrameReceived, NetworkEvent
-from pushsum.peer.run_budget import BudgetSchedule
+from pushsum.peer.budget_tracker import BudgetTracker
 from pushsum.protocol.core import PeerCore
 from pushsum.protocol.effects import Opening
 from pushsum.protocol.messages import MESSAGE_SERIALIZER
@@ -69,7 +69,7 @@ class BatchProcessor:
         store: Store,
         slowdown: float,
         now: float,
-        budget: BudgetSchedule | None = None,
+        budget: BudgetTracker | None = None,
     ) -> None:
         self.core = core
         self._store = store
@@ -84,7 +84,7 @@ class BatchProcessor:
         return self._slowdown * self.core.settings.round_period_s
 
     def get_deadline(self) -> float:
-        resume_time = self._budget.compute_resume_time() if self._budget else math.inf
+        resume_time = self._budget.schedule.compute_resume_time() if self._budget else math.inf
         return min(self.core.get_deadline(), self._get_round_deadline() + self.core.round_slack_s, resume_time)
 
     def process_batch(self, events: list[NetworkEvent], calls: list[Call], now: float) -> BatchOutput:
@@ -99,7 +99,7 @@ class BatchProcessor:
             # Popping frees each frame as soon as the core is done with it.
             self._handle_event(events.pop(), output.closes, now)
         if self._budget:
-            self.core.apply_throttle(self._budget.update_throttle(now), now)
+            self.core.apply_throttle(self._budget.schedule.update_throttle(now), now)
         if now >= self._get_round_deadline():
             self.core.start_round(now)
             if self._slowdown > 1:
@@ -122,6 +122,8 @@ class BatchProcessor:
         frames = {key: MESSAGE_SERIALIZER.encode(message) for key, message in messages.items()}
         output.frames = [(connection_id, frames[id(message)]) for connection_id, message in effects.sends]
         output.closes += effects.closes
+        if self._budget:
+            self._budget.save_usage(sum(len(part) for _, parts in output.frames for part in parts))
         if self._slowdown > 1:
             output.stall_s = (self._slowdown - 1) * (time.thread_time() - start_cpu_s)
         return output

@@ -25,10 +25,10 @@ from pushsum.network.transport import Transport
 from pushsum.peer import model_check, startup
 from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, PENDING, BatchProcessor, Pending
 from pushsum.peer.batch_loop import BatchLoop
+from pushsum.peer.budget_tracker import BudgetTracker
 from pushsum.peer.config import PeerConfig, check_step_weight, check_timeout, check_type, resolve_generation
 from pushsum.peer.document_applier import DocumentApplier
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
-from pushsum.peer.run_budget import BudgetSchedule
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
 from pushsum.protocol.core import FINAL_PHASES, PeerCore
@@ -67,7 +67,7 @@ class PeerDriver:
         self._worker = Worker()
         self._resources = contextlib.ExitStack()
         self._partner_estimate_count = 0
-        self._budget: BudgetSchedule | None = None
+        self._budget: BudgetTracker | None = None
         self._is_handing_over = False
         # True until opening returns, if no earlier opening of the data directory has returned.
         self._is_new = False
@@ -191,7 +191,8 @@ class PeerDriver:
 
     async def get_status(self) -> Status:
         def poll(core: PeerCore, now: float) -> Status:
-            return self._budget.complete_status(core.get_status(now), now) if self._budget else core.get_status(now)
+            status = core.get_status(now)
+            return self._budget.schedule.complete_status(status, now) if self._budget else status
 
         status = await self._batches.submit_call(poll)
         counters = status.counters | self._transport.counters | self._store.counters
@@ -244,6 +245,9 @@ class PeerDriver:
         self.identity = credentials.identity
         schema = self.model_schema = await run(startup.validate_join, config)
         store = self._store = await run(startup.open_store, config, self._resources)
+        if config.budget:
+            self._budget = BudgetTracker(config.budget, data_directory, store)
+            self._resources.callback(self._budget.close)
         self.documents = DocumentStore(credentials, data_directory)
         listener = self.address = None
         if config.listen is not None:
@@ -282,18 +286,10 @@ class PeerDriver:
             on_event=wakeup.set,
             shaping=shaping,
             documents=self.documents,
-            max_bytes_sent=config.budget.network_bytes if config.budget else None,
+            max_bytes_sent=self._budget.max_bytes_sent if self._budget else None,
         )
-        if config.budget:
-            self._budget = BudgetSchedule(
-                config.budget,
-                self.schema,
-                self.settings,
-                lambda: self._transport.counters["bytes_sent"],
-                lambda: store.counters["disk_bytes_written"],
-                now,
-            )
-            store.snapshot_limit_bytes = self._budget.releasable_disk_bytes
+        if self._budget:
+            self._budget.start_schedule(self.schema, self.settings, lambda: self._transport.counters["bytes_sent"])
         processor = BatchProcessor(core, store, shaping.slowdown, now, self._budget)
         self._transport.set_blocked_peers(config.blocked_peers)
         if listener:
@@ -343,7 +339,7 @@ class PeerDriver:
                     raise PeerStateError("another call to suspend or leave is in progress")
                 core.begin_handover(now, is_permanent=is_permanent)
                 has_begun = self._is_handing_over = True
-            if core.phase not in FINAL_PHASES and self._budget and self._budget.is_at_limit:
+            if core.phase not in FINAL_PHASES and self._budget and self._budget.schedule.is_at_limit:
                 raise PeerTimeoutError(f"the budget and its reserve are spent: {cancel(core, now)}")
             return None if core.phase in FINAL_PHASES else PENDING
 

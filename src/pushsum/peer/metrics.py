@@ -15,8 +15,8 @@ _DURATION_SUFFIX = "_us"
 # The HELP text of any other field or counter is made from its name.
 _DESCRIPTIONS = {
     "aggregated_uploads": "Stripes with an update that went up in a sum of at least min_aggregation_count.",
-    "budget_remaining_disk_bytes": "Bytes that this run may still write, its reserve included.",
-    "budget_remaining_network_bytes": "Bytes that this run may still send, its reserve included.",
+    "budget_remaining_disk_bytes": "Bytes that the peer may still write, its reserve included.",
+    "budget_remaining_network_bytes": "Bytes that the peer may still send, its reserve included.",
     "budget_remaining_s": "What remains of the time over which the budget is spread.",
     "bytes_received": "TCP payload received, TLS included.",
     "bytes_sent": "TCP payload sent, TLS included.",
@@ -44,7 +44,7 @@ _DESCRIPTIONS = {
     "handshakes": "Completed TLS handshakes.",
     "incompatible_contact_count": "Addresses that are not dialed, because a peer with another protocol answered there.",
     "incompatible_version": "The highest protocol version of recently met incompatible peers. Absent if there is none.",
-    "is_budget_spent": "1 if the budget allows no more updates in this run, else 0.",
+    "is_budget_spent": "1 if the budget allows no more updates, else 0.",
     "is_current": "1 if the estimate is fit to use, else 0.",
     "is_leaf": "1 if the peer is slow, and so takes part less often, else 0.",
     "is_stale": "1 if the last publish is older than the staleness limit, else 0.",

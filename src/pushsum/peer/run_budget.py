@@ -1,4 +1,4 @@
-"""The budget of one run of a peer, and the schedule that spreads it over time. No I/O and no clock.
+"""A peer's budget, and the schedule that spreads it over time. No I/O and no clock.
 
 Bytes are released at a constant rate, and a peer's credit is what has been released and not spent. A peer whose credit
 is used up hands over as for `suspend`, and is dormant until it has the credit for a whole burst. A member of a group
@@ -11,6 +11,7 @@ import math
 import numbers
 from collections.abc import Callable
 from dataclasses import dataclass, fields, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -52,7 +53,7 @@ _COSTS = {
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Budget:
-    """Limits on one run of a peer, from opening to closing. None is unlimited."""
+    """Limits on all runs of a peer that open within `duration_s` of the first, with equal limits. None is unlimited."""
 
     # The time over which the bytes are spread, sleep included. The limits also hold after it.
     duration_s: float
@@ -84,18 +85,31 @@ class Budget:
                 )
 
 
+class BudgetUsage(NamedTuple):
+    """The progress of a budget over all runs so far."""
+
+    duration_s: float
+    elapsed_s: float = 0.0
+    sent_bytes: int = 0
+    written_bytes: int = 0
+    # What the first run wrote to open. It is not part of the first burst.
+    opening_written_bytes: int = 0
+    is_throttled: bool = False
+
+
 class _Account:
     """The schedule of one resource. `progress` is the released fraction, from 0 to 1."""
 
-    def __init__(self, limit_bytes: float, costs: _Costs, scale: int, read_spent_bytes: Callable[[], int]) -> None:
+    def __init__(
+        self, limit_bytes: float, costs: _Costs, scale: int, read_spent_bytes: Callable[[], int], opening_bytes: int
+    ) -> None:
         self._limit_bytes = int(limit_bytes)
         self._read_spent_bytes = read_spent_bytes
         self._burst_bytes = costs.burst * scale
         self._margin_bytes = costs.margin * scale
         self._max_overdraft_bytes = (costs.burst + costs.reserve) * scale
         self.releasable_bytes = self._limit_bytes - costs.reserve * scale
-        # What opening has cost is not part of the first burst.
-        self._initial_bytes = min(self.releasable_bytes, read_spent_bytes() + self._burst_bytes)
+        self._initial_bytes = min(self.releasable_bytes, opening_bytes + self._burst_bytes)
 
     @property
     def remaining_bytes(self) -> int:
@@ -121,6 +135,8 @@ class _Account:
 
 
 class BudgetSchedule:
+    """Continues from `usage` at `now`. The two `read_` functions return totals that include it."""
+
     def __init__(
         self,
         budget: Budget,
@@ -129,16 +145,20 @@ class BudgetSchedule:
         read_sent_bytes: Callable[[], int],
         read_written_bytes: Callable[[], int],
         now: float,
+        usage: BudgetUsage | None = None,
     ) -> None:
-        scale = _compute_cost_scale(schema, settings)
+        scale, usage = _compute_cost_scale(schema, settings), usage or BudgetUsage(budget.duration_s)
         self._accounts = {
-            name: _Account(limit_bytes, _COSTS[name], scale, read_spent_bytes)
-            for name, read_spent_bytes in (("network_bytes", read_sent_bytes), ("disk_bytes", read_written_bytes))
+            name: _Account(limit_bytes, _COSTS[name], scale, read_spent_bytes, opening_bytes)
+            for name, read_spent_bytes, opening_bytes in (
+                ("network_bytes", read_sent_bytes, 0),
+                ("disk_bytes", read_written_bytes, usage.opening_written_bytes),
+            )
             if (limit_bytes := getattr(budget, name)) is not None
         }
-        self._start_time = now
-        self._duration_s = budget.duration_s
-        self._is_throttled = False
+        self._start_time = now - usage.elapsed_s
+        self._duration_s = usage.duration_s
+        self.is_throttled = usage.is_throttled
 
     @property
     def is_at_limit(self) -> bool:
@@ -152,15 +172,15 @@ class BudgetSchedule:
     def update_throttle(self, now: float) -> Throttle:
         accounts = self._accounts.values()
         progress = min(1.0, (now - self._start_time) / (_RELEASE_FRACTION * self._duration_s))
-        self._is_throttled |= any(account.compute_credit(progress) <= 0 for account in accounts)
-        self._is_throttled &= now < self.compute_resume_time()
-        if not self._is_throttled:
+        self.is_throttled |= any(account.compute_credit(progress) <= 0 for account in accounts)
+        self.is_throttled &= now < self.compute_resume_time()
+        if not self.is_throttled:
             return Throttle.NONE
         return Throttle.DISCONNECT if any(each.is_overdrawn(progress) for each in accounts) else Throttle.HAND_OVER
 
     def compute_resume_time(self) -> float:
         """Return when the throttle ends, or infinity if there is none or it is final."""
-        if not self._is_throttled:
+        if not self.is_throttled:
             return math.inf
         progress = max(account.compute_resume_progress() for account in self._accounts.values())
         return self._start_time + progress * _RELEASE_FRACTION * self._duration_s
@@ -169,8 +189,8 @@ class BudgetSchedule:
         remaining_bytes = {name: account.remaining_bytes for name, account in self._accounts.items()}
         return replace(
             status,
-            is_throttled=self._is_throttled,
-            is_budget_spent=self._is_throttled and self.compute_resume_time() == math.inf,
+            is_throttled=self.is_throttled,
+            is_budget_spent=self.is_throttled and self.compute_resume_time() == math.inf,
             budget_remaining_s=max(0.0, self._start_time + self._duration_s - now),
             budget_remaining_network_bytes=remaining_bytes.get("network_bytes"),
             budget_remaining_disk_bytes=remaining_bytes.get("disk_bytes"),

@@ -51,10 +51,7 @@ def open_store(config: PeerConfig, resources: contextlib.ExitStack) -> Store:
             f"data directory {config.data_directory} is a swarm directory: it contains {AUTHORITY_FILE_NAME}; "
             "pass a new directory for this peer's state"
         )
-    store = Store(
-        LocalDirectory(config.data_directory), max_bytes_written=config.budget.disk_bytes if config.budget else None
-    )
-    return resources.enter_context(contextlib.closing(store))
+    return resources.enter_context(contextlib.closing(Store(LocalDirectory(config.data_directory))))
 
 
 def load_state(config: PeerConfig, credentials: Credentials, schema: TensorSchema | None, store: Store) -> PeerState:

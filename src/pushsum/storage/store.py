@@ -72,13 +72,11 @@ class Store:
     A write that would take `disk_bytes_written` above `max_bytes_written` fails as on a full disk.
     """
 
-    def __init__(
-        self, files: FileSystem, policy: SnapshotPolicy | None = None, max_bytes_written: float | None = None
-    ) -> None:
+    def __init__(self, files: FileSystem, policy: SnapshotPolicy | None = None) -> None:
         self.counters = {"disk_bytes_written": 0, "syncs": 0, "snapshots": 0}
         # A snapshot that would take `disk_bytes_written` above this is left to the next run.
         self.snapshot_limit_bytes = math.inf
-        self._max_bytes_written = math.inf if max_bytes_written is None else max_bytes_written
+        self.max_bytes_written = math.inf
         self._files = files
         self._policy = policy or SnapshotPolicy()
         self._log: FrameFile | None = None
@@ -214,10 +212,10 @@ class Store:
 
     def _append_frame(self, frames: FrameFile, parts: Sequence[Buffer]) -> None:
         size_bytes, written_bytes = sum(map(len, parts)), self.counters["disk_bytes_written"]
-        if written_bytes + size_bytes + MAX_FRAME_OVERHEAD > self._max_bytes_written:
+        if written_bytes + size_bytes + MAX_FRAME_OVERHEAD > self.max_bytes_written:
             raise StorageError(
                 f"writing {size_bytes} bytes after {written_bytes} to {self._files.location} would exceed "
-                f"budget disk_bytes={self._max_bytes_written:.0f}"
+                f"budget disk_bytes={self.max_bytes_written:.0f}, which is what earlier runs have left"
             )
         self.counters["disk_bytes_written"] += frames.append_frame(parts)
 
