@@ -47,7 +47,10 @@ def main(task_name, peer_count, round_count, rate_factor, first_faulty_round, ma
             recent_norm = np.median([each for each, _ in guard.recent_steps] or [math.inf])
             is_dropped = not norm <= guard.compute_limit(model_norm, task.steps_per_update)
             rows[factor].append((norm / model_norm, norm / recent_norm, is_dropped))
-            if not is_dropped:
+            if is_dropped:
+                guard.record_drop()
+                optimizer_states[author].clear()
+            else:
                 guard.record_step(norm, task.steps_per_update)
                 fraction = float(sizes[author] / sizes.sum())
                 next_tensors = {name: values + fraction * delta[name] for name, values in next_tensors.items()}

@@ -25,7 +25,7 @@ class CountingModel(nn.Module):
         return {"loss": -self.value.sum()}
 
 
-def train_with_transformers(model, callback, directory, step_count, **arguments):
+def train_with_transformers(model, callback, directory, step_count, other_callbacks=(), **arguments):
     import transformers
 
     defaults = {"optim": "sgd", "learning_rate": 1, "lr_scheduler_type": "constant", "max_grad_norm": 0}
@@ -33,11 +33,13 @@ def train_with_transformers(model, callback, directory, step_count, **arguments)
     defaults |= {"save_steps": 2, "report_to": "none", "disable_tqdm": True}
     arguments = transformers.TrainingArguments(directory, max_steps=step_count, **defaults | arguments)
     checkpoint = directory / "checkpoint-2"
-    trainer = transformers.Trainer(model, arguments, train_dataset=DATASET, eval_dataset=DATASET, callbacks=[callback])
+    trainer = transformers.Trainer(
+        model, arguments, train_dataset=DATASET, eval_dataset=DATASET, callbacks=[*other_callbacks, callback]
+    )
     trainer.train(str(checkpoint) if checkpoint.exists() else None)
 
 
-def train_with_lightning(model, callback, directory, step_count):
+def train_with_lightning(model, callback, directory, step_count, other_callbacks=(), **arguments):
     import lightning
 
     class Module(lightning.LightningModule):
@@ -52,7 +54,12 @@ def train_with_lightning(model, callback, directory, step_count):
     saver = lightning.pytorch.callbacks.ModelCheckpoint(directory, "{step}", every_n_train_steps=2, save_top_k=-1)
     checkpoint = directory / "step=2.ckpt"
     trainer = lightning.Trainer(
-        max_steps=step_count, accumulate_grad_batches=2, callbacks=[callback, saver], accelerator="cpu", logger=False
+        max_steps=step_count,
+        accumulate_grad_batches=2,
+        callbacks=[*other_callbacks, callback, saver],
+        accelerator="cpu",
+        logger=False,
+        **arguments,
     )
     trainer.fit(module, torch.utils.data.DataLoader(DATASET), ckpt_path=checkpoint if checkpoint.exists() else None)
 
@@ -137,6 +144,48 @@ def test_loading_the_best_checkpoint_is_not_submitted(create_callback, train_mod
     arguments = {"eval_strategy": "steps", "eval_steps": 2, "metric_for_best_model": "loss", "greater_is_better": True}
     train_model(model, create_callback(), 7, load_best_model_at_end=True, **arguments)
     assert (model.value.item(), read_saved_value()) == pytest.approx((2, 7))
+
+
+@pytest.mark.parametrize("is_each_epoch", [False, True])
+def test_weights_that_an_earlier_callback_replaces_are_kept_but_not_submitted(
+    framework, create_callback, train_model, read_saved_value, is_each_epoch
+):
+    package, model = pytest.importorskip(framework), CountingModel()
+    replacer = package.Callback() if framework == "lightning" else package.TrainerCallback()
+
+    def replace_weights(*_, **__):
+        model.value.data += 100
+
+    epoch_hook = "on_train_epoch_end" if framework == "lightning" else "on_epoch_end"
+    setattr(replacer, epoch_hook if is_each_epoch else "on_train_end", replace_weights)
+    train_model(model, create_callback(), 7, other_callbacks=[replacer])
+    assert (model.value.item(), read_saved_value()) == pytest.approx((107, 7))
+
+
+@pytest.mark.parametrize("framework", ["lightning"], indirect=True)
+def test_a_moving_average_is_not_submitted(create_callback, train_model, read_saved_value):
+    from lightning.pytorch.callbacks import EMAWeightAveraging
+
+    train_model(model := CountingModel(), create_callback(), 7, other_callbacks=[EMAWeightAveraging(decay=1.0)])
+    assert (model.value.item(), read_saved_value()) == pytest.approx((1, 7))
+
+
+@pytest.mark.parametrize("framework", ["lightning"], indirect=True)
+def test_the_statistics_epoch_of_stochastic_weight_averaging_is_not_submitted(create_callback, tmp_path):
+    from lightning.pytorch.callbacks import Callback, StochasticWeightAveraging
+
+    def train_with_averaging(callback):
+        model = CountingModel()
+        model.norm = nn.BatchNorm1d(1, affine=False)
+        model.register_forward_hook(lambda module, _, output: output | {"norm": module.norm(torch.ones(2, 1))})
+        averaging = StochasticWeightAveraging(1.0, swa_epoch_start=1, device="cpu")
+        train_with_lightning(model, callback, tmp_path / type(callback).__name__, -1, [averaging], max_epochs=2)
+        return model.state_dict()
+
+    callback = create_callback()
+    torch.testing.assert_close(train_with_averaging(callback), train_with_averaging(Callback()))
+    tensors = callback.trainer.mixed_estimate.tensors
+    assert (tensors["value"].item(), tensors["norm.running_mean"].item()) == pytest.approx((8, 1 - 0.9**16))
 
 
 def test_an_unknown_submodule_is_refused(create_callback, train_model):

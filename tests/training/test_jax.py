@@ -91,6 +91,16 @@ def test_only_a_normalization_variance_is_kept_positive(join_tree, wrap_leaf):
         assert [values.item() for values in jax.tree.leaves(result)] == [-2, 1, -2]
 
 
+def test_a_tree_that_is_assigned_after_the_last_step_is_not_submitted(join_tree):
+    with join_tree(initial_params := jnp.zeros(1)) as trainer:
+        add_remote_update(trainer, 5.0)
+        trainer.synchronize()
+        trainer.params += 1
+        trainer.step()
+        trainer.params = 0 * trainer.params + initial_params
+    assert trainer.get_mixed_params().item() == 5
+
+
 def test_a_loop_that_bypasses_params_is_refused(join_tree):
     params = jnp.zeros(1)
     trainer = join_tree(params)

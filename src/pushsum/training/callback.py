@@ -1,5 +1,6 @@
 """What the callbacks for training frameworks share: a `TorchTrainer` that is open while the framework trains."""
 
+import contextlib
 import os
 from typing import Any, Self
 
@@ -29,6 +30,8 @@ class BaseCallback:
         )
         self._submodule = submodule
         self._trainer: TorchTrainer | None = None
+        # Holds `replace_weights` open between epochs and during evaluation. None while batches are trained.
+        self._pause: contextlib.ExitStack | None = None
 
     @property
     def trainer(self) -> TorchTrainer:
@@ -41,6 +44,7 @@ class BaseCallback:
         """Close the peer if it is open. Progress since the last update is not submitted."""
         if self._trainer:
             self._trainer.close()
+        self._resume_training()
 
     def __enter__(self) -> Self:
         return self
@@ -61,6 +65,18 @@ class BaseCallback:
         # The previous run may have ended with an exception.
         self.close()
         self._trainer = TorchTrainer.join(model=module, **self._join_arguments)
+        self._pause_training()
+
+    def _pause_training(self) -> None:
+        """Count no change of the weights as training until `_resume_training`, whichever callback makes it."""
+        if self._pause is None:
+            self._pause = contextlib.ExitStack()
+            self._pause.enter_context(self.trainer.replace_weights(updates_statistics=True))
+
+    def _resume_training(self) -> None:
+        pause, self._pause = self._pause, None
+        if pause is not None:
+            pause.close()
 
     def _finish_training(self) -> None:
         with self:

@@ -24,6 +24,7 @@ class DivergenceGuard:
     def __init__(self, settings: TrainerSettings, recent_steps: Iterable[tuple[float, float]] = ()) -> None:
         self._settings = settings
         self.recent_steps = deque(recent_steps, maxlen=_RECENT_STEP_COUNT)
+        self._has_dropped_step = False
 
     def compute_limit(self, model_norm: float, step_count: float) -> float:
         """Return the largest L2 norm for the progress of `step_count` optimizer steps from a model of `model_norm`.
@@ -33,6 +34,9 @@ class DivergenceGuard:
         """
         min_norm = _NEAR_ZERO_FIRST_STEP_NORM if model_norm < _NEAR_ZERO_NORM else _MIN_FIRST_STEP_NORM
         reference_norm = max(_FIRST_STEP_RATIO * model_norm, min_norm)
+        if self._has_dropped_step:
+            # Otherwise the same diverged step passes as soon as the model has grown.
+            reference_norm /= self._settings.max_step_ratio
         reference_norm *= max(1.0, step_count / self._settings.steps_per_update)
         if self.recent_steps:
             recent_norm = statistics.median(norm * max(1.0, step_count / count) for norm, count in self.recent_steps)
@@ -44,5 +48,9 @@ class DivergenceGuard:
         if norm:
             self.recent_steps.append((norm, max(1.0, step_count)))
 
+    def record_drop(self) -> None:
+        self._has_dropped_step = True
+
     def clear_steps(self) -> None:
         self.recent_steps.clear()
+        self._has_dropped_step = False

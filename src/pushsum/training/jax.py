@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import jax
+
 from pushsum.errors import InvalidInputError
 from pushsum.training.jax_adapter import JaxAdapter
 from pushsum.training.selection import TensorSelection
@@ -13,6 +15,8 @@ class JaxTrainer(BaseTrainer[Any]):
 
     _adapter: JaxAdapter
     _has_assigned_params = False
+    # The tree after the last `step`, until the next `synchronize`.
+    _stepped_tree: Any = None
 
     @staticmethod
     def create_adapter(model: Any, selection: TensorSelection) -> JaxAdapter:
@@ -39,7 +43,19 @@ class JaxTrainer(BaseTrainer[Any]):
             raise InvalidInputError("assign the updated pytree to trainer.params before each step()")
         self._has_assigned_params = False
         super().step()
+        self._stepped_tree = self._adapter.create_tree({})
 
     def get_mixed_params(self) -> Any:
         """Return `mixed_estimate` as a pytree like `params`, which supplies the leaves that are not averaged."""
         return self._adapter.create_tree(self._local_model.select_valid_values(self.mixed_estimate.tensors))
+
+    def _detect_replacement(self, *, is_step: bool) -> None:
+        """In a loop that calls `step`, an assignment without one is a replacement, unless its input was donated."""
+        stepped_tree, self._stepped_tree = self._stepped_tree, None
+        if is_step or stepped_tree is None or not self._has_assigned_params:
+            return
+        if not any(isinstance(leaf, jax.Array) and leaf.is_deleted() for leaf in jax.tree.leaves(stepped_tree)):
+            assigned_tree = self._adapter.get_tree()
+            self._adapter.set_tree(stepped_tree)
+            with self.replace_weights():
+                self._adapter.set_tree(assigned_tree)

@@ -1,7 +1,6 @@
-"""Finds the buffers that get their shape or their contents in the first forward pass, which stay on each peer.
+"""Finds the buffers that get their contents in the first forward pass, which stay on each peer.
 
-A resized buffer does not fit the swarm's schema. A buffer that is filled once, such as a table of positions, is not
-progress: each peer would add the table to the average again.
+Filling a buffer once, as with a table of positions, is not progress: each peer would add it to the average again.
 """
 
 import numpy as np
@@ -16,7 +15,6 @@ class LazyBuffers:
 
     def __init__(self, adapter: ModelAdapter, statistics: Tensors) -> None:
         self._adapter = adapter
-        self._shapes = {name: values.shape for name, values in statistics.items()}
         # Until the first step, the buffers whose names do not identify them as running statistics.
         self._initial_values = {
             name: statistics[name] for name, role in infer_roles(statistics).items() if role is TensorRole.PARAMETER
@@ -32,13 +30,11 @@ class LazyBuffers:
         """On the first call, keep the values of each buffer that has changed since the join."""
         while self._initial_values:
             name, initial_values = self._initial_values.popitem()
-            if not self.is_local(name) and not np.array_equal(self._adapter.read_tensor(name), initial_values):
+            if not np.array_equal(self._adapter.read_tensor(name), initial_values):
                 self._filled_values[name] = np.array(self._adapter.read_tensor(name))
 
-    def is_local(self, name: str) -> bool:
-        """Return whether `name` is a buffer that was resized, or was filled and has not changed again."""
-        if name in self._shapes and self._adapter.get_shape(name) != self._shapes[name]:
-            return True
+    def is_filled(self, name: str) -> bool:
+        """Return whether `name` is a buffer that was filled and has not changed again."""
         values = self._filled_values.get(name)
         return values is not None and np.array_equal(self._adapter.read_tensor(name), values)
 

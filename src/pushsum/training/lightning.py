@@ -1,5 +1,6 @@
 """The callback for Lightning. It needs the `lightning` extra."""
 
+import math
 from typing import Any
 
 from lightning.pytorch import Callback, LightningModule, Trainer
@@ -17,17 +18,39 @@ class LightningCallback(BaseCallback, Callback):
         self._join_swarm(pl_module, trainer.world_size)
         self._global_step = trainer.global_step
 
+    def on_train_batch_start(self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_idx: int) -> None:
+        # `StochasticWeightAveraging` ends with an epoch that only computes the statistics of the averaged weights.
+        if not trainer.fit_loop._skip_backward:
+            self._resume_training()
+
     def on_train_batch_end(
         self, trainer: Trainer, pl_module: LightningModule, outputs: Any, batch: Any, batch_idx: int
     ) -> None:
         # A batch that only accumulates gradients is not a step.
-        if trainer.global_step != self._global_step:
+        if trainer.global_step != self._global_step and self._pause is None:
             self._global_step = trainer.global_step
             self.trainer.step()
             trainer.should_stop |= self.trainer.is_interrupted
+        # In any later hook, a callback that is listed before this one could already have replaced the weights.
+        if _is_last_consecutive_batch(trainer, batch_idx + 1):
+            self._pause_training()
+
+    def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        if trainer.state.fn == "fit" and not trainer.sanity_checking:
+            self._pause_training()
+
+    def on_train_epoch_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        self._pause_training()
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._finish_training()
 
     def on_exception(self, trainer: Trainer, pl_module: LightningModule, exception: BaseException) -> None:
         self.close()
+
+
+def _is_last_consecutive_batch(trainer: Trainer, batch_count: int) -> bool:
+    """Return whether validation or the end of the epoch follows the first `batch_count` batches of the epoch."""
+    is_stopping = trainer.should_stop or trainer.global_step == trainer.max_steps
+    is_validation_due = batch_count % (trainer.val_check_batch or math.inf) == 0
+    return is_stopping or is_validation_due or trainer.is_last_batch

@@ -5,9 +5,6 @@ recomputed from the values that the model really holds after each write, so roun
 never mistaken for progress, and progress is never lost to that rounding.
 """
 
-import contextlib
-from collections.abc import Iterator
-
 import numpy as np
 
 from pushsum.arrays import Array, Tensors
@@ -45,7 +42,7 @@ class LocalModel:
         `offset` moves the parameters until the next load, and is not progress.
         """
         self._guard.check_structure()
-        progress = self._compute_progress() if keep_progress else {}
+        progress = self.compute_progress() if keep_progress else {}
         for name, role in self._select_roles().items():
             current = self._adapter.read_tensor(name)
             base = np.asarray(estimate[name], dtype=current.dtype)
@@ -70,32 +67,32 @@ class LocalModel:
             for name, role in self._select_roles().items()
         }
 
+    def check_structure(self) -> None:
+        self._guard.check_structure()
+
     def check_model(self) -> None:
         """Raise InvalidInputError if a tensor that is not averaged is being trained. Call it before each update."""
         self._guard.check_structure()
         self._guard.check_constants()
 
-    @contextlib.contextmanager
-    def preserve_progress(self) -> Iterator[None]:
-        """Count no change that the block makes to the model as progress."""
-        self._guard.check_structure()
-        progress = self._compute_progress()
-        try:
-            yield
-        finally:
-            for name, values in progress.items():
-                current = self._adapter.read_tensor(name)
-                if not np.array_equal(current - self._origin[name], values):
-                    self._origin[name] = current - values
+    def compute_progress(self) -> Tensors:
+        return {name: np.asarray(self._adapter.read_tensor(name) - self._origin[name]) for name in self._select_roles()}
+
+    def set_progress(self, progress: Tensors) -> None:
+        """Make `progress` the progress since the last step, without changing the model."""
+        for name in progress.keys() & self._select_roles().keys():
+            current = self._adapter.read_tensor(name)
+            if not np.array_equal(current - self._origin[name], progress[name]):
+                self._origin[name] = current - progress[name]
 
     def measure_progress(self) -> float:
         """Return the L2 norm of the progress since the last step."""
-        return compute_total_norm(self._compute_progress())
+        return compute_total_norm(self.compute_progress())
 
     def measure_parameter_norms(self) -> tuple[float, float]:
         """Return the L2 norms of the parameters' progress and of their values without it. Statistics are omitted."""
         names = [name for name, role in self._roles.items() if role is TensorRole.PARAMETER]
-        progress = self._compute_progress()
+        progress = self.compute_progress()
         progress_norm = compute_total_norm({name: progress[name] for name in names})
         return progress_norm, compute_total_norm({name: self._origin[name] for name in names})
 
@@ -145,18 +142,19 @@ class LocalModel:
         }
 
     def _compute_finite_progress(self) -> Tensors:
-        progress = self._compute_progress()
+        progress = self.compute_progress()
         for name, values in progress.items():
             if not np.isfinite(values).all():
                 raise InvalidInputError(f"tensor {name!r} contains NaN or infinity after training")
         return progress
 
-    def _compute_progress(self) -> Tensors:
-        return {name: np.asarray(self._adapter.read_tensor(name) - self._origin[name]) for name in self._select_roles()}
-
     def _select_roles(self) -> dict[str, TensorRole]:
-        """Return the roles of the tensors that are averaged now."""
-        return {name: role for name, role in self._roles.items() if not self.lazy_buffers.is_local(name)}
+        """Return the roles of the tensors that are averaged now: no buffer that was resized, or only filled once."""
+        return {
+            name: role
+            for name, role in self._roles.items()
+            if self._adapter.get_shape(name) == self._shapes[name] and not self.lazy_buffers.is_filled(name)
+        }
 
     def _add_local_zeros(self, delta: Tensors) -> Tensors:
         return delta | {name: np.zeros(shape, np.float32) for name, shape in self._shapes.items() if name not in delta}

@@ -7,6 +7,7 @@ import torch
 from pushsum.errors import InvalidInputError
 from pushsum.training.selection import TensorSelection, format_names
 from pushsum.training.torch_adapter import TorchAdapter, check_module
+from pushsum.training.torch_hooks import LoadHooks
 from pushsum.training.torch_names import map_plain_names
 from pushsum.training.torch_tensors import describe_unsupported, is_dense, write_values
 from pushsum.training.trainer import BaseTrainer
@@ -37,11 +38,22 @@ class TorchTrainer(BaseTrainer[torch.nn.Module]):
         _check_same_entries(source, destination)
         source |= self._convert_mixed_estimate(destination)
         state.update({key: source[name] for name, key in keys.items()})
-        with self._local_model.preserve_progress():
+        self._local_model.check_structure()
+        with self._replacements.preserve_progress():
             try:
                 module.load_state_dict(state, strict=True)
             except RuntimeError as error:
                 raise InvalidInputError(f"module refused the estimate: {error}") from error
+
+    def close(self) -> None:
+        self._load_hooks.remove_hooks()
+        super().close()
+
+    def _watch_model(self) -> None:
+        self._load_hooks = LoadHooks(self._adapter.module, self._replacements)
+
+    def _detect_replacement(self, *, is_step: bool) -> None:
+        self._load_hooks.end_load()
 
     def _convert_mixed_estimate(self, destination: dict[str, Any]) -> dict[str, torch.Tensor]:
         """Return the averaged tensors under each of their plain names, in the dtypes of `destination`."""

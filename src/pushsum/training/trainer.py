@@ -32,6 +32,7 @@ from pushsum.training.interruption import CallInterruptedError, Waiter
 from pushsum.training.local_model import LocalModel
 from pushsum.training.peer_monitor import POLL_INTERVAL_ROUNDS, PeerMonitor
 from pushsum.training.peer_opening import close_peer, open_peer
+from pushsum.training.replacement import ReplacementTracker
 from pushsum.training.rounding import UPDATE_STEP_RATIO
 from pushsum.training.selection import TensorSelection
 from pushsum.training.settings import TrainerSettings
@@ -82,6 +83,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         if prefixed_adapter and estimate.tensors.keys() <= prefixed_adapter.get_roles().keys():
             self._adapter = prefixed_adapter
         self._local_model = LocalModel(self._adapter, estimate.tensors)
+        self._replacements = ReplacementTracker(self._adapter, self._local_model, self.counters)
         self._saver = UpdateSaver(
             peer,
             self._waiter,
@@ -101,6 +103,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
                 self._monitor.wait_until(lambda: self._monitor.can_submit, self.settings.mix_timeout_rounds)
                 self._saver.follow_peer()
         self._start_interval()
+        self._watch_model()
 
     @property
     def mixed_estimate(self) -> Estimate:
@@ -210,6 +213,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     def step(self) -> None:
         """Call after each optimizer step. It may change the model in place, so not between forward and backward."""
         self._check_process()
+        self._detect_replacement(is_step=True)
+        self._replacements.record_step()
         self._local_model.lazy_buffers.record_step()
         self.step_count += 1
         if self.step_count - self._interval_step_count >= self.settings.steps_per_update:
@@ -229,13 +234,25 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         """
         self._check_process()
         is_saved = False
-        with self._waiter.finish_calls_if_interrupted(), self._tolerate_unavailable_peer():
+        with self._prepare_save():
             is_saved = self._saver.save_progress(0.0, self.settings.mix_timeout_rounds)
             self._monitor.wait_until_published(self.settings.mix_timeout_rounds)
             self._monitor.refresh_state(must_read_estimate=True)
             self._saver.follow_peer()
         self._start_interval()
         return is_saved
+
+    @contextlib.contextmanager
+    def replace_weights(self, *, updates_statistics: bool = False) -> Iterator[None]:
+        """Do not submit what the block does to the model, such as copying a moving average into it.
+
+        With `updates_statistics`, the block runs forward passes, and its changes to the statistics are submitted.
+        """
+        self._replacements.begin_replacement()
+        try:
+            yield
+        finally:
+            self._replacements.end_replacement(updates_statistics=updates_statistics)
 
     def interrupt(self) -> None:
         """End the current wait and skip later ones. Call it from any thread or from a signal handler.
@@ -253,7 +270,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         check_timeout("timeout_s", timeout_s)
         monitor, waiter, deadline = self._monitor, self._waiter, self._waiter.read_clock() + timeout_s
         self._is_suspended = True
-        with contextlib.closing(self), waiter.finish_calls_if_interrupted(), self._tolerate_unavailable_peer():
+        with contextlib.closing(self), self._prepare_save():
             timeout_rounds = min(self.settings.mix_timeout_rounds, timeout_s / 2 / monitor.status.round_period_s)
             with contextlib.suppress(BudgetError, GenerationMismatchError):
                 self._saver.save_progress(0.0, timeout_rounds if monitor.status.connection_count else 0.0, is_last=True)
@@ -283,6 +300,22 @@ class BaseTrainer(abc.ABC, Generic[Model]):
                 close_peer(self.peer, exception_type)
         finally:
             self.close()
+
+    def _watch_model(self) -> None:
+        """Start to observe replacements of the weights, if the framework reports them."""
+
+    def _detect_replacement(self, *, is_step: bool) -> None:
+        """Report any replacement that is only apparent now, before a step or a save, to `_replacements`."""
+
+    @contextlib.contextmanager
+    def _prepare_save(self) -> Iterator[None]:
+        self._detect_replacement(is_step=False)
+        with (
+            self._replacements.exclude_replacements(),
+            self._waiter.finish_calls_if_interrupted(),
+            self._tolerate_unavailable_peer(),
+        ):
+            yield
 
     def _is_forked(self) -> bool:
         return os.getpid() != self._process_id

@@ -15,22 +15,26 @@ class TransformersCallback(BaseCallback, TrainerCallback):
     ) -> None:
         self._join_swarm(kwargs["model"], args.world_size)
 
+    def on_pre_optimizer_step(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        # Not in `on_step_begin`, after which a schedule-free optimizer swaps its training weights back in.
+        self._resume_training()
+
     def on_step_end(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:
         self.trainer.step()
         control.should_training_stop |= self.trainer.is_interrupted
+        # In any later hook, a callback that is listed before this one could already have replaced the weights.
+        is_epoch_end = control.should_training_stop or control.should_epoch_stop or not (state.epoch or 0) % 1
+        if is_epoch_end or control.should_evaluate or control.should_save:
+            self._pause_training()
 
     def on_epoch_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
-        # Any epoch may be the last, and the best checkpoint is then loaded before `on_train_end`.
-        if args.load_best_model_at_end:
-            self.trainer.synchronize()
+        self._pause_training()
 
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
-        if args.load_best_model_at_end:
-            # Submitting the return to an older checkpoint would undo the swarm's progress since then.
-            self.close()
-        else:
-            self._finish_training()
+        self._finish_training()

@@ -201,6 +201,7 @@ class UpdateSaver:
             self._settings.max_step_ratio,
         )
         self._counters["diverged_updates"] += 1
+        self._divergence_guard.record_drop()
         self._reset_training_state()
         return True
 
