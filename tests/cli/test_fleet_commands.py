@@ -107,3 +107,17 @@ def test_invalid_generation_is_not_signed(run_command, swarm, tmp_path, value, o
     safetensors.numpy.save_file({"w": np.full(2, value)}, tmp_path / "model")
     assert message in run_command("publish", swarm.directory, tmp_path / "model", *options, exit_code=1)["message"]
     assert not (swarm.directory / "generation.signed").exists()
+
+
+def test_a_checkpoint_is_converted_offline_and_a_mismatch_is_not_signed(start_peer, run_command, swarm, tmp_path):
+    start_peer()
+    arguments = ("publish", swarm.directory, "checkpoint", "--schema-from", "model")
+    others = {"steps": np.array(7, np.int32), "mask": np.array([-np.inf])}
+    for values, message in ((np.ones(3, np.float16), "has shape (3,)"), (np.ones(2), "has dtype float64")):
+        safetensors.numpy.save_file({"module.w": values} | others, "checkpoint")
+        assert message in run_command(*arguments, exit_code=1)["message"]
+    safetensors.numpy.save_file({"module.w": np.full(2, 5, np.float16)} | others, "checkpoint")
+    result = run_command(*arguments)
+    assert (result["number"], result["source_names"], result["omitted_names"]) == (1, {"w": "module.w"}, ["mask"])
+    Client("data.sock").install_generation((tmp_path / result["path"]).read_bytes())
+    np.testing.assert_equal(Client("data.sock").wait_for_estimate().tensors, {"w": [5, 5], "steps": 7})

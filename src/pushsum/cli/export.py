@@ -12,6 +12,7 @@ from pushsum.errors import InvalidInputError
 from pushsum.peer.api_formats import build_estimate_metadata
 from pushsum.peer.client import Client
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
+from pushsum.tensors.checkpoints import fill_template, read_checkpoint
 from pushsum.tensors.safetensors_io import decode_safetensors, write_safetensors
 
 # transformers 4 and accelerate refuse a file that has metadata but no format.
@@ -27,6 +28,12 @@ _DEFAULT_METADATA = {"format": "pt"}
 @click.option("--timeout-s", default=DEFAULT_TIMEOUT_S, help="The limit for that wait.")
 @click.option("--overwrite", is_flag=True, help="Replace OUTPUT atomically if it exists.")
 @click.option("--metadata-from", type=PATH_TYPE, help="A safetensors file whose metadata OUTPUT keeps.")
+@click.option(
+    "--template",
+    "template_path",
+    type=PATH_TYPE,
+    help="A checkpoint of the same module, whose names, dtypes and tensors that are not averaged OUTPUT keeps.",
+)
 @json_option
 def command(
     socket_paths: tuple[Path, ...],
@@ -37,6 +44,7 @@ def command(
     timeout_s: float,
     overwrite: bool,
     metadata_from: Path | None,
+    template_path: Path | None,
 ) -> None:
     """Write a peer's estimate to the safetensors file OUTPUT.
 
@@ -46,6 +54,7 @@ def command(
     if output_path.exists() and not overwrite:
         raise InvalidInputError(f"{output_path} already exists; pass --overwrite to replace it")
     metadata = _DEFAULT_METADATA | (_read_metadata(metadata_from) if metadata_from else {})
+    template = read_checkpoint(template_path) if template_path else None
     if credentials_path:
         # The network stack is imported only if it is needed.
         estimate = pushsum.fetch_estimate(credentials=credentials_path, seeds=seeds, timeout_s=timeout_s)
@@ -54,7 +63,8 @@ def command(
         estimate = client.wait_for_estimate(timeout_s=timeout_s) if wait else client.get_estimate()
     if not estimate.is_current:
         click.echo("Warning: the estimate is not current; pass --wait to wait until it is.", err=True)
-    write_safetensors(output_path, estimate.tensors, metadata | build_estimate_metadata(estimate))
+    tensors = estimate.tensors if template is None else fill_template(estimate.tensors, template)
+    write_safetensors(output_path, tensors, metadata | build_estimate_metadata(estimate))
     print_result({"path": output_path, "round_index": estimate.round_index, "is_current": estimate.is_current})
 
 

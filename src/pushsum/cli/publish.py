@@ -5,14 +5,18 @@ from pathlib import Path
 
 import click
 
+from pushsum.arrays import Tensors
 from pushsum.cli.documents import deliver_document, number_option, socket_option
 from pushsum.cli.options import PATH_TYPE, swarm_directory_argument
 from pushsum.cli.output import json_option, print_result
 from pushsum.errors import InvalidInputError
 from pushsum.fleet.generations import encode_generation_file, encode_model
 from pushsum.identity.authority import open_authority
+from pushsum.peer.client import Client
 from pushsum.private_files import write_private_file
+from pushsum.tensors.checkpoints import extract_model, match_names, read_checkpoint
 from pushsum.tensors.safetensors_io import read_safetensors
+from pushsum.tensors.schema import format_names
 
 
 @click.command()
@@ -27,7 +31,10 @@ from pushsum.tensors.safetensors_io import read_safetensors
     help="The generation file to write.  [default: NUMBER.generation, or none with --socket]",
 )
 @click.option(
-    "--allow-schema-change", is_flag=True, help="Accept other tensor names, shapes or dtypes than the swarm's."
+    "--schema-from", "schema_path", type=PATH_TYPE, help="Any export of the swarm, to convert MODEL without --socket."
+)
+@click.option(
+    "--allow-schema-change", is_flag=True, help="Publish MODEL unconverted, even with other names, shapes or dtypes."
 )
 @number_option
 @json_option
@@ -36,16 +43,26 @@ def command(
     model_path: Path,
     socket_path: Path | None,
     output_path: Path | None,
+    schema_path: Path | None,
     allow_schema_change: bool,
     number: int | None,
 ) -> None:
-    """Sign the safetensors file MODEL as the swarm's next generation.
+    """Sign MODEL, a safetensors file or a directory of them, as the swarm's next generation.
 
     Once any one peer has it, every peer takes MODEL as its estimate, keeps its weight, and drops all earlier updates.
+    With --socket or --schema-from, MODEL may be a framework's checkpoint, of which the swarm's tensors are taken.
     """
     if output_path and os.path.lexists(output_path):
         raise InvalidInputError(f"{output_path} already exists")
-    content, pieces = encode_model(read_safetensors(model_path))
+    model = checkpoint = read_checkpoint(model_path)
+    names = {name: name for name in checkpoint}
+    if (swarm_model := _read_swarm_model(schema_path, socket_path, allow_schema_change)) is not None:
+        try:
+            names = match_names(swarm_model, checkpoint)
+            model = extract_model(swarm_model, checkpoint, names)
+        except InvalidInputError as error:
+            raise InvalidInputError(f"{model_path}: {error}; pass --allow-schema-change if that is intended") from error
+    content, pieces = encode_model(model)
     with open_authority(swarm_directory) as authority:
         document = authority.sign_generation(content, number)
     data = encode_generation_file(document, pieces)
@@ -58,7 +75,28 @@ def command(
         output_path,
         "generation" + "?allow_schema_change=true" * allow_schema_change,
     )
+    source_names = {name: source for name, source in names.items() if name != source}
+    omitted_names = sorted(checkpoint.keys() - names.values())
+    lines = [f"Signed {model_path} as generation {document.number}{f' in {output_path}' * bool(output_path)}."]
+    if source_names:
+        lines.append(f"Renamed {format_names(f'{source} -> {name}' for name, source in source_names.items())}.")
+    if omitted_names:
+        lines.append(f"Omitted {format_names(omitted_names)}, which the swarm does not average.")
+    result = {
+        "path": output_path,
+        "number": document.number,
+        "size_bytes": len(data),
+        "is_installed": bool(socket_path),
+    }
     print_result(
-        {"path": output_path, "number": document.number, "size_bytes": len(data), "is_installed": bool(socket_path)},
-        f"Signed {model_path} as generation {document.number}{f' in {output_path}' * bool(output_path)}.\n{next_step}",
+        result | {"source_names": source_names, "omitted_names": omitted_names}, "\n".join([*lines, next_step])
     )
+
+
+def _read_swarm_model(schema_path: Path | None, socket_path: Path | None, allow_schema_change: bool) -> Tensors | None:
+    """Return tensors with the schema that the generation must have, or None if MODEL defines the schema."""
+    if schema_path and allow_schema_change:
+        raise click.UsageError("pass only one of --schema-from and --allow-schema-change")
+    if schema_path:
+        return read_safetensors(schema_path)
+    return Client(socket_path).get_estimate().tensors if socket_path and not allow_schema_change else None
