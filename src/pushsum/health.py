@@ -41,6 +41,8 @@ def format_count(count: int, noun: str) -> str:
 
 
 def _describe_estimate(status: Status) -> str:
+    if status.is_current and status.is_waiting_for_weight:
+        return "current, but its own updates wait for missing weight"
     if status.is_current:
         return "current" if status.connection_count else "current, as the only peer that it knows of"
     if status.phase == "dormant":
@@ -72,8 +74,12 @@ def _describe_publish(status: Status) -> str:
     publish = f"{status.rounds_since_mix * status.round_period_s:.1f} s ago" if has_published else "none yet"
     if status.phase == "active" and (pending_count := status.update_count - status.mixed_update_index):
         publish += f"; {format_count(pending_count, 'update')} not known to be published"
+    if status.in_doubt_update_count:
+        publish += f"; {format_count(status.in_doubt_update_count, 'update')} in doubt until an absent peer returns"
     if status.is_waiting_for_weight:
         publish += "; the group has too little weight to take updates"
+    if status.is_withholding_mass:
+        publish += "; some mass is withheld until absent weight returns"
     return publish
 
 

@@ -76,7 +76,7 @@ class Status:
     partner_joined_weights: tuple[float, ...]
     join_copy_count: int
     update_count: int
-    # The `update_index` of the last update that its group has published.
+    # The `update_index` of the last update of which every stripe is published.
     mixed_update_index: int
     rounds_since_mix: float
     # How often this data directory turned out to be an old copy.
@@ -118,6 +118,12 @@ class Status:
     incompatible_version: int | None = None
     # Addresses that it does not dial, because an incompatible peer answered there.
     incompatible_contact_count: int = 0
+    # Each stripe of the updates up to this index is published, in doubt, or deferred until it has grown.
+    settled_update_index: int = 0
+    # The updates of which a former owner may still hold a stripe, or which are withheld for missing weight.
+    in_doubt_update_count: int = 0
+    # A share or a publish waits for absent weight. New updates do not wait for it.
+    is_withholding_mass: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -55,7 +55,8 @@ def test_with_a_budget_dormant_peers_count_in_the_mean_of_the_steps(has_budget, 
     swarm = create_swarm("abcdef")
     make_dormant(swarm, "cdef")
     swarm.run_rounds(1)
-    scale = get_router(swarm, "a").mixer.take_step_scale(swarm.devices["a"].state.joined_weight, has_budget=has_budget)
+    get_router(swarm, "a").steps._has_budget = has_budget
+    scale = swarm.submit_update("a", as_step=True).scale
     assert scale / 6 == pytest.approx(expected_fraction)
 
 

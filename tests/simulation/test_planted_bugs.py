@@ -5,9 +5,9 @@ import dataclasses
 import numpy as np
 import pytest
 
-from pushsum.groups.configuration import GroupConfiguration
 from pushsum.groups.gossip import Gossip
 from pushsum.groups.mixer import Mixer
+from pushsum.groups.pending_weight import PendingWeight
 from pushsum.groups.publish import Publisher
 from pushsum.groups.upload import Uploader
 from pushsum.ledger import generation_transitions, records
@@ -154,7 +154,7 @@ def test_planted_bug_is_caught(name, monkeypatch):
     ("replacement", "run_story"),
     [
         (
-            skip_function(GroupConfiguration, "can_take_updates", True),
+            (PendingWeight, "reconfigure", lambda self, old, new: vars(self).update(units=1, _group_weight=1)),
             same_model_stories.test_a_group_that_lacks_weight_keeps_an_update_pending_visibly,
         ),
         (
@@ -162,7 +162,7 @@ def test_planted_bug_is_caught(name, monkeypatch):
             lambda: same_model_stories.test_an_owner_that_loses_a_heavy_member_does_not_magnify_its_upload("plain"),
         ),
     ],
-    ids=["skipped can_take_updates", "no part returned to an uncounted member"],
+    ids=["no wait for weight", "no part returned to an uncounted member"],
 )
 def test_planted_bug_is_caught_in_a_story(replacement, run_story, monkeypatch):
     monkeypatch.setattr(*replacement)

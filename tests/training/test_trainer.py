@@ -171,7 +171,10 @@ def test_steps_start_from_half_of_an_unpublished_update_and_do_not_pile_up_behin
         def get_estimate(self):
             return dataclasses.replace(self.peer.get_estimate(), tensors=create_model())
 
-    peer, model = UnpublishingPeer(lone_peer, contact_count=1, mixed_update_index=0, rounds_since_mix=1), create_model()
+    peer, model = (
+        UnpublishingPeer(lone_peer, contact_count=1, settled_update_index=0, rounds_since_mix=1),
+        create_model(),
+    )
     trainer = Trainer(peer, model, dataclasses.replace(UNPACED, mix_timeout_rounds=0))
     take_steps(trainer, model, 5)
     assert model["w"] == pytest.approx(2.5)

@@ -21,6 +21,7 @@ _LIVE_VIEW_WIDTH, _LIVE_VIEW_HEIGHT = 80, 24
 _FIELDS_HIDDEN_IN_LIVE_VIEW = {
     *("round_period_s", "staleness_limit_rounds", "parameter_count", "partner_joined_weights", "last_refusal"),
     *("address", "is_current", "is_stale", "rounds_since_mix", "is_waiting_for_weight"),
+    *("settled_update_index", "in_doubt_update_count", "is_withholding_mass"),
     *("group_id", "group_size", "owned_stripe_count", "reachability", "relayed_connection_count"),
     *("generation", "pending_generation", "protocol_version", "incompatible_version", "incompatible_contact_count"),
     *("is_throttled", "is_budget_spent", "budget_remaining_s"),

@@ -48,8 +48,8 @@ class Member:
     # Whether it has recently saved a step, and the weight of its steps in their mean.
     is_training: bool
     step_weight: int
-    # Whether its updates have waited for missing weight until the departure timeout.
-    has_weight_timed_out: bool
+    # The weight that its pending mass is meant for. An owner that counts less returns its uploads.
+    pending_weight: int
     # What the member should hold. It sends any excess to the coordinator.
     target_weight: int = 0
     # Whether its estimate may be one of disk format 1, which can magnify an update.
@@ -149,7 +149,7 @@ class GroupConfiguration:
 
     @cached_property
     def is_starved(self) -> bool:
-        return not all(self.can_take_updates(member) for member in self.members)
+        return not all(self.can_take_updates(each.weight, each.joined_weight) for each in self.members)
 
     @cached_property
     def queued_ids(self) -> frozenset[int]:
@@ -184,17 +184,17 @@ class GroupConfiguration:
                 each.joined_weight,
                 each.target_weight,
                 each.capability,
-                each.has_weight_timed_out,
+                each.pending_weight,
             )
             for each in self.members
         ]
         flags = self.is_current, self.is_mixed
         return self.group_id, members, self.owner_ids, flags, self.training_weight, self.queued_ids
 
-    def can_take_updates(self, member: Member) -> bool:
-        """Return whether the group has enough weight not to magnify the member's updates."""
-        is_covered = member.weight >= member.joined_weight or 2 * self.weight >= self.joined_weight
-        return is_covered and self.weight >= max(1, member.joined_weight)
+    def can_take_updates(self, held_weight: int, joined_weight: int) -> bool:
+        """Return whether the group has enough weight for the updates of a member with those two weights."""
+        is_covered = held_weight >= joined_weight or 2 * self.weight >= self.joined_weight
+        return is_covered and self.weight >= max(1, joined_weight)
 
     def should_merge_into(self, other: GroupSummary, max_size: int) -> bool:
         own, min_size = self.summary, get_min_size(max_size)

@@ -14,6 +14,8 @@ from pushsum.tensors.stripes import Stripe
 
 # The step whose rounding error has an RMS of 1.
 UNIT_ERROR_STEP = math.sqrt(12)
+# The same for random rounding, whose remainder has a variance of a sixth of the squared step.
+UNIT_REMAINDER_STEP = math.sqrt(6)
 # Tensors up to this size are never rounded, since their headers cost as much as their values.
 _MAX_EXACT_SIZE = 64
 # Nor are vectors with no negative value, such as variances: an error of any fixed size could flip a small one's sign.

@@ -30,7 +30,7 @@ def add_piece(state: PeerState, record: records.PieceSaved) -> None:
 
 def switch_generation(state: PeerState, record: records.GenerationSwitched) -> None:
     state.set_generation(_get_download(state).generation)
-    state.download, state.counted = None, ()
+    state.download, state.counted, state.publications = None, (), {}
     state.has_adopted = state.has_late_mass = False
     state.holding = Holding(np.empty(state.schema.size, state.schema.estimate_dtype), state.holding.weight)
     for stripe, data in zip(state.stripes, record.pieces, strict=True):

@@ -8,7 +8,7 @@ from pushsum.codec.updates import LoggedUpdate
 from pushsum.fleet.generations import Generation
 from pushsum.ledger.ledger import PeerObservation, ResumedMass
 from pushsum.ledger.shares import ArchivedShares, Block, Channel, Contact, MassShare, Publish, Share
-from pushsum.ledger.state import CountedMember, HeaviestPeer, SavedClock, SavedContacts
+from pushsum.ledger.state import CountedMember, HeaviestPeer, SavedClock, SavedContacts, StripePublication
 from pushsum.results import Receipt
 
 
@@ -51,6 +51,7 @@ class UpdateSaved:
     receipt: Receipt
     delta: LoggedUpdate
     checkpoint: bytes | None
+    is_step: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -271,6 +272,12 @@ class StripeDeclassified:
     stripe_index: int
 
 
+@dataclass(frozen=True, slots=True)
+class PublicationNoted:
+    stripe_index: int
+    publication: StripePublication
+
+
 # A record's index is its tag on disk, so new ones go at the end.
 Record = (
     Started
@@ -311,4 +318,5 @@ Record = (
     | BatchSummed
     | UploadRefunded
     | StripeDeclassified
+    | PublicationNoted
 )

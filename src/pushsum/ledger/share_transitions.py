@@ -84,6 +84,8 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
     if isinstance(share, MassShare):
         add = holding.add_to_sum if record.destination is Location.SUM else holding.add_pending
         add(*read_block(share.block, state.stripes))
+        if share.purpose is Purpose.WITHHELD and record.destination is Location.PENDING:
+            holding.private_stripe_bits |= 1 << share.block.stripe_index
     elif isinstance(share, PublishShare):
         stripe, change = _read_publish(state, share.publish)
         if record.destination is Location.ESTIMATE:

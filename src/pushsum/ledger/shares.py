@@ -64,6 +64,8 @@ class Purpose(enum.Enum):
     RETURN = 4
     # A sum, for the new owner of its stripe.
     SUM = 5
+    # A peer's own pending mass, which waits for the weight that it was meant for.
+    WITHHELD = 6
 
     @property
     def has_update(self) -> bool:

@@ -36,6 +36,8 @@ from pushsum.tensors.stripes import Stripe, choose_stripe_count, split_stripes
 
 # The estimate that the peer adopted, as raw values of the estimate's dtype.
 ADOPTED_BLOB_NAME = "adopted-estimate"
+# The updates whose index is above the first number, and at most the second.
+UpdateRange = tuple[int, int]
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,6 +90,19 @@ class StagedMass:
     receiver_incarnation: int
 
 
+@dataclass(frozen=True, slots=True)
+class StripePublication:
+    """Where one stripe of the peer's updates is. See `groups/publication.py`."""
+
+    # The updates up to this index are published, except those in `in_doubt`.
+    published_count: int = 0
+    # The later ones up to this index are with `owner_id`.
+    sent_count: int = 0
+    owner_id: int = 0
+    # By the peer id of a former owner, the updates that it may still hold.
+    in_doubt: dict[int, UpdateRange] = field(default_factory=dict)
+
+
 @dataclass(slots=True)
 class Download:
     """A generation that the peer has yet to switch to."""
@@ -125,6 +140,15 @@ class PeerState:
     # None in generation 0. The archive has all its pieces.
     generation: Generation | None = None
     download: Download | None = None
+    # By stripe index.
+    publications: dict[int, StripePublication] = field(default_factory=dict)
+    # Whether the last update that was not zero was submitted with `as_step`.
+    is_last_update_step: bool = False
+
+    @property
+    def own_contact(self) -> Contact:
+        """Whoever is told of it substitutes the address that it knows."""
+        return Contact(self.ledger.peer_id, self.ledger.head.incarnation, None)
 
     @property
     def generation_number(self) -> int:
@@ -140,6 +164,14 @@ class PeerState:
     def set_generation(self, generation: Generation) -> None:
         self.generation, self.schema, self.stripe_count = generation, generation.schema, generation.piece_count
         vars(self).pop("stripes", None)
+
+    def list_updates_in_doubt(self) -> list[UpdateRange]:
+        """Return the updates of which a former owner may hold a stripe, as ascending, disjoint ranges."""
+        ranges: list[UpdateRange] = []
+        for start, end in sorted(each for saved in self.publications.values() for each in saved.in_doubt.values()):
+            previous = ranges.pop() if ranges and start <= ranges[-1][1] else (start, end)
+            ranges.append((previous[0], max(previous[1], end)))
+        return ranges
 
     def list_piece_blobs(self) -> dict[tuple[int, int], str]:
         """Return the blob name of each saved piece, by (generation number, piece index)."""

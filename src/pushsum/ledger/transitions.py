@@ -70,7 +70,9 @@ def _save_update(state: PeerState, record: records.UpdateSaved) -> None:
     for stripe in state.stripes:
         if (values := decode_update(record.delta, stripe, state.schema.size)) is not None:
             state.holding.add_pending(stripe, values, scale)
-            state.holding.private_stripe_bits |= bool(values[0] or values.any()) << stripe.index
+            if values[0] or values.any():
+                state.holding.private_stripe_bits |= 1 << stripe.index
+                state.is_last_update_step = record.is_step
     state.receipts.add(record.receipt)
     if record.checkpoint is not None:
         state.checkpoint = record.checkpoint
@@ -227,4 +229,7 @@ _TRANSITIONS: dict[type, Callable[[PeerState, Any], object]] = {
     records.BatchSummed: masked_uploads.sum_batch,
     records.UploadRefunded: masked_uploads.refund_upload,
     records.StripeDeclassified: lambda state, record: state.holding.declassify_stripe(record.stripe_index),
+    records.PublicationNoted: lambda state, record: state.publications.update(
+        {record.stripe_index: record.publication}
+    ),
 }

@@ -162,11 +162,10 @@ class PeerDriver:
         check_type("mixed_after", mixed_after, Receipt, is_optional=True)
         update_index = 0 if mixed_after is None else mixed_after.update_index
         check_type("mixed_after.update_index", update_index, int)
-        goal = f"has not mixed since update {update_index}" if update_index else "has no current estimate"
         return await self._wait_for_result(
             lambda core, now: core.get_estimate(now) if core.has_mixed(update_index, now) else PENDING,
             timeout_s,
-            lambda core, now: f"the peer {goal}: {_describe_connectivity(core, now)}",
+            lambda core, now: f"{_describe_wait(core, update_index)}: {_describe_connectivity(core, now)}",
         )
 
     async def fetch_partner_estimate(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Estimate:
@@ -380,6 +379,12 @@ class PeerDriver:
             await self._worker.run(self._resources.close)
         finally:
             self._worker.stop_thread()
+
+
+def _describe_wait(core: PeerCore, update_index: int) -> str:
+    if any(start < update_index <= end for start, end in core.state.list_updates_in_doubt()):
+        return f"update {update_index} is in doubt until an absent peer returns a part of it, or its weight"
+    return f"the peer has not mixed since update {update_index}" if update_index else "the peer has no current estimate"
 
 
 def _describe_connectivity(core: PeerCore, now: float) -> str:

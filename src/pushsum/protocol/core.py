@@ -14,6 +14,7 @@ from pushsum.arrays import Array, Buffer
 from pushsum.errors import PeerStateError
 from pushsum.fleet.generations import Generation
 from pushsum.fleet.metrics_results import FleetMetrics
+from pushsum.groups.step_scale import StepScaler
 from pushsum.health import describe_health
 from pushsum.ledger import audit
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState
@@ -58,7 +59,6 @@ class PeerCore:
         self.state = state
         self._archive = archive
         self._address = address
-        self._has_budget = has_budget
         self._clock = Clock(state.clock, settings, now, wall_time)
         self._router = Router(
             state,
@@ -73,6 +73,7 @@ class PeerCore:
             self._clock,
             wall_time,
             get_bytes_sent,
+            StepScaler(state, self._clock, has_budget=has_budget),
         )
         self._started_round = self._clock.swarm_round
         self.advance(now)
@@ -219,9 +220,7 @@ class PeerCore:
         """Save `delta`, a validated flat vector that the caller must not modify afterwards."""
         router = self._set_time(now)
         units = None if step_weight is None else to_units(step_weight)
-        return updates.save_update(
-            router, delta, update_id, base_round_index, as_step, checkpoint, units, generation, self._has_budget
-        )
+        return updates.save_update(router, delta, update_id, base_round_index, as_step, checkpoint, units, generation)
 
     def get_receipt(self, update_id: str) -> Receipt | None:
         return updates.get_receipt(self.state.receipts, update_id)
@@ -243,11 +242,9 @@ class PeerCore:
         )
 
     def has_mixed(self, update_index: int, now: float) -> bool:
-        """Return whether the estimate is current and was published after that update; 0 stands for no update."""
+        """Return whether the estimate is current and has all of that update; 0 stands for no update."""
         router = self._set_time(now)
-        return (
-            router.is_current and router.mixer is not None and router.mixer.uploader.mixed_update_index >= update_index
-        )
+        return router.is_current and router.mixer is not None and router.mixer.publication.is_published(update_index)
 
     def request_partner_estimate(self, now: float) -> None:
         self._set_time(now).adoption.request()
@@ -322,7 +319,9 @@ class PeerCore:
             partner_joined_weights=tuple(to_float(each.joined_weight) for each in recent if each.joined_weight),
             join_copy_count=len(state.ledger.join_holders),
             update_count=state.receipts.count,
-            mixed_update_index=mixer.uploader.mixed_update_index if mixer else 0,
+            mixed_update_index=mixer.publication.find_last_published(state.receipts.count) if mixer else 0,
+            settled_update_index=mixer.publication.settled_update_index if mixer else 0,
+            in_doubt_update_count=sum(end - start for start, end in state.list_updates_in_doubt()),
             rounds_since_mix=(clock.local_time - (clock.mixed_at or 0.0)) / clock.period_s,
             rollback_count=state.ledger.rollback_count,
             staged_share_count=mixer.publisher.unpublished_upload_count if mixer else 0,
@@ -342,7 +341,8 @@ class PeerCore:
             group_id=audit.format_peer_id(group.group_id) if group else None,
             group_size=len(group.members) if group else 0,
             owned_stripe_count=group.owner_ids.count(state.ledger.peer_id) if group else 0,
-            is_waiting_for_weight=mixer is not None and mixer.is_withholding_mass,
+            is_waiting_for_weight=mixer is not None and mixer.is_waiting_for_weight,
+            is_withholding_mass=mixer is not None and mixer.is_withholding_mass,
             generation=state.generation_number,
             pending_generation=state.download.generation.number if state.download else None,
             settings_version=router.settings_version,

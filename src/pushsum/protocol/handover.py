@@ -144,7 +144,7 @@ class Handover:
 
     def advance(self, mixer: Mixer | None) -> None:
         if mixer is not None and self._settled_update_count < self._state.receipts.count:
-            self._settled_update_count = max(self._settled_update_count, mixer.uploader.mixed_update_index)
+            self._settled_update_count = max(self._settled_update_count, mixer.publication.settled_update_index)
         if self._stage is _Stage.DRAINING and not self._is_permanent and self._has_nothing_to_hand_over(mixer):
             self._finish()
         if self._stage is _Stage.DRAINING and mixer is not None:
@@ -184,7 +184,7 @@ class Handover:
         if not mixer.is_releasing:
             if len(configuration.members) == 1:
                 return "no reachable peer has taken the mass"
-            is_published = uploader.is_idle and uploader.mixed_update_index == state.receipts.count
+            is_published = uploader.is_idle and mixer.publication.settled_update_index == state.receipts.count
             if mixer.is_waiting_for_weight:
                 # Updates for which no weight comes stay pending, on this disk or on the successor's.
                 if self._settled_update_count < state.receipts.count and not self._clock.is_due(self._weight_deadline):
@@ -210,12 +210,11 @@ class Handover:
 
     def _withdraw(self, mixer: Mixer) -> None:
         self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"
+        if self._is_permanent:
+            mixer.pending_weight.withhold_waiting_mass()
         if self._is_permanent and len(self._successors) > 1:
             mixer.uploader.blind_remainders(self._successors[-2])
-        # Updates that have waited for weight must go on waiting at the successor.
-        self._pending_scale = (
-            mixer.uploader.scale if mixer.is_waiting_for_weight and not mixer.uploader.is_idle else 1.0
-        )
+        self._pending_scale = mixer.uploader.scale
         mixer.formation.may_merge = False
         mixer.formation.restart()
         mixer.apply_configuration()

@@ -486,6 +486,22 @@ class UnknownMessage:
 
 
 # A message's index is its tag on the wire, so new ones go at the end. See docs/wire-format.md#compatibility.
+@dataclass(frozen=True, slots=True)
+class ReleaseRequest:
+    """Asks the former owner `owner_id`, or its successor, to say when it has passed on the sums of those stripes."""
+
+    owner_id: int
+    epoch: int
+    stripe_indexes: tuple[int, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class ReleaseReply:
+    owner_id: int
+    epoch: int
+
+
+# A message's index is its tag on the wire, so new ones go at the end.
 Message = (
     Hello
     | ModelDescription
@@ -532,6 +548,8 @@ Message = (
     | ExportReply
     | MetricsMessage
     | UnknownMessage
+    | ReleaseRequest
+    | ReleaseReply
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 

@@ -18,6 +18,7 @@ from pushsum.fleet.metrics_messages import MetricsMessage, MetricsRequest
 from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.groups.configuration import Connectivity
 from pushsum.groups.mixer import Mixer
+from pushsum.groups.step_scale import StepScaler
 from pushsum.ledger import records
 from pushsum.ledger.estate import Estate, decode_estate
 from pushsum.ledger.masked_uploads import is_upload_channel
@@ -66,12 +67,14 @@ class Router:
         clock: Clock,
         wall_time: float,
         get_bytes_sent: Callable[[], int],
+        steps: StepScaler,
     ) -> None:
         self._state = state
         self.settings = settings
         self.settings_version = settings_version
         self._rng = rng
         self.clock = clock
+        self.steps = steps
         self.effects = Effects()
         self.counters: Counter[str] = Counter()
         self.writer = writer = StateWriter(state, archive, self.effects, rng)
@@ -308,6 +311,7 @@ class Router:
             self.settings,
             self.counters,
             self._rng,
+            self.steps,
             self.is_reachable,
         )
         if has_adopted:
@@ -327,6 +331,8 @@ class Router:
             messages.UploadInvitation: mixer.handle_invitation,
             messages.MaskedUpload: mixer.batches.handle_upload,
             messages.UploadOutcome: mixer.masking.handle_outcome,
+            messages.ReleaseRequest: mixer.sum_release.handle_request,
+            messages.ReleaseReply: mixer.handle_release_reply,
         }
 
     def _dispatch(self, connection: Connection, message: messages.Message) -> None:

@@ -22,6 +22,8 @@ class Origin:
     is_direct: bool
     sender_incarnation: int
     is_stale: bool
+    # Whether it has waited on this disk for the departure timeout.
+    is_overdue: bool = False
 
 
 # The last argument credits the share, and may be called once. Otherwise the share is delivered again later.

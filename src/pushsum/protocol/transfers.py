@@ -9,7 +9,7 @@ it is acknowledged or its retention ends. Meanwhile it is in nobody's estimate a
 
 import random
 from collections import Counter, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 
 from pushsum.ledger import records
@@ -59,6 +59,8 @@ class _Attempts:
     missing_stripes: frozenset[int] = frozenset()
     # An incarnation that has said that it does not answer for the receiver.
     refuser_incarnation: int | None = None
+    # For an outbox of mass shares to this disk: its last number, and the purposes and weights of its shares.
+    waiting_shares: tuple[int, set[tuple[Purpose, float]]] | None = None
 
 
 class Transfers:
@@ -82,6 +84,8 @@ class Transfers:
         self._receiver = receiver
         self.forwarder = PublishForwarder(writer.state, connections, counters)
         self.uploads = UploadSettlement(writer, clock, counters)
+        # The running mixer sets it to `ShareRouter.must_wait`.
+        self.must_wait: Callable[[Purpose, float, bool], bool] = lambda *_: False
         self._attempts: dict[Channel, _Attempts] = {}
         # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
         self._active = dict.fromkeys(writer.state.outboxes)
@@ -93,12 +97,12 @@ class Transfers:
     @property
     def is_delivering(self) -> bool:
         """Whether any share is unacknowledged whose receiver has not just failed to take it."""
-        return any(map(self._is_delivering, self._state.outboxes))
+        return any(map(self.is_delivering_on, self._state.outboxes))
 
     @property
     def is_delivering_upload(self) -> bool:
         """Whether a masked upload may be refunded soon."""
-        return any(map(self._is_delivering, filter(is_upload_channel, self._state.outboxes)))
+        return any(map(self.is_delivering_on, filter(is_upload_channel, self._state.outboxes)))
 
     def observe_upload(self, duration_s: float) -> None:
         self._fastest_upload_s = min(duration_s, self._fastest_upload_s or duration_s)
@@ -253,7 +257,7 @@ class Transfers:
         connection = self._connections.find(self._state.outboxes[channel].receiver.peer_id)
         return connection is not None and channel in connection.requests
 
-    def _is_delivering(self, channel: Channel) -> bool:
+    def is_delivering_on(self, channel: Channel) -> bool:
         outbox = self._state.outboxes[channel]
         return bool(outbox.count_open_shares()) and not self._is_stalled(channel, outbox)
 
@@ -271,12 +275,13 @@ class Transfers:
             self._active[channel] = None
             self._get_attempts(channel).retry_at = self._clock.now
 
-    def _postpone(self, attempts: _Attempts, max_rounds: float = tuning.MAX_REDELIVERY_ROUNDS) -> None:
+    def _postpone(self, attempts: _Attempts, *, is_local: bool = False) -> None:
         clock = self._clock
         if attempts.failing_since is None:
             attempts.failing_since = clock.now
         age_s = clock.now - attempts.failing_since
-        max_interval_s = max(max_rounds * clock.period_s, (age_s - self.departure_timeout_s) / 16)
+        remote_interval_s = max(tuning.MAX_REDELIVERY_ROUNDS * clock.period_s, (age_s - self.departure_timeout_s) / 16)
+        max_interval_s = clock.period_s if is_local else remote_interval_s
         attempts.retry_at = clock.now + min(max(4 * clock.retry_s, age_s / 2), max_interval_s)
         clock.schedule(attempts.retry_at)
 
@@ -303,19 +308,33 @@ class Transfers:
         if connection is not None and not (is_local or connection.can_mix):
             self._postpone(attempts)
             return
+        is_overdue = self._clock.local_time - outbox.committed_at > self.departure_timeout_s
+        if is_local and self._is_waiting_for_weight(outbox, number, attempts, is_overdue):
+            self._postpone(attempts, is_local=True)
+            return
         self.restore_outbox(channel)
         shares = [] if is_upload_channel(channel) else outbox.list_shares_after(number - 1)
         if is_local and not shares:
             self.uploads.settle_upload(self.uploads.build_acknowledgment(channel, number), acknowledger)
             return
         if connection is None or is_local:
-            origin = Origin(None, is_direct=False, sender_incarnation=channel[0], is_stale=True)
+            origin = Origin(None, is_direct=False, sender_incarnation=channel[0], is_stale=True, is_overdue=is_overdue)
             self._receiver.credit_shares(origin, channel, number, tuple(shares))
             if self._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) >= (last := number + len(shares) - 1):
                 self._writer.write(records.SharesAcknowledged(channel, last, self._state.ledger.head.incarnation))
-            self._postpone(attempts, max_rounds=1)
+            self._postpone(attempts, is_local=True)
             return
         self._send_shares(connection, channel, outbox, number, shares[:_MAX_DELIVERY_SHARE_COUNT])
+
+    def _is_waiting_for_weight(self, outbox: Outbox, number: int, attempts: _Attempts, is_overdue: bool) -> bool:
+        """Return whether no share of `outbox` from `number` on can be credited. It is then not read or written."""
+        if not outbox.archived:
+            shares = outbox.list_shares_after(number - 1)
+            weights = [(each.purpose, abs(each.block.scale)) for each in shares if isinstance(each, MassShare)]
+            attempts.waiting_shares = (outbox.last_number, set(weights)) if len(weights) == len(shares) else None
+        if attempts.waiting_shares is None or attempts.waiting_shares[0] != outbox.last_number:
+            return False
+        return all(self.must_wait(purpose, weight, is_overdue) for purpose, weight in attempts.waiting_shares[1])
 
     def _send_shares(
         self, connection: Connection, channel: Channel, outbox: Outbox, number: int, shares: list[Share]

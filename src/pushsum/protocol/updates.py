@@ -26,7 +26,6 @@ def save_update(
     checkpoint: bytes | None,
     step_weight: int | None,
     generation: int | None,
-    has_budget: bool,
 ) -> Receipt:
     state, clock, mixer, settings = router.writer.state, router.clock, router.mixer, router.settings
     digest = _compute_digest(delta, as_step)
@@ -43,14 +42,14 @@ def save_update(
         router.counters["stale_updates_refused"] += 1
         raise StaleUpdateError(reason)
     _check_norm(delta, settings.max_update_norm)
-    scale = 1.0
-    if as_step and mixer is not None:
-        scale = mixer.take_step_scale(step_weight or state.joined_weight, has_budget=has_budget)
+    scale = _scale_step(router, step_weight or state.joined_weight) if as_step else 1.0
     receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest, state.generation_number)
     router.writer.write(clock.build_record())
-    router.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint), sync=True)
+    router.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint, as_step), sync=True)
     if mixer is not None:
         mixer.uploader.record_update()
+        if not as_step and mixer.pending_weight.units < state.joined_weight and delta.any():
+            mixer.pending_weight.record_mass(state.joined_weight)
     clock.schedule(clock.now)
     return receipt
 
@@ -63,6 +62,16 @@ def get_receipt(receipts: Receipts, update_id: str) -> Receipt | None:
     if receipts.has_expired(update_id):
         raise UpdateConflictError(f"update_id {update_id!r} was saved so long ago that its receipt has expired")
     return receipts.recent.get(update_id)
+
+
+def _scale_step(router: Router, step_weight: int) -> float:
+    mixer, steps, max_group_size = router.mixer, router.steps, router.settings.group_size
+    steps.record_step(step_weight)
+    if mixer is not None and len(mixer.configuration.members) > 1:
+        return mixer.pending_weight.admit_step(steps.compute_fraction(step_weight, mixer.configuration, max_group_size))
+    if mixer is not None:
+        mixer.pending_weight.record_mass(router.writer.state.joined_weight)
+    return steps.estimate_scale(step_weight, max_group_size)
 
 
 def _describe_staleness(router: Router, base_round_index: int | None, generation: int | None) -> str | None:

@@ -146,6 +146,7 @@ def _check_configuration(configuration: GroupConfiguration, stripe_count: int) -
 
 def _check_member(member: Member) -> None:
     _check_range("joined_weight", member.joined_weight, 0, _MAX_MEMBER_UNITS)
+    _check_range("pending_weight", member.pending_weight, 1, _MAX_MEMBER_UNITS)
     _check_range("step_weight", member.step_weight, 0, _MAX_MEMBER_UNITS)
     for weight in (member.weight, member.target_weight):
         _check_range("a member's weight", weight, -_MAX_MEMBER_UNITS, _MAX_MEMBER_UNITS)

@@ -20,8 +20,8 @@ from pushsum.training.metric_buffer import MetricBuffer
 from pushsum.training.rounding import compute_total_norm
 
 POLL_INTERVAL_ROUNDS = 0.1
-# A long poll returns as soon as the update is published, so the status is read less often meanwhile.
-_LONG_POLL_ROUNDS = 0.5
+# Missing weight usually arrives within this time. After it, steps are scaled to the weight that the group has.
+_WEIGHT_WAIT_ROUNDS = 3
 # An update that misses its round's upload phase is still unpublished when the next one is saved.
 _MAX_UNPUBLISHED_COUNT = 2
 # Publishes are a round apart, and their times are measured with the jitter of a call to the peer.
@@ -43,6 +43,8 @@ class PeerMonitor:
         self.metrics = MetricBuffer(peer, waiter, lambda: self.status.round_period_s)
         self.unpublished: list[UnpublishedUpdate] = []
         self._has_timed_out = False
+        # Since when the peer has been waiting for weight.
+        self._weight_wait_time = math.inf
         self.app_settings: dict[str, Any] = {}
         self._settings_version = 0
         # The estimate and the weight with which the peer became stale. The trainer clears it.
@@ -69,7 +71,10 @@ class PeerMonitor:
 
     @property
     def is_mixing(self) -> bool:
-        return self.status.is_current and not self.status.is_waiting_for_weight and not self.status.is_throttled
+        status, waited_s = self.status, self._waiter.read_clock() - self._weight_wait_time
+        may_scale_step = status.mean_partner_weight > 0 and waited_s > _WEIGHT_WAIT_ROUNDS * status.round_period_s
+        has_weight = not status.is_waiting_for_weight or (may_scale_step and status.group_size > 1)
+        return status.is_current and has_weight and not status.is_throttled
 
     @property
     def must_wait_for_budget(self) -> bool:
@@ -81,7 +86,10 @@ class PeerMonitor:
     @property
     def can_submit(self) -> bool:
         """Whether another update would mix, and not pile up behind earlier ones."""
-        if not self.is_mixing or self.status.mixed_update_index < self._initial_update_count:
+        if self.status.is_waiting_for_weight:
+            # A step makes the peer withhold the earlier updates.
+            return self.is_mixing
+        if not self.is_mixing or self.status.settled_update_index < self._initial_update_count:
             return False
         # Only a later mix proves that the peer was not already cut off while an update was trained.
         return len(self.unpublished) < _MAX_UNPUBLISHED_COUNT and all(
@@ -108,7 +116,7 @@ class PeerMonitor:
         has_changed = (
             self.status.is_current != self.estimate.is_current
             or self.status.generation != self.estimate.generation
-            or self.status.mixed_update_index != self._estimate_update_index
+            or self.status.settled_update_index != self._estimate_update_index
             or (self.is_stale and self.stale_holding is None)
             or (self.has_mixed_since(self._estimate_mix_time) and not self.is_alone)
         )
@@ -120,11 +128,8 @@ class PeerMonitor:
         if self.can_submit and not self.unpublished:
             self._has_timed_out = False
 
-    def wait_until(self, predicate: Callable[[], bool], timeout_rounds: float) -> None:
-        self._wait(predicate, timeout_rounds, POLL_INTERVAL_ROUNDS)
-
     def wait_until_published(self, timeout_rounds: float) -> None:
-        self._wait(lambda: not self.unpublished, timeout_rounds, _LONG_POLL_ROUNDS)
+        self.wait_until(lambda: not self.unpublished, timeout_rounds)
 
     def wait_for_budget(self) -> None:
         """This ends with the budget's duration at the latest."""
@@ -134,7 +139,7 @@ class PeerMonitor:
             self.refresh_state()
         self._has_timed_out = False
 
-    def _wait(self, predicate: Callable[[], bool], timeout_rounds: float, poll_interval_rounds: float) -> None:
+    def wait_until(self, predicate: Callable[[], bool], timeout_rounds: float) -> None:
         """After one timeout, no call waits until the peer mixes again."""
         waiter, period_s, start_time = self._waiter, self.status.round_period_s, self._waiter.read_clock()
         while not (predicate() or self._has_timed_out or self.is_isolated or waiter.interrupt_event.is_set()):
@@ -142,7 +147,7 @@ class PeerMonitor:
                 return
             # A slow peer uploads many times less often than once a round.
             limit_rounds = max(timeout_rounds, self.status.is_leaf * self.status.staleness_limit_rounds / 2)
-            timeout_s = min(start_time + limit_rounds * period_s - waiter.read_clock(), poll_interval_rounds * period_s)
+            timeout_s = min(start_time + limit_rounds * period_s - waiter.read_clock(), POLL_INTERVAL_ROUNDS * period_s)
             if timeout_s <= 0:
                 self._has_timed_out = True
                 self._counters["mix_timeouts"] += 1
@@ -161,6 +166,8 @@ class PeerMonitor:
 
     def _read_status(self) -> None:
         self.status = self._waiter.run_call(self._peer.get_status)
+        start_time = min(self._weight_wait_time, self._waiter.read_clock())
+        self._weight_wait_time = start_time if self.status.is_waiting_for_weight else math.inf
         # When the estimate last mixed, on the waiter's clock.
         self.mix_time = self._waiter.read_clock() - self.status.rounds_since_mix * self.status.round_period_s
         if self.status.settings_version > self._settings_version:
@@ -177,7 +184,9 @@ class PeerMonitor:
         if self.stale_holding and self.stale_holding[0].generation != estimate.generation:
             self.stale_holding = None
         self.estimate = estimate
-        self._estimate_mix_time, self._estimate_update_index = self.mix_time, status.mixed_update_index
-        self.unpublished = [each for each in self.unpublished if each.receipt.update_index > status.mixed_update_index]
+        self._estimate_mix_time, self._estimate_update_index = self.mix_time, status.settled_update_index
+        self.unpublished = [
+            each for each in self.unpublished if each.receipt.update_index > status.settled_update_index
+        ]
         if self.is_stale and self.stale_holding is None:
             self.stale_holding = estimate, status.weight

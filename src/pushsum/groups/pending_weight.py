@@ -1,0 +1,117 @@
+"""The weight that a peer's pending mass is meant for. A group with less weight would magnify that mass.
+
+It is the joined weight, unless the peer's group has less. The pending mass then waits, until one of these happens:
+
+- The weight arrives.
+- The peer saves a step, which is scaled to the weight that is there. The older mass is withheld.
+- The departure timeout passes, so the missing weight counts as departed. Updates are then uploaded, since they are part
+  of the target. Steps and rounding remainders are withheld if they were meant for over twice the group's weight.
+
+Withheld mass is a share that the peer commits to itself. `share_router.py` credits it once the weight is connected.
+"""
+
+import math
+
+from pushsum.groups.configuration import GroupConfiguration
+from pushsum.groups.heavy_shares import MAX_MAGNIFICATION
+from pushsum.groups.precision import UNIT_REMAINDER_STEP, Precision
+from pushsum.groups.publication import PublicationTracker
+from pushsum.ledger.shares import MassShare, Purpose, RawBlock
+from pushsum.ledger.state import PeerState
+from pushsum.ledger.weights import to_float
+from pushsum.protocol import tuning
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.transfers import Transfers
+from pushsum.tensors.arithmetic import compute_rms
+from pushsum.tensors.stripes import Stripe
+
+
+class PendingWeight:
+    def __init__(
+        self,
+        state: PeerState,
+        clock: Clock,
+        transfers: Transfers,
+        precision: Precision,
+        publication: PublicationTracker,
+        departure_timeout_s: float,
+    ) -> None:
+        self._state = state
+        self._clock = clock
+        self._transfers = transfers
+        self._precision = precision
+        self._publication = publication
+        self._group_weight = state.holding.weight
+        self._departure_timeout_s = departure_timeout_s
+        self.units = state.joined_weight
+        # Since when the group has had insufficient weight for this peer's joined weight.
+        self._insufficient_since = math.inf
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether the pending mass may not be uploaded.
+
+        A group that holds under half of its members' weight magnifies no single update, but it would count all of them
+        in full. That wait leaves time to converge, and does not apply to steps, whose scales add up to the weight.
+        """
+        max_wait_s = min(self._departure_timeout_s, tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s)
+        is_early = 0 <= self._clock.now - self._insufficient_since <= max_wait_s
+        return self._group_weight < self.units or (is_early and not self._state.is_last_update_step)
+
+    def reconfigure(self, old: GroupConfiguration, new: GroupConfiguration) -> None:
+        self._group_weight, state = new.weight, self._state
+        has_lost_weight = new.weight < tuning.MIN_REMAINING_WEIGHT_FRACTION * old.weight > 0
+        if new.weight >= state.joined_weight:
+            self.units = state.joined_weight
+        if new.can_take_updates(new.by_peer_id[state.ledger.peer_id].weight, state.joined_weight):
+            self._insufficient_since = math.inf
+        elif self._insufficient_since == math.inf or len(old.members) == 1 < len(new.members) or has_lost_weight:
+            self._insufficient_since = self._clock.now
+
+    def record_mass(self, units: int) -> None:
+        """Note that mass for a weight of `units` has become pending."""
+        self.units = max(self.units, min(units, self._state.joined_weight))
+
+    def admit_step(self, fraction: float) -> float:
+        """Return the scale of a step that has `fraction` of its group's mean. Call it before the step is saved."""
+        group_weight, joined_weight = self._group_weight, self._state.joined_weight
+        if not 0 < group_weight < joined_weight:
+            self.record_mass(joined_weight)
+            return fraction * max(group_weight, joined_weight) / joined_weight
+        # With this margin, the departure of a light member does not cause the step to be withheld.
+        units = math.ceil(fraction * tuning.MIN_REMAINING_WEIGHT_FRACTION * group_weight)
+        if self.units > group_weight:
+            self._reduce_weight(units, list(self._state.stripes))
+        self.record_mass(units)
+        return units / joined_weight
+
+    def advance(self) -> None:
+        group_weight, state = self._group_weight, self._state
+        if 0 < group_weight < self.units and self._clock.now - self._insufficient_since > self._departure_timeout_s:
+            is_heavy = self.units > MAX_MAGNIFICATION * group_weight
+            stripes = [
+                stripe
+                for stripe in state.stripes
+                if is_heavy and (state.is_last_update_step or self._is_remainder(stripe, self.units))
+            ]
+            self._reduce_weight(group_weight, stripes)
+
+    def withhold_waiting_mass(self) -> None:
+        """Make the mass that waits for weight a share, so that it goes on waiting at this peer's successor."""
+        if self._group_weight < self.units:
+            self._reduce_weight(max(1, self._group_weight), list(self._state.stripes))
+
+    def _reduce_weight(self, units: int, withheld_stripes: list[Stripe]) -> None:
+        state, weight = self._state, to_float(self.units)
+        for stripe in withheld_stripes:
+            if not self._is_remainder(stripe, units):
+                block = RawBlock(stripe.index, weight, state.holding.pending[stripe.index] / weight)
+                self._transfers.commit(state.own_contact, MassShare(Purpose.WITHHELD, block))
+                self._publication.record_withholding(stripe.index)
+        self.units = units
+
+    def _is_remainder(self, stripe: Stripe, units: int) -> bool:
+        """Return whether the pending mass of `stripe` is no more than fine rounding leaves for a weight of `units`."""
+        pending = self._state.holding.pending.get(stripe.index)
+        steps = self._precision.compute_tolerances(stripe) * (UNIT_REMAINDER_STEP * to_float(units))
+        return pending is None or bool((compute_rms(pending, stripe.bounds) <= steps).all())

@@ -1,0 +1,108 @@
+"""What a peer says about its updates: published, in doubt or settled."""
+
+import numpy as np
+import pytest
+
+from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from tests.protocol.support import (
+    FixedWorkload,
+    add_peer,
+    create_swarm,
+    find_non_owner,
+    list_owners,
+    restart_peer,
+    submit_update,
+    wait_until,
+)
+
+
+def is_published(device, receipt):
+    return device.call(lambda core, now: core.has_mixed(receipt.update_index, now))
+
+
+def stop_owner_before_publish(upload_mode):
+    """Return a swarm whose target is 2, a member with its receipt, and a stopped owner with half of the update."""
+    swarm = create_swarm("abcde", size=400, upload_mode=upload_mode)
+    member, owner = swarm.devices[find_non_owner(swarm)], swarm.devices[list_owners(swarm)[0]]
+    receipt = submit_update(swarm, member.name, 5.0)
+    wait_until(swarm, lambda: owner.get_status().staged_share_count)
+    owner.stop()
+    return swarm, member, receipt, owner
+
+
+@pytest.mark.parametrize("upload_mode", ["plain", "masked"])
+@pytest.mark.parametrize("restarts_member", [False, True])
+def test_an_update_is_in_doubt_until_its_stopped_owner_returns(upload_mode, restarts_member):
+    swarm, member, receipt, owner = stop_owner_before_publish(upload_mode)
+    if restarts_member:
+        restart_peer(swarm, member.name)
+    swarm.run_rounds(10)
+    status = member.get_status()
+    assert member.get_estimate().tensors["w"].min() == pytest.approx(1, abs=1e-2)
+    assert (status.mixed_update_index, status.settled_update_index, status.in_doubt_update_count) == (0, 1, 1)
+    assert status.is_current and not is_published(member, receipt)
+
+    owner.start()
+    wait_until(swarm, lambda: is_published(member, receipt))
+    assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
+    assert member.get_status().in_doubt_update_count == 0
+
+
+def test_an_uninstalled_owner_delays_neither_later_updates_nor_a_handover():
+    swarm, member, lost_receipt, owner = stop_owner_before_publish("masked")
+    swarm.destroy_disk(owner.name)
+    swarm.run_rounds(4)
+    receipt = submit_update(swarm, member.name, 4.0)
+    wait_until(swarm, lambda: is_published(member, receipt), max_rounds=3)
+    assert member.get_status().mixed_update_index == 2
+    assert not is_published(member, lost_receipt)
+    complete_handover(swarm, member.name, is_permanent=False)
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_an_owner_that_hands_over_leaves_nothing_in_doubt(is_permanent):
+    swarm = create_swarm("abcde", size=400)
+    member, owner = swarm.devices[find_non_owner(swarm)], swarm.devices[list_owners(swarm)[0]]
+    receipt = submit_update(swarm, member.name, 5.0)
+    wait_until(swarm, lambda: owner.get_status().staged_share_count)
+    complete_handover(swarm, owner.name, is_permanent=is_permanent)
+    wait_until(swarm, lambda: is_published(member, receipt), max_rounds=3)
+    assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
+
+
+def test_a_deferred_stripe_is_settled_but_not_published():
+    workload = FixedWorkload({"w": np.full(6000, -1.0)})
+    swarm, rng = create_swarm("abcd", workload=workload, min_aggregation_count=3), np.random.default_rng(0)
+    magnitudes, device = np.repeat([1.0, 0.01], 3000), swarm.devices["a"]
+    for _ in range(8):
+        for name in swarm.devices:
+            delta = {"w": magnitudes * rng.standard_normal(6000)}
+            swarm.submit_update(name, delta, as_step=True)
+        swarm.run_rounds(1)
+    status = device.get_status()
+    assert status.settled_update_index >= 7
+    assert status.mixed_update_index <= 3
+    wait_until(swarm, lambda: device.get_status().mixed_update_index == 8)
+
+
+def test_a_heavy_member_that_waits_for_a_former_owner_does_not_block_its_group():
+    swarm = create_swarm("abcdef")
+    heavy = add_peer(swarm, "heavy", weight=10.0, is_dial_only=True)
+    wait_for_convergence(swarm)
+    submit_update(swarm, "a", 16.0)
+    wait_until(swarm, lambda: any(each.get_status().staged_share_count for each in swarm.devices.values()))
+    swarm.network.intercept = lambda sender, receiver, message: (
+        None if receiver == "heavy" and type(message).__name__ in ("Delivery", "OwnerReport") else message
+    )
+    swarm.run_rounds(1.2)
+    heavy.stop()
+    swarm.network.intercept = None
+    swarm.destroy_disk(list_owners(swarm)[0])
+    swarm.run_rounds(5)
+    heavy.start()
+    swarm.run_rounds(5)
+    first, second = [each for each in swarm.devices.values() if each is not heavy][-2:]
+    receipt = submit_update(swarm, first.name, 1.0)
+    wait_until(swarm, lambda: is_published(first, receipt), max_rounds=3)
+    submit_update(swarm, second.name, 1.0)
+    complete_handover(swarm, second.name, is_permanent=True)
