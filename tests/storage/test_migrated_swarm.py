@@ -156,6 +156,11 @@ def test_restored_format_1_backup_is_rolled_back(name, is_beside_original):
         copy = swarm.start_peer(backup, "host8:7400" if is_beside_original else expected["peers"][disk_name]["address"])
         swarm.run_rounds(20)
         assert copy.state.ledger.rollback_count == 1
+        for state in () if is_beside_original else map(read_state, disks.values()):
+            # An owner returns a part of its sum to the incarnation that it has dropped, whose disk is gone.
+            outbox = state.outboxes.get((state.ledger.head.incarnation, lost.ledger.head.incarnation))
+            for share in outbox.shares if outbox else ():
+                expected["mass"] -= state.sum_blocks(state.list_share_blocks(share))
         assert_totals_equal([*disks.values(), backup], expected)
         assert audit_disks([*disks.values(), backup]).is_balanced
 
