@@ -17,6 +17,7 @@ from pushsum.testing.simulator.history import PromiseViolationError
 from pushsum.testing.simulator.marked_workload import MarkedWorkload
 from pushsum.testing.simulator.network import LinkModel
 from pushsum.testing.simulator.scheduler import Scheduler
+from pushsum.testing.simulator.settled_faults import SETTLED_FAULTS, has_joined_weight
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.simulator.swarm_checks import (
     accept_own_average,
@@ -29,7 +30,7 @@ from pushsum.testing.simulator.topology import assign_address_families, block_ra
 
 # These remove routes between hosts, and last until the healed swarm has converged.
 _ROUTE_FAULT_NAMES = ("address_families", "blocked_pairs")
-FAULT_NAMES = (*FAULTS, *_ROUTE_FAULT_NAMES)
+FAULT_NAMES = (*FAULTS, *_ROUTE_FAULT_NAMES, *SETTLED_FAULTS)
 _ROUTE_FAULT_PROBABILITY = 0.1
 _PROTOCOL_LOGGER = logging.getLogger("pushsum.protocol")
 _FAULT_WEIGHTS = {
@@ -79,6 +80,7 @@ def run_seed(
         schedule.heal_swarm()
         _limit_model_scale(swarm)
         _check_healed_swarm(swarm, schedule.counts)
+        _run_settled_faults(swarm, schedule.counts, fault_names)
     except PromiseViolationError as violation:
         swarm.oracle.report_violation(violation)
     except Exception as error:
@@ -226,10 +228,20 @@ def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
             swarm.run_rounds(rng.random())
             swarm.destroy_disk(names[1])
         # An update may have to wait for the departure timeout if weight is missing.
-        if sum(each.current.held.weight - each.client.units for each in swarm.oracle.list_live()) >= 0:
+        if has_joined_weight(swarm):
             swarm.submit_update(names[0])
         complete_handover(swarm, names[0], is_permanent=epilogue == "final_leave")
     wait_for_convergence(swarm, before_round=repair_swarm)
+
+
+def _run_settled_faults(swarm: Swarm, counts: Counter[str], fault_names: Collection[str]) -> None:
+    """Each has its own random stream. It always runs if `fault_names` is a subset that includes it."""
+    swarm.network.restore_routes()
+    for name, (run_fault, probability) in SETTLED_FAULTS.items():
+        rng = random.Random(f"{name} {swarm.workload.seed}")
+        if name in fault_names and (rng.random() < probability or set(fault_names) < set(FAULT_NAMES)):
+            swarm.scheduler.log_event("swarm", "inject", name)
+            counts[name if run_fault(swarm, rng) else f"{name}_skipped"] += 1
 
 
 def _check_long_partition(swarm: Swarm, sides: list[list[str]], listeners: set[str]) -> None:

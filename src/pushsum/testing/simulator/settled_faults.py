@@ -65,3 +65,7 @@ def _add_heavy_peers(swarm: Swarm, rng: random.Random, total_weight: float) -> l
         swarm.add_peer(name, weight=total_weight / len(names))
     wait_for_convergence(swarm)
     return [swarm.devices[name] for name in names]
+
+
+# Name -> (the fault, the fraction of seeds that run it)
+SETTLED_FAULTS = {"mass_kill": (run_mass_kill, 0.5)}
