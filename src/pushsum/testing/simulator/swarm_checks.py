@@ -28,43 +28,19 @@ MAX_HANDOVER_ROUNDS = 6
 _FAILOVER_S = 4.0
 # The checks must pass at the end of this many consecutive rounds.
 _STABLE_ROUND_COUNT = 3
-_MAX_BROADCAST_COUNT = 12
-
-
-class _RoundCounter:
-    """Counts rounds toward a deadline. No protocol finishes before its bytes have moved, so a round in which a link is
-    at least half full does not count, for at most the duration of `_MAX_BROADCAST_COUNT` broadcasts."""
-
-    def __init__(self, swarm: Swarm) -> None:
-        self._swarm = swarm
-        self.count = self._saturated_count = 0
-
-    def run_round(self, until: Callable[[], object] | None = None) -> bool:
-        swarm, previous_times_s = self._swarm, self._get_link_times_s()
-        has_ended = swarm.run_rounds(1, until)
-        is_saturated = (self._get_link_times_s() - previous_times_s).max() >= swarm.period_s / 2
-        if is_saturated and self._saturated_count < _MAX_BROADCAST_COUNT * compute_broadcast_rounds(swarm):
-            self._saturated_count += 1
-        else:
-            self.count += 1
-        return has_ended
-
-    def _get_link_times_s(self) -> Array:
-        return np.array([(host.upload_s, host.download_s) for host in self._swarm.network.hosts.values()])
 
 
 def wait_for_convergence(
     swarm: Swarm, names: Sequence[str] | None = None, before_round: Callable[[], None] = lambda: None
 ) -> int:
     """Return the rounds until the connected peers `names` converge for good, or by default the whole healed swarm."""
-    oracle, round_count, passed_count, max_rounds = swarm.oracle, 0, 0, float(MAX_CONVERGENCE_ROUNDS)
+    oracle, round_count, passed_count = swarm.oracle, 0, 0
     due_ids = set(oracle.list_in_flight(oracle.list_live()))
-    rounds = _RoundCounter(swarm)
     while passed_count < _STABLE_ROUND_COUNT:
         before_round()
         if names is not None and (round_count + 1) * swarm.period_s >= swarm.config.settings.departure_timeout_s:
             accept_own_average(swarm, names)
-        rounds.run_round()
+        swarm.run_rounds(1)
         round_count += 1
         devices = [swarm.devices[name] for name in names or swarm.devices]
         try:
@@ -76,9 +52,7 @@ def wait_for_convergence(
             passed_count += 1
         except PromiseViolationError:
             passed_count = 0
-            if round_count >= MAX_CONVERGENCE_ROUNDS / 2 and _lacks_weight(swarm, devices):
-                max_rounds = MAX_CONVERGENCE_ROUNDS + swarm.config.settings.departure_timeout_s / swarm.period_s
-            if rounds.count >= max_rounds:
+            if round_count >= MAX_CONVERGENCE_ROUNDS:
                 for device in devices:
                     swarm.scheduler.log_event(device.history.name, "final state", device.get_status(), device.state)
                 raise
@@ -118,17 +92,20 @@ def accept_own_average(swarm: Swarm, names: Sequence[str]) -> None:
     swarm.oracle.raise_marker_limits(side.mass * (UNITS_PER_WEIGHT / side.weight if side.weight > 0 else 0))
 
 
+def compute_handover_rounds(swarm: Swarm) -> float:
+    """Return the deadline of a `suspend` or `leave`: a few of the slowest peer's rounds."""
+    slowdown = max(each.config.slowdown for each in swarm.devices.values())
+    return MAX_HANDOVER_ROUNDS * slowdown + _FAILOVER_S // swarm.period_s
+
+
 def complete_handover(swarm: Swarm, name: str, *, is_permanent: bool) -> None:
-    """Suspend or leave, which must finish in a few of the slowest peer's rounds. A staying peer must be reachable."""
-    device = swarm.devices[name]
-    node, slowdown = device.node, max(each.config.slowdown for each in swarm.devices.values())
-    round_count = MAX_HANDOVER_ROUNDS * slowdown + _FAILOVER_S // swarm.period_s
-    max_rounds = round_count + _MAX_BROADCAST_COUNT * compute_broadcast_rounds(swarm)
-    device.hand_over((max_rounds + 2) * swarm.period_s, is_permanent=is_permanent)
-    rounds = _RoundCounter(swarm)
-    while node is not None and node.is_running and not rounds.run_round(lambda: not node.is_running):
+    """Suspend or leave, which must finish within `compute_handover_rounds`. A staying peer must be reachable."""
+    device, round_count = swarm.devices[name], compute_handover_rounds(swarm)
+    node = device.node
+    device.hand_over((round_count + 1) * swarm.period_s, is_permanent=is_permanent)
+    if node is not None and not swarm.run_rounds(round_count, lambda: not node.is_running):
         details = f"{name} is {node.core.phase} after {round_count:g} rounds: {node.core.describe_handover_blocker()}"
-        require(rounds.count < round_count, "handover progress", details)
+        raise PromiseViolationError("handover progress", details)
 
 
 def check_audit(swarm: Swarm) -> AuditReport:
@@ -155,16 +132,6 @@ def measure_errors(swarm: Swarm, estimate: Array, total: Amount) -> tuple[float,
     floor = MASS_TOLERANCE * swarm.oracle.magnitude / weight / TARGET_ERROR + 1e-100
     distances, norms = np.add.reduceat((estimate - target) ** 2, starts), np.add.reduceat(target**2 + floor**2, starts)
     return float(np.sqrt(distances.sum() / norms.sum())), float(np.sqrt((distances / norms).max()))
-
-
-def _lacks_weight(swarm: Swarm, devices: list[Device]) -> bool:
-    """Return whether `devices` together hold too little weight for some update, and a peer says that it waits."""
-    held = sum(device.history.current.held.weight for device in devices)
-    own_joins = [device.history.client.units for device in devices]
-    # A delayed share can be meant for the weight of peers that are gone.
-    joined = sum({history.client.index: history.client.units for history in swarm.oracle.histories}.values())
-    is_missing = held < sum(own_joins) and (held < max(own_joins) or 2 * held < max(joined, sum(own_joins)))
-    return is_missing and any((status := each.get_status()) and status.is_waiting_for_weight for each in devices)
 
 
 def _is_settled(swarm: Swarm, bound: StabilityBound, total: Amount) -> bool:
@@ -203,6 +170,8 @@ def _check_convergence(swarm: Swarm, devices: list[Device]) -> None:
             require(served.is_current, "progress", f"{name} is not current")
             error, tensor_error = measure_errors(swarm, swarm.schema.flatten(served.tensors), total)
             details = f"{name} has an error of {error:.3g}, and of {tensor_error:.3g} in its worst tensor"
+            if total.weight < (joined := sum(each.history.client.units for each in devices)):
+                details += f"; the connected peers hold {total.weight / joined:.3g} of their joined weight"
             require(tensor_error <= TARGET_ERROR, "convergence", details)
 
 
