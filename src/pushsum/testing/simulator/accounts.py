@@ -46,6 +46,8 @@ class BatchAccountant:
         self._started_incarnations = history.started_incarnations
         self.has_estimated_debt = False
         self.oldest_mass_share_age_s = 0.0
+        self.credited_mass_shares: list[CommittedShare] = []
+        self.debits: list[Amount] = []
 
     def apply_record(self, record: records.Record) -> None:
         version, obligations = self._version, self._obligations
@@ -182,6 +184,7 @@ class BatchAccountant:
         self._version.committed_counts[channel] = number
         self._version.change_count += 1
         self._version.held.add(amount, -1)
+        self.debits.append(amount)
         if estate is not None or (amount.scale and len(amount.mass)):
             self._obligations.outbox.add(share_id)
 
@@ -197,6 +200,7 @@ class BatchAccountant:
         version.held.add(share.amount)
         self._add_owed(holders, share.amount, 1)
         if isinstance(record.share, MassShare):
+            self.credited_mass_shares.append(share)
             age_s = self._oracle.scheduler.now - share.committed_at
             self.oldest_mass_share_age_s = max(self.oldest_mass_share_age_s, age_s)
         if share.estate is not None:

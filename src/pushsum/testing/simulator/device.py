@@ -2,6 +2,7 @@
 
 import dataclasses
 import errno
+import math
 import os
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -16,7 +17,7 @@ from pushsum.protocol.messages import Acknowledgment, Message
 from pushsum.results import Estimate, Receipt, Status
 from pushsum.storage.store import STATE_NAME, SnapshotPolicy, Store, read_state
 from pushsum.testing.simulator.disk import SimulatedDisk
-from pushsum.testing.simulator.estimate_checks import EstimateChecker
+from pushsum.testing.simulator.estimate_checks import EstimateChecker, compute_max_age_s
 from pushsum.testing.simulator.history import History, require
 from pushsum.testing.simulator.node import Node, NodeConfig, World
 from pushsum.testing.simulator.oracle import Oracle
@@ -179,7 +180,9 @@ class Device:
         is_current, effects = core.has_mixed(0, node.now), core.take_effects()
         for record in effects.records if self._world.scheduler.trace else ():
             self._log_event("  log and sync" if effects.must_sync else "  log", record)
-        share_age_s = self._oracle.check_batch(self.history, effects.records, core.state)
+        # A peer that is handing over takes a stale share whole.
+        stale_age_s = compute_max_age_s(self._world.settings) if core.phase == "active" else math.inf
+        share_age_s = self._oracle.check_batch(self.history, effects.records, core.state, stale_age_s)
         if self._store is not None and (effects.records or effects.must_sync):
             self._store.save(effects, core.state)
         if effects.must_sync:

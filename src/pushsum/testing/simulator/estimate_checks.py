@@ -23,12 +23,18 @@ _MIXING_MESSAGES = (
 _DETECTION_ROUNDS, _MIN_DETECTION_S = 3, 6.0
 
 
+def compute_max_age_s(settings: SwarmSettings) -> float:
+    """Return the age beyond which a peer must treat an estimate or a share as stale."""
+    period_s = settings.round_period_s
+    return settings.staleness_limit_rounds * period_s + max(_DETECTION_ROUNDS * period_s, _MIN_DETECTION_S)
+
+
 class EstimateChecker:
     def __init__(self, oracle: Oracle, history: History, settings: SwarmSettings) -> None:
         self._oracle, self._history = oracle, history
         self._period_s = settings.round_period_s
         self._staleness_limit_s = settings.staleness_limit_rounds * self._period_s
-        self._max_age_s = self._staleness_limit_s + max(_DETECTION_ROUNDS * self._period_s, _MIN_DETECTION_S)
+        self._max_age_s = compute_max_age_s(settings)
         self._heard_at = -math.inf
         self._has_stale_weight = False
 

@@ -36,6 +36,8 @@ from pushsum.testing.simulator.stability import StabilityBound
 RETENTION_S = 30 * 86400.0
 # Markers are never rounded, so this only has to cover differences that are too small to be sent.
 _MARKER_TOLERANCE = 0.01
+# docs/guarantees.md: stale mass enters at this fraction of the group's weight a round.
+STALE_WEIGHT_FRACTION = 1 / 8
 
 
 class Oracle:
@@ -88,8 +90,11 @@ class Oracle:
         self.histories.append(History(name, client, [version.copy()]))
         return self.histories[-1]
 
-    def check_batch(self, history: History, batch: list[records.Record], state: PeerState) -> float:
-        """Check `state` before `batch` is saved. Return the age in seconds of the oldest mass share that it credits."""
+    def check_batch(self, history: History, batch: list[records.Record], state: PeerState, stale_age_s: float) -> float:
+        """Check `state` before `batch` is saved. Return the age in seconds of the oldest mass share that it credits.
+
+        A share that is older than `stale_age_s` must not enter whole.
+        """
         if batch and self._has_disks:
             history.versions.append(history.current.copy())
         accountant, version = BatchAccountant(self, history, state), history.current
@@ -103,6 +108,8 @@ class Oracle:
             version.chain = tuple(start._replace(has_exact_mass=False) for start in version.chain)
         if any(self._has_disks or isinstance(record, SavedClock) for record in batch):
             self._check_mass(history, state)
+        if accountant.oldest_mass_share_age_s > stale_age_s:
+            self._check_stale_shares(history, accountant, stale_age_s)
         return accountant.oldest_mass_share_age_s
 
     def check_receipt(self, history: History, receipt: Receipt) -> None:
@@ -232,6 +239,23 @@ class Oracle:
         if not (error := np.abs(mass - expected).max()) <= MASS_TOLERANCE * self.magnitude:
             raise PromiseViolationError("mass", f"{history.name} is off by {error:.3g} of {self.magnitude:.3g}")
         history.current.digest = _compute_digest(state, mass)
+
+    def _check_stale_shares(self, history: History, accountant: BatchAccountant, stale_age_s: float) -> None:
+        """A peer may keep half of a stale share, or all of one that is light for a group of all live weight."""
+        light_weight = STALE_WEIGHT_FRACTION * self.compute_total(self.list_live()).weight / UNITS_PER_WEIGHT
+        for amount, committed_at, _ in accountant.credited_mass_shares:
+            is_dropped = amount.generation_number < history.current.held.generation_number
+            if self.scheduler.now - committed_at > stale_age_s and amount.mass.any() and not is_dropped:
+                weight, passed_weight = abs(amount.scale), _sum_scales(accountant.debits, amount)
+                if weight > light_weight > 0 and 2 * passed_weight < weight:
+                    details = f"{history.name} kept {1 - passed_weight / weight:.3g} of a share of weight {weight:.4g}"
+                    self.report_violation(PromiseViolationError("stale share rate", details))
+
+
+def _sum_scales(amounts: list[Amount], share: Amount) -> float:
+    """Return the total weight for which `amounts` carry the values of `share`."""
+    parts = (each for each in amounts if each.offset == share.offset and np.array_equal(each.mass, share.mass))
+    return sum(abs(each.scale) for each in parts)
 
 
 def _compute_mass(state: PeerState) -> Float64Array:

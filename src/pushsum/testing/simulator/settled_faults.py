@@ -2,14 +2,29 @@
 
 import random
 
+import numpy as np
+
+from pushsum.arrays import Float64Array
 from pushsum.testing.simulator.device import Device
-from pushsum.testing.simulator.history import UNITS_PER_WEIGHT
+from pushsum.testing.simulator.estimate_checks import compute_max_age_s
+from pushsum.testing.simulator.history import UNITS_PER_WEIGHT, require
+from pushsum.testing.simulator.marked_workload import find_marker_indexes
+from pushsum.testing.simulator.oracle import STALE_WEIGHT_FRACTION
 from pushsum.testing.simulator.swarm import Swarm
-from pushsum.testing.simulator.swarm_checks import accept_own_average, start_stability_check, wait_for_convergence
+from pushsum.testing.simulator.swarm_checks import (
+    MAX_CONVERGENCE_ROUNDS,
+    accept_own_average,
+    start_stability_check,
+    wait_for_convergence,
+)
 
 _KILLED_FRACTIONS = (0.9, 0.95, 0.99)
 # How long the survivors of a mass kill run after the departure timeout.
 _DEPARTED_ROUNDS = 15
+# docs/guarantees.md: however heavy a stale peer is, its difference enters within this many rounds.
+_MAX_STALE_ROUNDS = 8
+# Of the stale peer's difference. It covers the error of the converged estimates before and after.
+_STALE_TOLERANCE = 0.05
 
 
 def run_mass_kill(swarm: Swarm, rng: random.Random) -> bool:
@@ -48,6 +63,31 @@ def run_mass_kill(swarm: Swarm, rng: random.Random) -> bool:
     return True
 
 
+def run_stale_return(swarm: Swarm, rng: random.Random) -> bool:
+    """Stop a heavy peer of a converged swarm for over the staleness limit, while the others take an update.
+
+    Its return lowers that update's marker, which must fall no faster than Staleness allows. Return False if the swarm
+    has no peer that is heavy enough to be limited, or no free marker.
+    """
+    # The first host connects the others.
+    candidates = [each for each in swarm.devices.values() if each.name != next(iter(swarm.hosts))]
+    if len(candidates) < 2 or not has_joined_weight(swarm) or swarm.config.settings.mixing != "groups":
+        return False
+    stale = max(candidates, key=_get_weight)
+    others = [each for each in swarm.devices.values() if each is not stale]
+    if _get_weight(stale) < 2 * STALE_WEIGHT_FRACTION * sum(map(_get_weight, others)):
+        return False
+    on_stop, swarm.on_stop = swarm.on_stop, lambda device: None
+    stale.stop(is_power_lost=rng.random() < 0.5)
+    swarm.on_stop = on_stop
+    swarm.run_rounds(compute_max_age_s(swarm.config.settings) / swarm.period_s)
+    swarm.submit_update(max(others, key=_get_weight).name)
+    wait_for_convergence(swarm, [each.name for each in others])
+    is_checked = _check_stale_merge(swarm, stale, others)
+    wait_for_convergence(swarm)
+    return is_checked
+
+
 def has_joined_weight(swarm: Swarm) -> bool:
     """Return whether the live disks hold at least the weight that they joined with."""
     return sum(each.current.held.weight - each.client.units for each in swarm.oracle.list_live()) >= 0
@@ -55,6 +95,34 @@ def has_joined_weight(swarm: Swarm) -> bool:
 
 def _get_weight(device: Device) -> float:
     return device.history.current.held.weight / UNITS_PER_WEIGHT
+
+
+def _check_stale_merge(swarm: Swarm, stale: Device, others: list[Device]) -> bool:
+    """Start `stale`, and bound the part of its difference that has entered the mean estimate of `others`."""
+    indexes, weights = find_marker_indexes(swarm.schema), [_get_weight(each) for each in others]
+
+    def read_markers(device: Device) -> Float64Array:
+        assert device.state is not None
+        return device.state.holding.estimate[indexes].astype(np.float64)
+
+    def compute_mean() -> Float64Array:
+        return np.average([read_markers(each) for each in others], axis=0, weights=weights)
+
+    total, start, old = swarm.oracle.compute_total(swarm.oracle.list_live()), compute_mean(), read_markers(stale)
+    difference = total.mass[indexes] * (UNITS_PER_WEIGHT / total.weight) - start
+    stale_weight = _get_weight(stale)
+    stale.start()
+    if np.linalg.norm(difference) <= _STALE_TOLERANCE * np.linalg.norm(start):
+        return False
+    swarm.run_rounds(MAX_CONVERGENCE_ROUNDS, lambda: (read_markers(stale) != old).any())
+    fraction_per_round = max(1 / _MAX_STALE_ROUNDS, STALE_WEIGHT_FRACTION * sum(weights) / stale_weight)
+    for round_count in np.arange(0.25, 1 / fraction_per_round, 0.25):
+        swarm.run_rounds(0.25)
+        fraction = (compute_mean() - start) @ difference / (difference @ difference)
+        limit = (round_count + 1) * fraction_per_round + _STALE_TOLERANCE
+        details = f"{fraction:.3g} of the difference of {stale.name} entered within {round_count:g} rounds"
+        require(fraction <= limit, "stale peer rate", f"{details}; the limit is {limit:.3g}")
+    return True
 
 
 def _add_heavy_peers(swarm: Swarm, rng: random.Random, total_weight: float) -> list[Device]:
@@ -68,4 +136,4 @@ def _add_heavy_peers(swarm: Swarm, rng: random.Random, total_weight: float) -> l
 
 
 # Name -> (the fault, the fraction of seeds that run it)
-SETTLED_FAULTS = {"mass_kill": (run_mass_kill, 0.5)}
+SETTLED_FAULTS = {"mass_kill": (run_mass_kill, 0.5), "stale_return": (run_stale_return, 0.3)}
