@@ -62,6 +62,7 @@ class Device:
     ) -> None:
         self.name, self.config, self.disk, self.history = config.host.name, config, disk, history
         self.node: Node | None = None
+        self.is_handing_over = False
         # The running peer's state, or else what the disk holds.
         self.state: PeerState | None = None
         self._world, self._oracle, self._snapshot_policy, self._on_stop = world, oracle, snapshot_policy, on_stop
@@ -84,6 +85,7 @@ class Device:
         """End the process, if there is one, and check what the disk holds."""
         self._log_event("stop", f"is_power_lost={is_power_lost}")
         node, self.node, self._crash_countdown = self.node, None, 0
+        self.is_handing_over = False
         if node is not None:
             node.stop(is_power_lost=is_power_lost)
         if self._snapshot_policy is not None:
@@ -137,27 +139,39 @@ class Device:
                 self._estimate_checker.check_accepted_base(base[1])
         return receipt
 
-    def hand_over(self, timeout_s: float, *, is_permanent: bool) -> None:
-        """Begin to leave or suspend, if the peer can. It stops when it has finished, and keeps running on a timeout."""
+    def hand_over(
+        self, timeout_s: float, *, is_permanent: bool, should_extend: Callable[[], bool] = lambda: False
+    ) -> bool:
+        """Begin to leave or suspend, and return whether the peer could. It stops when it has finished.
+
+        After `timeout_s`, and once `should_extend()` is false, the handover is canceled and the peer keeps running.
+        """
         node = self.node
 
-        def begin(core: PeerCore, now: float) -> None:
+        def begin(core: PeerCore, now: float) -> bool:
             try:
                 core.begin_handover(now, is_permanent=is_permanent)
             except PeerStateError as error:
                 self._log_event("refused the handover:", error)
-            else:
-                self._log_event("begin", core.phase)
-                self._world.scheduler.call_later(timeout_s, cancel)
+                return False
+            self._log_event("begin", core.phase)
+            self._world.scheduler.call_later(timeout_s, cancel)
+            self.is_handing_over = True
+            return True
 
         def cancel() -> None:
-            if node is not None and node.is_running and node.is_paused:
+            if node is None or not node.is_running:
+                return
+            if node.is_paused:
                 self._world.scheduler.call_later(timeout_s, cancel)
-            elif node is not None and node.is_running:
+            elif should_extend():
+                self._world.scheduler.call_later(self._world.settings.round_period_s / 2, cancel)
+            else:
                 self._log_event("cancel the handover:", node.core.describe_handover_blocker())
+                self.is_handing_over = False
                 node.run_batch(PeerCore.cancel_handover)
 
-        self.call(begin)
+        return bool(self.call(begin))
 
     def run_guarded(self, action: Callable[[], T]) -> T | None:
         """Call `action`, and end the process if it crashes, its disk fails or its handover finishes."""

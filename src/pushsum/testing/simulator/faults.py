@@ -7,6 +7,7 @@ from typing import Any
 from pushsum.protocol.handover import Throttle
 from pushsum.protocol.messages import CoordinatorReport, Message
 from pushsum.testing.simulator.device import CRASH_KINDS, Device
+from pushsum.testing.simulator.handover_monitor import HandoverMonitor
 from pushsum.testing.simulator.network import MessageFaults
 from pushsum.testing.simulator.swarm import Backup, Swarm
 from pushsum.testing.simulator.traffic import TRAFFIC_KINDS, list_payloads
@@ -23,6 +24,8 @@ class FaultSchedule:
         self._is_healed = False
         # No peer restarts before this time.
         self._return_time = 0.0
+        # When a connection was last cut or lost its NAT mapping.
+        self._broken_at = 0.0
         swarm.on_stop = lambda device: self._call_later(self._draw_rounds(), self._restart, device)
 
     def run_faults(self, rates: Mapping[str, float], round_count: float) -> None:
@@ -97,7 +100,10 @@ class FaultSchedule:
         self._schedule_updates(device, int(self._isolate(device)))
 
     def inject_suspend(self, device: Device) -> None:
-        device.hand_over(self._rng.choice((0.3, 2, 6)) * self._swarm.period_s, is_permanent=False)
+        if timeout_rounds := self._rng.choice((0.3, 2, None)):
+            device.hand_over(timeout_rounds * self._swarm.period_s, is_permanent=False)
+        else:
+            self._monitor_handover(device, is_permanent=False)
 
     def inject_mass_suspend(self, _: Device) -> None:
         """90% of the peers save an update and suspend within two rounds, and return together."""
@@ -106,7 +112,7 @@ class FaultSchedule:
 
         def run_session(device: Device) -> None:
             self._submit_if_live(device, False)
-            device.hand_over(6 * period_s, is_permanent=False)
+            self._monitor_handover(device, is_permanent=False)
 
         for device in self._rng.sample(devices, len(devices) * 9 // 10):
             self._call_later(2 * self._rng.random(), run_session, device)
@@ -127,7 +133,7 @@ class FaultSchedule:
         self._call_later(round_count, set_throttle, Throttle.NONE)
 
     def inject_leave(self, device: Device) -> None:
-        device.hand_over(6 * self._swarm.period_s, is_permanent=True)
+        self._monitor_handover(device, is_permanent=True)
 
     def inject_leave_timeout(self, device: Device) -> None:
         device.hand_over(2 * self._rng.random() ** 2 * self._swarm.period_s, is_permanent=True)
@@ -162,15 +168,18 @@ class FaultSchedule:
     def inject_cut(self, device: Device) -> None:
         for socket in device.node.sockets.values() if device.node else ():
             self._network.cut(socket)
+            self._broken_at = self._swarm.scheduler.now
 
     def inject_mapping_expiry(self, device: Device) -> None:
         if device.node is not None:
             device.node.expire_mappings()
+            self._broken_at = self._swarm.scheduler.now
 
     def inject_address_change(self, device: Device) -> None:
         """A public host keeps its address, which other hosts may have as their only seed."""
         if device.node is not None and not device.config.is_public:
             device.node.change_address()
+            self._broken_at = self._swarm.scheduler.now
 
     def inject_relay_failure(self, device: Device) -> None:
         """Fail the relay that next forwards model data, before the transfer ends."""
@@ -216,6 +225,9 @@ class FaultSchedule:
 
     def inject_generation(self, device: Device) -> None:
         self._swarm.publish_generation(device.name)
+
+    def _monitor_handover(self, device: Device, *, is_permanent: bool) -> None:
+        HandoverMonitor(self._swarm, device, lambda: self._broken_at).start_handover(is_permanent=is_permanent)
 
     def _fail_host(self, name: str, phase: str, action: Callable[[Device], object]) -> None:
         if name in self._swarm.devices:

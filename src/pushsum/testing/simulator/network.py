@@ -2,7 +2,7 @@
 
 A connection delivers in order, as TCP does, unless `MessageFaults` says otherwise. A partition stalls traffic
 without telling either end, and healing releases it. `_connect` alone decides whether a dial reaches a listener, and
-`_is_blocked` whether a route carries traffic. Reachability is not transitive: two hosts have no route if they share no
+`is_blocked` whether a route carries traffic. Reachability is not transitive: two hosts have no route if they share no
 address family or their pair is blocked, and healing changes neither.
 """
 
@@ -268,7 +268,7 @@ class Network:
         for hop in socket.list_hops():
             hop.renewed_at = (hop.remote or hop).renewed_at = self._scheduler.now
 
-    def _is_blocked(self, source: Host, destination: Host) -> bool:
+    def is_blocked(self, source: Host, destination: Host) -> bool:
         if source.name in self._offline_names or destination.name in self._offline_names:
             return True
         if not self.has_route(source, destination):
@@ -283,7 +283,7 @@ class Network:
 
     def _connect(self, socket: Socket, port: int) -> None:
         source, destination = socket.host, socket.remote_host
-        is_blocked = self._is_blocked(source, destination) or self._is_blocked(destination, source)
+        is_blocked = self.is_blocked(source, destination) or self.is_blocked(destination, source)
         if socket.process is None or not destination.is_powered or is_blocked or destination.nat_kind != "none":
             return
         if destination.listener is None:
@@ -311,8 +311,8 @@ class Network:
         if any(map(self._has_expired, socket.list_hops())):
             return True
         if relay is None:
-            return self._is_blocked(source, destination)
-        is_blocked = self._is_blocked(source, relay.host) or self._is_blocked(relay.host, destination)
+            return self.is_blocked(source, destination)
+        is_blocked = self.is_blocked(source, relay.host) or self.is_blocked(relay.host, destination)
         return is_blocked or relay.process is None or relay.process.is_paused
 
     def _end_dependents(self, socket: Socket) -> None:
