@@ -65,6 +65,7 @@ class Oracle:
         self.stability_bound: StabilityBound | None = None
         self._size, self._has_disks = size, has_disks
         self._marker_indexes, self._marker_limits = marker_indexes, np.zeros(len(marker_indexes))
+        self._marker_minimums = np.zeros(len(marker_indexes))
 
     def report_violation(self, violation: PromiseViolationError) -> None:
         if self.violations is None:
@@ -146,7 +147,7 @@ class Oracle:
         require(len(forks) <= client.started_copy_count, "honest restart", details)
         # Same model exempts the repayment of a debt, which can contain any update so far.
         for delta in (delta for each in self.histories for delta in each.client.updates.values()):
-            self.raise_marker_limits(np.where(delta, np.inf, 0))
+            self.raise_marker_limits(np.where(delta, -np.inf, 0))
 
     def check_handover(self, history: History, *, is_permanent: bool) -> None:
         """Check a disk whose `suspend` or `leave` has returned."""
@@ -159,6 +160,8 @@ class Oracle:
             require(not (kept or version.obligations.inboxes), "handover", f"{name} kept inboxes or the shares {kept}")
 
     def raise_marker_limits(self, values: Array) -> None:
+        """Accept each marker up to its magnitude in `values`, and down to its value there if that is negative."""
+        np.minimum(self._marker_minimums, values[self._marker_indexes], out=self._marker_minimums)
         np.maximum(self._marker_limits, np.abs(values[self._marker_indexes]), out=self._marker_limits)
 
     def record_update(self, delta: Array) -> None:
@@ -172,16 +175,14 @@ class Oracle:
 
     def check_markers(self, name: str, estimate: Array) -> None:
         """Check that no update counts in `estimate` for more than its own size, or than it has in the target."""
+        self._check_marker_minimums(name, estimate)
         # An undetected copy of a disk counts its updates again.
         sizes = np.abs(estimate[self._marker_indexes]) / (1 + self.copy_count) - _MARKER_TOLERANCE
         if (sizes > self._marker_limits).any():
-            if (total := self.compute_total(self.list_live())).weight > 0:
-                self.raise_marker_limits(total.mass * (UNITS_PER_WEIGHT / total.weight))
+            self._accept_target()
             index = int(np.argmax(sizes - self._marker_limits))
             if sizes[index] > (limit := self._marker_limits[index]):
-                coordinate = self._marker_indexes[index]
-                details = f"{name} has {estimate[coordinate]:.4g} at coordinate {coordinate}; the limit is {limit:.4g}"
-                self.report_violation(PromiseViolationError("same model", details))
+                self._report_marker("same model", name, estimate, index, limit)
 
     def is_last_peer(self, history: History) -> bool:
         return history.current.known_ids - {history.current.peer_id} <= self.left_ids
@@ -232,6 +233,24 @@ class Oracle:
         for share_id in self.list_in_flight(histories):
             total.add(self.shares[share_id].amount)
         return total
+
+    def _check_marker_minimums(self, name: str, estimate: Array) -> None:
+        """Check that no update counts in `estimate` for less than both 0 and its coefficient in the target."""
+        values = estimate[self._marker_indexes] + _MARKER_TOLERANCE
+        if (values < self._marker_minimums).any():
+            self._accept_target()
+            index = int(np.argmin(values - self._marker_minimums))
+            if values[index] < (limit := self._marker_minimums[index]):
+                self._report_marker("negative update", name, estimate, index, limit)
+
+    def _accept_target(self) -> None:
+        if (total := self.compute_total(self.list_live())).weight > 0:
+            self.raise_marker_limits(total.mass * (UNITS_PER_WEIGHT / total.weight))
+
+    def _report_marker(self, promise: str, name: str, estimate: Array, index: int, limit: float) -> None:
+        coordinate = self._marker_indexes[index]
+        details = f"{name} has {estimate[coordinate]:.4g} at coordinate {coordinate}; the limit is {limit:.4g}"
+        self.report_violation(PromiseViolationError(promise, details))
 
     def _check_mass(self, history: History, state: PeerState) -> None:
         expected, mass = history.current.held.mass, _compute_mass(state)
