@@ -43,6 +43,8 @@ def format_count(count: int, noun: str) -> str:
 def _describe_estimate(status: Status) -> str:
     if status.is_current and status.is_waiting_for_weight:
         return "current, but its own updates wait for missing weight"
+    if status.credentials_error:
+        return f"not mixing: {status.credentials_error}"
     if status.is_current:
         return "current" if status.connection_count else "current, as the only peer that it knows of"
     if status.phase == "dormant":

@@ -124,6 +124,8 @@ class Status:
     in_doubt_update_count: int = 0
     # A share or a publish waits for absent weight. New updates do not wait for it.
     is_withholding_mass: bool = False
+    # Why its own certificate is revoked or has expired, or None.
+    credentials_error: str | None = None
 
 
 @dataclass(frozen=True, slots=True)

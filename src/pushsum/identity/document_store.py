@@ -8,7 +8,7 @@ from pushsum.fleet.document_gossip import DocumentGossip
 from pushsum.fleet.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument, parse_document
 from pushsum.fleet.generations import decode_generation
 from pushsum.fleet.signed_settings import SignedSettings, decode_settings
-from pushsum.identity.credentials import Credentials, Identity
+from pushsum.identity.credentials import Credentials, Identity, check_validity_period
 from pushsum.private_files import read_small_file, write_private_file
 
 
@@ -35,6 +35,14 @@ class DocumentStore(DocumentGossip):
     def get_settings(self) -> SignedSettings:
         document = self.newest.get(DocumentKind.SETTINGS)
         return decode_settings(document) if document else SignedSettings(0, self._credentials.settings)
+
+    def describe_credentials_error(self) -> str | None:
+        """Return why this peer's own certificate is revoked or outside its validity period, or None."""
+        try:
+            check_validity_period(self._credentials.identity, self._credentials.path)
+        except CredentialsError as error:
+            return str(error)
+        return self.describe_revocation(self._credentials.identity)
 
     def describe_revocation(self, remote_identity: Identity) -> str | None:
         """Return why a connection with `remote_identity` is forbidden, or None if it is allowed."""

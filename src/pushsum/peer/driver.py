@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Self, SupportsFloat, TypeVar
 
 from pushsum.arrays import Buffer, Tensors
-from pushsum.errors import PeerStateError, PeerTimeoutError, StaleUpdateError
+from pushsum.errors import PeerStateError, PeerTimeoutError, PushsumError, StaleUpdateError
 from pushsum.fleet.documents import DocumentKind
 from pushsum.fleet.metrics_recorder import convert_metric
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, check_window_count
@@ -40,6 +40,7 @@ from pushsum.tensors.schema import TensorSchema
 
 T = TypeVar("T")
 _FIRST_CONTACT_TIMEOUT_S = 2.0
+_METRICS_TIMEOUT_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -195,7 +196,9 @@ class PeerDriver:
 
         status = await self._batches.submit_call(poll)
         counters = status.counters | self._transport.counters | self._store.counters
-        return dataclasses.replace(status, counters=counters)
+        return dataclasses.replace(
+            status, counters=counters, credentials_error=self.documents.describe_credentials_error()
+        )
 
     async def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
         metric = convert_metric(name, value, example_count)
@@ -231,8 +234,12 @@ class PeerDriver:
         self._transport.set_blocked_peers(names)
 
     async def close(self) -> None:
-        """Stop after the current batch. Transfers in progress are cut, which the protocol treats like a crash."""
-        await self._batches.close()
+        """Hand the fleet metrics over, and stop. Transfers are cut, which the protocol treats like a crash."""
+        try:
+            with contextlib.suppress(PushsumError, TimeoutError):
+                await asyncio.wait_for(self._batches.submit_call(PeerCore.hand_over_metrics), _METRICS_TIMEOUT_S)
+        finally:
+            await self._batches.close()
 
     async def wait_closed(self) -> None:
         """Return once the peer has stopped and released its directory. Raise the error that stopped it, if any."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import threading
+import weakref
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from concurrent.futures import Future, wait
 from typing import Any, Self, SupportsFloat, TypeVar
@@ -86,6 +87,7 @@ class Peer(PeerInterface):
         )
         escape_library_logs()
         self._stale_holdings: list[tuple[Estimate, float]] = []
+        self._stop_callbacks: list[weakref.WeakMethod[Callable[[], None]]] = []
         self._loop_thread = _LoopThread()
         try:
             self._driver = self._loop_thread.run(
@@ -178,16 +180,25 @@ class Peer(PeerInterface):
         )
 
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
+        self._run_stop_callbacks()
         self._loop_thread.run(lambda: self._driver.suspend(timeout_s))
         self.close()
 
     def leave(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        self._run_stop_callbacks()
         self._loop_thread.run(lambda: self._driver.leave(timeout_s))
         self.close()
 
     def close(self) -> None:
         """Stop the peer with no handover, and release its directory. Calling it again has no effect."""
-        self._loop_thread.stop(self._driver.close)
+        try:
+            self._run_stop_callbacks()
+        finally:
+            self._loop_thread.stop(self._driver.close)
+
+    def add_stop_callback(self, method: Callable[[], None]) -> None:
+        """Call the bound `method` before each `close`, `suspend` and `leave`, for as long as its object exists."""
+        self._stop_callbacks = [*(each for each in self._stop_callbacks if each()), weakref.WeakMethod(method)]
 
     def take_stale_holding(self) -> tuple[Estimate, float] | None:
         """Return, once, the estimate and weight with which the peer has just opened, if they were over K rounds old.
@@ -197,6 +208,11 @@ class Peer(PeerInterface):
         with contextlib.suppress(IndexError):
             return self._stale_holdings.pop()
         return None
+
+    def _run_stop_callbacks(self) -> None:
+        for reference in self._stop_callbacks:
+            if callback := reference():
+                callback()
 
     def _read_estimate(self, create_coroutine: Callable[[], Coroutine[Any, Any, Estimate]]) -> Estimate:
         """Raise GenerationMismatchError instead of returning tensors that differ from the `model` argument."""

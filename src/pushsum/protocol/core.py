@@ -256,6 +256,9 @@ class PeerCore:
     def record_metric(self, name: str, value: float, example_count: float) -> None:
         self._router.metrics.recorder.record_value(name, value, example_count)
 
+    def hand_over_metrics(self, now: float) -> None:
+        self._set_time(now).metrics.hand_over()
+
     def poll_fleet_metrics(self, window_count: int, now: float) -> FleetMetrics | None:
         """Return None while the peer fetches windows from its neighbors, which takes a bounded time."""
         return self._set_time(now).metrics.poll_metrics(window_count)

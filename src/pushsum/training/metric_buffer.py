@@ -2,46 +2,68 @@
 
 import contextlib
 import logging
+import threading
 from collections.abc import Callable
 from typing import SupportsFloat
 
-from pushsum.errors import InvalidInputError, PeerUnavailableError
+from pushsum.errors import InvalidInputError, PushsumError
 from pushsum.fleet.metrics_recorder import MetricRecorder
-from pushsum.fleet.metrics_results import MetricValue
 from pushsum.peer.interface import PeerInterface
-from pushsum.training.interruption import Waiter
+from pushsum.peer.peer import Peer
+from pushsum.training.interruption import CallInterruptedError, Waiter
 
 _logger = logging.getLogger(__name__)
 
+_FLUSH_DELAY_ROUNDS = 0.1
+
 
 class MetricBuffer:
+    """Sends each value to `peer` after a short delay, on `flush_values`, or before a `Peer` stops."""
+
     def __init__(self, peer: PeerInterface, waiter: Waiter, get_round_period_s: Callable[[], float]) -> None:
         self._peer = peer
         self._waiter = waiter
         self._get_round_period_s = get_round_period_s
+        # Guards `_recorder` and `_timer`, which is None while no value is buffered.
+        self._buffer_lock = threading.Lock()
         self._recorder = MetricRecorder()
+        self._timer: threading.Timer | None = None
+        # Makes a flush wait for the values that the timer is already sending.
+        self._send_lock = threading.Lock()
         self._flush_at = 0.0
         self._refused_names: set[str] = set()
+        if isinstance(peer, Peer):
+            peer.add_stop_callback(self.flush_values)
 
     def record_value(self, name: str, value: SupportsFloat, example_count: SupportsFloat) -> None:
-        """The trainer flushes whenever it polls the peer. A loop that only evaluates flushes here, once a round."""
-        self._recorder.record_value(name, value, example_count)
+        """Buffer a value. After a round without a flush it is sent at once, since the process may only evaluate."""
+        with self._buffer_lock:
+            self._recorder.record_value(name, value, example_count)
+            if self._timer is None:
+                self._timer = threading.Timer(_FLUSH_DELAY_ROUNDS * self._get_round_period_s(), self._send_values)
+                self._timer.daemon = True
+                self._timer.start()
         if self._waiter.read_clock() >= self._flush_at and not self._waiter.interrupt_event.is_set():
             self.flush_values()
 
     def flush_values(self) -> None:
-        """Values that the peer does not confirm are dropped, because a retry could count them twice."""
-        if values := self._recorder.take_values():
-            with contextlib.suppress(PeerUnavailableError):
-                self._waiter.run_call(lambda: self._send_values(values))
+        """Send the buffered values. Those that the peer does not confirm are dropped: a retry could count twice."""
+        if self._timer or self._send_lock.locked():
+            with contextlib.suppress(CallInterruptedError):
+                self._waiter.run_call(self._send_values)
         self._flush_at = self._waiter.read_clock() + self._get_round_period_s()
 
-    def _send_values(self, values: dict[str, MetricValue]) -> None:
-        for name, value in values.items():
-            try:
-                self._peer.record_metric(name, value.mean, value.example_count)
-            except InvalidInputError as error:
-                # Earlier clients of the peer have used up its names. That must not abort an update.
-                if name not in self._refused_names:
-                    self._refused_names.add(name)
-                    _logger.warning("the peer refused a metric: %s", error)
+    def _send_values(self) -> None:
+        with self._send_lock, contextlib.suppress(PushsumError):
+            with self._buffer_lock:
+                if self._timer:
+                    self._timer.cancel()
+                values, self._timer = self._recorder.take_values(), None
+            for name, value in values.items():
+                try:
+                    self._peer.record_metric(name, value.mean, value.example_count)
+                except InvalidInputError as error:
+                    # Earlier clients of the peer have used up its names. That must not abort an update.
+                    if name not in self._refused_names:
+                        self._refused_names.add(name)
+                        _logger.warning("the peer refused a metric: %s", error)

@@ -16,6 +16,7 @@ from typing import Any, Generic, Self, SupportsFloat, TypeVar
 from pushsum.arrays import Array, Tensors
 from pushsum.errors import (
     BudgetError,
+    CredentialsError,
     GenerationMismatchError,
     PeerStateError,
     PeerTimeoutError,
@@ -221,6 +222,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             self._finish_interval()
         elif self._waiter.read_clock() >= self._next_poll_time and not self.is_interrupted:
             self._poll_peer()
+        self._check_credentials()
 
     def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
         """Add `value`, a mean over `example_count` examples, to the fleet's mean of `name`. It suits every step."""
@@ -240,6 +242,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             self._monitor.refresh_state(must_read_estimate=True)
             self._saver.follow_peer()
         self._start_interval()
+        self._check_credentials()
         return is_saved
 
     @contextlib.contextmanager
@@ -284,9 +287,11 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         return False
 
     def close(self) -> None:
-        """Close the peer if `join` opened it. Progress since the last update is not submitted."""
-        if self._owns_peer and not self._is_forked():
-            self.peer.close()
+        """Send the recorded metrics, and close the peer if `join` opened it. Unsaved progress is not submitted."""
+        if not self._is_forked():
+            self._monitor.metrics.flush_values()
+            if self._owns_peer:
+                self.peer.close()
 
     def __enter__(self) -> Self:
         return self
@@ -327,6 +332,10 @@ class BaseTrainer(abc.ABC, Generic[Model]):
                 f"the trainer belongs to process {self._process_id}, and cannot be used in the forked process "
                 f"{os.getpid()}; create it in the process that trains"
             )
+
+    def _check_credentials(self) -> None:
+        if reason := self._monitor.status.credentials_error:
+            raise CredentialsError(f"the progress cannot reach the swarm: {reason}")
 
     def _start_interval(self) -> None:
         self._interval_step_count = self.step_count
