@@ -13,6 +13,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S
 from pushsum.protocol.effects import Dial
 from pushsum.protocol.messages import MESSAGE_SERIALIZER, Message
 from pushsum.testing.simulator.scheduler import Scheduler
@@ -55,9 +56,8 @@ class Host:
     listener: Process | None = None
     upload_count: int = 0
     download_count: int = 0
-    # The time for which model data would have filled each direction of the link.
-    upload_s: float = 0.0
-    download_s: float = 0.0
+    # When the "upload" and the "download" direction of the link will have carried their queued control messages.
+    control_end_times: dict[str, float] = field(default_factory=dict)
     counters: Counter[str] = field(default_factory=Counter)
     address_change_count: int = 0
     ip_versions: frozenset[int] = DUAL_STACK
@@ -345,9 +345,23 @@ class Network:
                 self._scheduler.call_later(0.0, self._transfer, socket, packet)
                 return
             socket.queue.popleft()
-            rate = min(socket.host.bytes_per_s, socket.remote_host.bytes_per_s)
-            self._transmit(socket, socket.remote, packet.message, packet.remaining_bytes / rate)
+            self._transmit(socket, socket.remote, packet.message, self._queue_control(socket, packet.remaining_bytes))
         socket.is_sending = False
+
+    def _queue_control(self, socket: Socket, size_bytes: float) -> float:
+        """Return the seconds until a control message of `size_bytes` has crossed every link of `socket`.
+
+        On each link it waits for earlier control messages and for one piece of every transfer of model data, and gets
+        one connection's part of the bandwidth.
+        """
+        links = [(each, "upload", each.upload_count) for each in socket.list_senders()]
+        links.append((socket.remote_host, "download", socket.remote_host.download_count))
+        now = end_time = self._scheduler.now
+        for host, direction, transfer_count in links:
+            start_time = max(now, host.control_end_times.get(direction, now))
+            host.control_end_times[direction] = start_time + size_bytes * (transfer_count + 1) / host.bytes_per_s
+            end_time = max(end_time, host.control_end_times[direction])
+        return end_time - now + DEFAULT_PIECE_DURATION_S * sum(transfer_count for _, _, transfer_count in links)
 
     def _transfer(self, socket: Socket, packet: _Packet, has_progressed: bool = False) -> None:
         """Move the next part of a message with model data, or finish it."""
@@ -371,9 +385,6 @@ class Network:
         )
         moved_bytes = min(packet.remaining_bytes, rate * self.links.progress_interval_s)
         packet.remaining_bytes -= moved_bytes
-        for sender in socket.list_senders():
-            sender.upload_s += moved_bytes / sender.bytes_per_s
-        destination.download_s += moved_bytes / destination.bytes_per_s
         self._scheduler.call_later(moved_bytes / rate, self._transfer, socket, packet, True)
 
     def _transmit(self, socket: Socket, remote: Socket, message: Message | None, duration_s: float) -> None:
