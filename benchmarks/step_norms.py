@@ -30,8 +30,9 @@ def train_interval(task, tensors, author, progress, rate_factor, rng, optimizer_
 @click.option("--rounds", "round_count", default=20)
 @click.option("--rate-factor", default=1.0, help="Multiplies the learning rate of the peer with the most data.")
 @click.option("--first-faulty-round", default=0)
+@click.option("--warm-up-factor", default=1.0, help="Multiplies every peer's learning rate in the first 3 rounds.")
 @click.option("--max-step-ratio", default=TrainerSettings().max_step_ratio)
-def main(task_name, peer_count, round_count, rate_factor, first_faulty_round, max_step_ratio):
+def main(task_name, peer_count, round_count, rate_factor, first_faulty_round, warm_up_factor, max_step_ratio):
     task, rng = TASKS[task_name](peer_count, 0, "test"), np.random.default_rng(0)
     sizes = np.array([len(examples) for examples in task.dataset.training_sets])
     settings = TrainerSettings(steps_per_update=task.steps_per_update, max_step_ratio=max_step_ratio)
@@ -41,17 +42,17 @@ def main(task_name, peer_count, round_count, rate_factor, first_faulty_round, ma
         model_norm, next_tensors = compute_total_norm(tensors), dict(tensors)
         for author, guard in enumerate(guards):
             factor = rate_factor if author == sizes.argmax() and round_index >= first_faulty_round else 1.0
-            progress = round_index / round_count
-            delta = train_interval(task, tensors, author, progress, factor, rng, optimizer_states[author])
+            progress, total_factor = round_index / round_count, factor * (warm_up_factor if round_index < 3 else 1)
+            delta = train_interval(task, tensors, author, progress, total_factor, rng, optimizer_states[author])
             norm = compute_total_norm(delta)
-            recent_norm = np.median([each for each, _ in guard.recent_steps] or [math.inf])
+            recent_norm = np.median([each.norm for each in guard.recent_steps] or [math.inf])
             is_dropped = not norm <= guard.compute_limit(model_norm, task.steps_per_update)
             rows[factor].append((norm / model_norm, norm / recent_norm, is_dropped))
             if is_dropped:
                 guard.record_drop()
                 optimizer_states[author].clear()
             else:
-                guard.record_step(norm, task.steps_per_update)
+                guard.record_step(norm, model_norm, task.steps_per_update)
                 fraction = float(sizes[author] / sizes.sum())
                 next_tensors = {name: values + fraction * delta[name] for name, values in next_tensors.items()}
         tensors = next_tensors

@@ -24,7 +24,7 @@ def take_steps(trainer, model, step_sizes):
 
 @pytest.mark.parametrize(
     ("initial_value", "normal_steps", "diverged_step"),
-    [(1, [], 50), (0, [], 1e9), (0, [1], 100), (1, [0.01] * 5, 2)],
+    [(1, [], 50), (0, [], 1e9), (0, [1], 100), (1, [0.01] * 5, 3)],
 )
 def test_a_diverged_step_is_dropped_and_reported(join_model, caplog, initial_value, normal_steps, diverged_step):
     trainer = join_model(model := {"w": np.full(1000, float(initial_value))})
@@ -44,6 +44,7 @@ def test_a_diverged_step_is_dropped_and_reported(join_model, caplog, initial_val
         pytest.param(1, [8, 4, 1], id="first_step_above_the_model"),
         pytest.param(0, list(range(1, 30)), id="linear_warm_up"),
         pytest.param(0, [1e-9, 0, 0, 0.1, 0.1], id="constant_warm_up"),
+        pytest.param(1, [0.01] * 5 + [1.4] * 5, id="step_above_the_model_after_warm_up"),
         pytest.param(10, [1e-6] * 20 + [1] * 3, id="learning_rate_restart"),
         pytest.param(0, [30, -30] * 5, id="model_near_zero"),
     ],
@@ -53,6 +54,12 @@ def test_normal_steps_are_all_submitted(join_model, initial_value, step_sizes):
     take_steps(trainer, model, step_sizes)
     assert trainer.synchronize()
     assert trainer.peer.get_estimate().tensors["w"] == pytest.approx(initial_value + sum(step_sizes), abs=1e-6)
+
+
+def test_a_drop_lowers_the_limit(join_model):
+    trainer = join_model(model := {"w": np.ones(1000)})
+    take_steps(trainer, model, [50, 8, 1])
+    assert trainer.peer.get_estimate().tensors["w"] == pytest.approx(2)
 
 
 def test_exponential_growth_is_stopped(join_model):
@@ -65,7 +72,7 @@ def test_recent_steps_are_restored_by_the_next_trainer(join_model):
     trainer = join_model(model := {"w": np.ones(1000)})
     take_steps(trainer, model, [0.01] * 3)
     trainer = Trainer(trainer.peer, model, SETTINGS)
-    model["w"] += 2
+    model["w"] += 3
     assert not trainer.synchronize()
     assert model["w"] == pytest.approx(1.03, abs=0.005)
 

@@ -10,6 +10,7 @@ import numpy as np
 from pushsum.arrays import Bounds, Tensors
 from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import InvalidInputError, ProtocolError
+from pushsum.training.divergence import StepRecord
 
 MAX_CHECKPOINT_SIZE_BYTES = 4096
 _FORMAT = "pushsum-trainer-1"
@@ -37,7 +38,7 @@ class Checkpoint:
     deferred_progress: Tensors = field(default_factory=dict)
     # The generation that the trainer was in, and its `DivergenceGuard.recent_steps`.
     generation: int = 0
-    recent_steps: tuple[tuple[float, float], ...] = ()
+    recent_steps: tuple[StepRecord, ...] = ()
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
@@ -79,7 +80,7 @@ def decode_checkpoint(data: bytes | None) -> Checkpoint:
                     user_state,
                     header.get("weight"),
                     generation=header.get("generation", 0),
-                    recent_steps=tuple((norm, count) for norm, count in header.get("recent_steps", ())),
+                    recent_steps=tuple(StepRecord(*each) for each in header.get("recent_steps", ())),
                 )
                 if "deferral" not in header:
                     return checkpoint

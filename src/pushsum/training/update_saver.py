@@ -191,7 +191,7 @@ class UpdateSaver:
             # `take_step` raises an error that names the tensor.
             return False
         if norm <= (limit := self._divergence_guard.compute_limit(model_norm, step_count)):
-            self._divergence_guard.record_step(norm, step_count)
+            self._divergence_guard.record_step(norm, model_norm, step_count)
             return False
         logger.warning(
             "dropped a diverged step: its L2 norm is %.3g, and the limit is %.3g; "
