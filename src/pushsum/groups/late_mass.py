@@ -217,6 +217,7 @@ class LateMass:
             late_weight = fraction * (own.late_weight + partner.late_weight)
         account.late_weight = max(0.0, account.late_weight - own.late_weight) + late_weight
         account.unspread_weight = max(0.0, account.unspread_weight - own.unspread_weight) + unspread_weight
+        self._save_flag(account.late_weight)
 
     def confirm_publishable(self, index: int, swarm_weight: float, *, has_partners: bool) -> bool:
         """Return whether the stripe's mean is safe to publish, and forget late mass that can no longer magnify."""

@@ -81,8 +81,8 @@ def publish_stripe(state: PeerState, record: records.StripePublished) -> None:
 def credit_share(state: PeerState, record: records.ShareCredited) -> None:
     share, holding, (sender, receiver) = record.share, state.holding, record.channel
     inbox = state.ledger.inboxes[receiver]
+    add = holding.add_to_sum if record.destination is Location.SUM else holding.add_pending
     if isinstance(share, MassShare):
-        add = holding.add_to_sum if record.destination is Location.SUM else holding.add_pending
         add(*read_block(share.block, state.stripes))
         if share.purpose is Purpose.WITHHELD and record.destination is Location.PENDING:
             holding.private_stripe_bits |= 1 << share.block.stripe_index
@@ -92,7 +92,7 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
             preserve_stripe(state, stripe)
             holding.install(stripe, change, share.publish.grid_steps, share.counted_weight)
         else:
-            holding.add_pending(stripe, change, to_float(share.counted_weight))
+            add(stripe, change, to_float(share.counted_weight))
     elif isinstance(share, WeightShare):
         _credit_weight_share(state, record.channel, share)
     elif isinstance(share, EstateShare):
