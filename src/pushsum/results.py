@@ -72,8 +72,6 @@ class Status:
     owed_weight: float
     # The mean weight that the members of the peer's group hold.
     mean_partner_weight: float
-    # The joined weights of the last 64 distinct partners.
-    partner_joined_weights: tuple[float, ...]
     join_copy_count: int
     update_count: int
     # The `update_index` of the last update of which every stripe is published.

@@ -9,7 +9,6 @@ import pytest
 from pushsum.protocol.effects import Dial
 from pushsum.protocol.messages import EstimateReply
 from pushsum.settings import SwarmSettings
-from pushsum.simulation import convergence as released_convergence
 from pushsum.testing.simulator.convergence import (
     ConvergenceConfig,
     create_swarm,
@@ -83,10 +82,6 @@ def test_bytes_by_kind_match_the_peers_own_counters():
     assert sum(result.mean_bytes_by_kind.values()) == pytest.approx(result.mean_bytes_sent)
     assert 0 < result.tracking["median_error"] <= result.tracking["worst_error"]
     assert result.tracking["current_fraction"] == 1
-
-
-def test_the_import_path_of_the_first_release_works():
-    assert released_convergence.simulate_convergence is simulate_convergence
 
 
 def test_swarm_with_churn_and_dial_only_peers_converges_reproducibly():

@@ -4,7 +4,7 @@ from pathlib import Path
 import pushsum
 
 ROOT = Path(pushsum.__file__).parent
-TOOL_PATTERN = re.compile(r"(cluster|testing|simulation)/|cli/(bench|check|demo|run|simulate)\.py")
+TOOL_PATTERN = re.compile(r"(cluster|testing)/|cli/(bench|check|demo|run|simulate)\.py")
 
 
 def test_code_that_a_phone_runs_imports_no_test_tools():

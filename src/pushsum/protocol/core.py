@@ -6,7 +6,6 @@ driver takes the effects, performs them in order, and only then reveals the call
 
 import random
 from collections.abc import Callable, Mapping, Sequence
-from itertools import islice
 
 import numpy as np
 
@@ -32,7 +31,6 @@ from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
 
 FINAL_PHASES = ("suspended", "left")
-_RECENT_PARTNER_COUNT = 64
 
 
 class PeerCore:
@@ -303,7 +301,6 @@ class PeerCore:
         if durations_s := sorted(router.transfers.durations_s):
             for percentile in (50, 99):
                 counters[f"exchange_p{percentile}_us"] = round(durations_s[len(durations_s) * percentile // 100] * 1e6)
-        recent = islice(reversed(state.ledger.observations.values()), _RECENT_PARTNER_COUNT)
         return Status(
             peer_id=audit.format_peer_id(state.ledger.peer_id),
             address=self._address,
@@ -319,7 +316,6 @@ class PeerCore:
             weight=to_float(max(0, state.holding.weight)),
             owed_weight=to_float(max(0, -state.holding.weight)),
             mean_partner_weight=to_float(group.weight) / len(group.members) if group else to_float(state.joined_weight),
-            partner_joined_weights=tuple(to_float(each.joined_weight) for each in recent if each.joined_weight),
             join_copy_count=len(state.ledger.join_holders),
             update_count=state.receipts.count,
             mixed_update_index=mixer.publication.find_last_published(state.receipts.count) if mixer else 0,

@@ -1,1 +1,0 @@
-"""The import path of `pushsum.testing.simulator.convergence` in version 0.1."""
