@@ -1,10 +1,7 @@
 """`Client` and raw HTTP against the API of a real driver, served from a background thread."""
 
-import asyncio
-import contextlib
 import socket
-import threading
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import numpy as np
@@ -23,33 +20,12 @@ from pushsum import (
     UpdateConflictError,
 )
 from pushsum.peer.config import PeerConfig
-from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import MAX_CONNECTION_COUNT
-from pushsum.peer.process import serve_driver
 from pushsum.peer.unix_socket import connect_unix_socket, open_unix_listener
+from tests.peer.support import serve_in_thread
 
 MODEL = {"bias": np.zeros((), np.float16), "empty": np.zeros((0, 2), np.float32), "weights": np.zeros((2, 3))}
 DELTA = {name: np.ones_like(array) for name, array in MODEL.items()}
-
-
-@contextlib.contextmanager
-def serve_in_thread(config, socket_path):
-    started = Future()
-
-    async def serve():
-        driver = await PeerDriver.open(config)
-        await serve_driver(driver, socket_path, on_ready=lambda: started.set_result(driver))
-
-    with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
-        loop = runner.get_loop()
-        thread = threading.Thread(target=runner.run, args=[serve()])
-        thread.start()
-        driver = started.result(timeout=60)
-        try:
-            yield Client(socket_path)
-        finally:
-            asyncio.run_coroutine_threadsafe(driver.close(), loop)
-            thread.join()
 
 
 @pytest.fixture

@@ -14,7 +14,6 @@ from pushsum.network.addresses import parse_address
 from pushsum.network.shaping import Shaping
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
 from pushsum.peer.run_budget import Budget
-from pushsum.results import Estimate
 
 DEFAULT_LISTEN_ADDRESS = "0.0.0.0:0"
 
@@ -89,23 +88,11 @@ def check_timeout(name: str, timeout_s: float) -> None:
         raise InvalidInputError(f"{name} must be a non-negative number of seconds, got {timeout_s!r:.100}")
 
 
-def check_step_weight(step_weight: float | None, as_step: bool) -> None:
-    if step_weight is None:
-        return
+def check_step_weight(step_weight: float) -> None:
     if not _is_number(step_weight) or not MIN_JOINED_WEIGHT <= step_weight <= MAX_JOINED_WEIGHT:
         raise InvalidInputError(
             f"step_weight must be from {MIN_JOINED_WEIGHT:g} to {MAX_JOINED_WEIGHT:g}, got {step_weight!r:.100}"
         )
-    if not as_step:
-        raise InvalidInputError("step_weight needs as_step=True")
-
-
-def resolve_generation(generation: int | None, base: Estimate | None) -> int | None:
-    """Return the generation of an update, if it is known. A `base` with no tensors only states a round."""
-    if generation is None and base is not None and base.tensors:
-        generation = base.generation
-    check_type("generation", generation, int, is_optional=True)
-    return generation
 
 
 def check_type(name: str, value: object, expected_type: type, *, is_optional: bool = False) -> None:

@@ -8,13 +8,19 @@ import random
 import time
 from collections.abc import Callable, Container
 from pathlib import Path
-from typing import Self, SupportsFloat, TypeVar
+from typing import Self, TypeVar
 
 from pushsum.arrays import Buffer, Tensors
-from pushsum.errors import PeerStateError, PeerTimeoutError, PushsumError, StaleUpdateError
+from pushsum.errors import (
+    InvalidInputError,
+    PeerStateError,
+    PeerTimeoutError,
+    PushsumError,
+    StaleUpdateError,
+    UpdateConflictError,
+)
 from pushsum.fleet.documents import DocumentKind
-from pushsum.fleet.metrics_recorder import convert_metric
-from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, check_window_count
+from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.forking import release_on_fork
 from pushsum.identity.credentials import Identity, load_credentials
@@ -23,12 +29,14 @@ from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
 from pushsum.peer import model_check, startup
+from pushsum.peer.api_formats import Arguments
 from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, PENDING, BatchProcessor, Pending
 from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.budget_tracker import BudgetTracker
-from pushsum.peer.config import PeerConfig, check_step_weight, check_timeout, check_type, resolve_generation
+from pushsum.peer.config import PeerConfig
 from pushsum.peer.document_applier import DocumentApplier
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
+from pushsum.peer.operations import Operation
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
 from pushsum.protocol.core import FINAL_PHASES, PeerCore
@@ -48,7 +56,8 @@ _logger = logging.getLogger(__name__)
 class PeerDriver:
     """A running peer. Create it with `open`, and use it only on that event loop.
 
-    The coroutines mirror `PeerInterface`. Cancelling one does not undo its call.
+    Each operation has a coroutine of its name, which takes the arguments that the operation has converted.
+    Cancelling one does not undo its call.
     """
 
     # The advertised "host:port", or None for a dial-only peer.
@@ -102,6 +111,11 @@ class PeerDriver:
     def schema(self) -> TensorSchema:
         return self._core.state.schema
 
+    async def execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:
+        """Return the result of `operation` for `arguments`, which come from its `convert_arguments`."""
+        result: T = await getattr(self, operation.name)(**arguments)
+        return result
+
     async def get_estimate(self) -> Estimate:
         return await self._batches.submit_call(PeerCore.get_estimate)
 
@@ -110,7 +124,7 @@ class PeerDriver:
         delta: Tensors,
         *,
         update_id: str,
-        base: Estimate | None = None,
+        base_round_index: int | None = None,
         as_step: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
@@ -118,14 +132,6 @@ class PeerDriver:
         delta_buffer: Buffer = b"",
     ) -> Receipt:
         """`delta_buffer` is memory that holds `delta` and never changes. Passing it can save a copy."""
-        check_type("update_id", update_id, str)
-        check_type("base", base, Estimate, is_optional=True)
-        check_type("as_step", as_step, bool)
-        check_step_weight(step_weight, as_step)
-        check_type("checkpoint", checkpoint, bytes, is_optional=True)
-        base_round_index = None if base is None else base.round_index
-        check_type("base.round_index", base_round_index, int, is_optional=True)
-        generation = resolve_generation(generation, base)
         self._batches.check_running()
         schema = self.schema
         model_check.check_delta(self._core.state.generation_number, schema, delta)
@@ -148,7 +154,6 @@ class PeerDriver:
         return await self._batches.submit_call(submit)
 
     async def get_receipt(self, update_id: str) -> Receipt | None:
-        check_type("update_id", update_id, str)
         return await self._batches.submit_call(lambda core, _: core.get_receipt(update_id))
 
     async def get_join_receipt(self) -> JoinReceipt:
@@ -157,19 +162,18 @@ class PeerDriver:
     async def get_checkpoint(self) -> bytes | None:
         return await self._batches.submit_call(lambda core, _: core.get_checkpoint())
 
-    async def wait_for_estimate(
-        self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
-    ) -> Estimate:
-        check_type("mixed_after", mixed_after, Receipt, is_optional=True)
-        update_index = 0 if mixed_after is None else mixed_after.update_index
-        check_type("mixed_after.update_index", update_index, int)
+    async def wait_for_estimate(self, *, mixed_after: Receipt | str | None = None, timeout_s: float) -> Estimate:
+        """`mixed_after` is the receipt or the id of an update that this peer has saved."""
+        update_index = 0
+        if mixed_after is not None:
+            update_index = await self._batches.submit_call(lambda core, _: _find_update_index(core, mixed_after))
         return await self._wait_for_result(
             lambda core, now: core.get_estimate(now) if core.has_mixed(update_index, now) else PENDING,
             timeout_s,
             lambda core, now: f"{_describe_wait(core, update_index)}: {_describe_connectivity(core, now)}",
         )
 
-    async def fetch_partner_estimate(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Estimate:
+    async def fetch_partner_estimate(self, timeout_s: float) -> Estimate:
         request_number: int | None = None
 
         def poll(core: PeerCore, now: float) -> Estimate | Pending:
@@ -200,12 +204,10 @@ class PeerDriver:
             status, counters=counters, credentials_error=self.documents.describe_credentials_error()
         )
 
-    async def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
-        metric = convert_metric(name, value, example_count)
-        await self._batches.submit_call(lambda core, _: core.record_metric(name, metric.mean, metric.example_count))
+    async def record_metric(self, name: str, value: float, example_count: float) -> None:
+        await self._batches.submit_call(lambda core, _: core.record_metric(name, value, example_count))
 
-    async def get_fleet_metrics(self, window_count: int = MAX_WINDOW_COUNT) -> FleetMetrics:
-        check_window_count(window_count)
+    async def get_fleet_metrics(self, window_count: int) -> FleetMetrics:
         return await self._batches.submit_call(lambda core, now: core.poll_fleet_metrics(window_count, now) or PENDING)
 
     async def get_ledger_report(self) -> LedgerReport:
@@ -215,12 +217,13 @@ class PeerDriver:
         self._batches.check_running()
         return self.documents.get_settings()
 
-    async def install_document(self, kind: DocumentKind, data: bytes) -> int:
-        check_type("data", data, bytes)
-        return await self._applier.install_document(kind, data)
+    async def install_revocation_list(self, data: bytes) -> None:
+        await self._applier.install_document(DocumentKind.REVOCATION_LIST, data)
 
-    async def install_generation(self, data: Buffer, *, allow_schema_change: bool = False) -> int:
-        check_type("allow_schema_change", allow_schema_change, bool)
+    async def install_settings(self, data: bytes) -> int:
+        return await self._applier.install_document(DocumentKind.SETTINGS, data)
+
+    async def install_generation(self, data: Buffer, *, allow_schema_change: bool) -> int:
         return await self._applier.install_generation(data, allow_schema_change)
 
     async def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
@@ -366,7 +369,6 @@ class PeerDriver:
         timeout_name: str = "timeout_s",
     ) -> T:
         """Poll until there is a result. The timeout is decided inside a batch, so that it cannot race a result."""
-        check_timeout(timeout_name, timeout_s)
         deadline = read_clock() + float(timeout_s)
 
         def poll_until_deadline(core: PeerCore, now: float) -> T | Pending:
@@ -386,6 +388,21 @@ class PeerDriver:
             await self._worker.run(self._resources.close)
         finally:
             self._worker.stop_thread()
+
+
+def _find_update_index(core: PeerCore, mixed_after: Receipt | str) -> int:
+    """Return the index of this peer's update with the id of `mixed_after`, or raise InvalidInputError."""
+    update_id = mixed_after if isinstance(mixed_after, str) else mixed_after.update_id
+    try:
+        receipt = core.get_receipt(update_id)
+    except UpdateConflictError:
+        # The peer saved the update, but its own copy of the receipt has expired.
+        if isinstance(mixed_after, str):
+            raise
+        receipt = mixed_after
+    if receipt is None:
+        raise InvalidInputError(f"mixed_after names update_id {update_id!r}, which this peer has not saved")
+    return receipt.update_index
 
 
 def _describe_wait(core: PeerCore, update_index: int) -> str:

@@ -7,23 +7,22 @@ import threading
 import weakref
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from concurrent.futures import Future, wait
-from typing import Any, Self, SupportsFloat, TypeVar
+from typing import Any, TypeVar
 
 from pushsum.arrays import Tensors
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError
 from pushsum.escaping import escape_library_logs
-from pushsum.fleet.documents import DocumentKind
-from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics
-from pushsum.fleet.signed_settings import SignedSettings
-from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
+from pushsum.peer.api_formats import Arguments
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig, check_type
 from pushsum.peer.driver import PeerDriver
-from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
+from pushsum.peer.front_end import FrontEnd
+from pushsum.peer.interface import DEFAULT_TIMEOUT_S
 from pushsum.peer.model_check import check_schema
+from pushsum.peer.operations import LEAVE, SUSPEND, Operation
 from pushsum.peer.run_budget import Budget
 from pushsum.protocol.core import PeerCore
-from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+from pushsum.results import Estimate
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import TensorSchema
 
@@ -32,7 +31,7 @@ _INTERRUPT_CHECK_INTERVAL_S = 0.2
 _STALE_HOLDING_RETENTION_S = 10.0
 
 
-class Peer(PeerInterface):
+class Peer(FrontEnd):
     """A peer in this process. It gossips in the background from construction until `close`, `suspend` or `leave`.
 
     The constructor returns once the join is on disk. Opening a data directory again resumes its peer.
@@ -103,92 +102,6 @@ class Peer(PeerInterface):
     def settings(self) -> SwarmSettings:
         return self._driver.settings
 
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
-
-    def get_estimate(self) -> Estimate:
-        return self._read_estimate(self._driver.get_estimate)
-
-    def submit_update(
-        self,
-        delta: Tensors,
-        *,
-        update_id: str,
-        base: Estimate | None = None,
-        as_step: bool = False,
-        checkpoint: bytes | None = None,
-        step_weight: float | None = None,
-        generation: int | None = None,
-    ) -> Receipt:
-        return self._loop_thread.run(
-            lambda: self._driver.submit_update(
-                delta,
-                update_id=update_id,
-                base=base,
-                as_step=as_step,
-                checkpoint=checkpoint,
-                step_weight=step_weight,
-                generation=generation,
-            )
-        )
-
-    def get_receipt(self, update_id: str) -> Receipt | None:
-        return self._loop_thread.run(lambda: self._driver.get_receipt(update_id))
-
-    def get_join_receipt(self) -> JoinReceipt:
-        return self._loop_thread.run(self._driver.get_join_receipt)
-
-    def get_checkpoint(self) -> bytes | None:
-        return self._loop_thread.run(self._driver.get_checkpoint)
-
-    def wait_for_estimate(
-        self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
-    ) -> Estimate:
-        return self._read_estimate(lambda: self._driver.wait_for_estimate(mixed_after=mixed_after, timeout_s=timeout_s))
-
-    def fetch_partner_estimate(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Estimate:
-        return self._read_estimate(lambda: self._driver.fetch_partner_estimate(timeout_s))
-
-    def get_status(self) -> Status:
-        return self._loop_thread.run(self._driver.get_status)
-
-    def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
-        self._loop_thread.run(lambda: self._driver.record_metric(name, value, example_count))
-
-    def get_fleet_metrics(self, window_count: int = MAX_WINDOW_COUNT) -> FleetMetrics:
-        return self._loop_thread.run(lambda: self._driver.get_fleet_metrics(window_count))
-
-    def get_ledger_report(self) -> LedgerReport:
-        return self._loop_thread.run(self._driver.get_ledger_report)
-
-    def get_settings(self) -> SignedSettings:
-        return self._loop_thread.run(self._driver.get_settings)
-
-    def install_revocation_list(self, data: bytes) -> None:
-        self._loop_thread.run(lambda: self._driver.install_document(DocumentKind.REVOCATION_LIST, data))
-
-    def install_settings(self, data: bytes) -> int:
-        return self._loop_thread.run(lambda: self._driver.install_document(DocumentKind.SETTINGS, data))
-
-    def install_generation(self, data: bytes, *, allow_schema_change: bool = False) -> int:
-        check_type("data", data, bytes)
-        return self._loop_thread.run(
-            lambda: self._driver.install_generation(data, allow_schema_change=allow_schema_change)
-        )
-
-    def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
-        self._run_stop_callbacks()
-        self._loop_thread.run(lambda: self._driver.suspend(timeout_s))
-        self.close()
-
-    def leave(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
-        self._run_stop_callbacks()
-        self._loop_thread.run(lambda: self._driver.leave(timeout_s))
-        self.close()
-
     def close(self) -> None:
         """Stop the peer with no handover, and release its directory. Calling it again has no effect."""
         try:
@@ -214,12 +127,17 @@ class Peer(PeerInterface):
             if callback := reference():
                 callback()
 
-    def _read_estimate(self, create_coroutine: Callable[[], Coroutine[Any, Any, Estimate]]) -> Estimate:
-        """Raise GenerationMismatchError instead of returning tensors that differ from the `model` argument."""
-        estimate = self._loop_thread.run(create_coroutine)
-        if estimate.generation:
-            check_schema(estimate.generation, TensorSchema.from_tensors(estimate.tensors), self._driver.model_schema)
-        return estimate
+    def _execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:
+        """Raise GenerationMismatchError instead of returning an estimate that differs from the `model` argument."""
+        is_final = operation is SUSPEND or operation is LEAVE
+        if is_final:
+            self._run_stop_callbacks()
+        result = self._loop_thread.run(lambda: self._driver.execute_operation(operation, arguments))
+        if is_final:
+            self.close()
+        if isinstance(result, Estimate) and result.generation:
+            check_schema(result.generation, TensorSchema.from_tensors(result.tensors), self._driver.model_schema)
+        return result
 
     def _keep_stale_holding(self, core: PeerCore, now: float) -> None:
         status = core.get_status(now)
