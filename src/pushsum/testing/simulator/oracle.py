@@ -31,7 +31,7 @@ from pushsum.testing.simulator.history import (
     require,
 )
 from pushsum.testing.simulator.scheduler import Scheduler
-from pushsum.testing.simulator.stability import StabilityBound
+from pushsum.testing.simulator.stability import TARGET_ERROR, StabilityBound
 
 RETENTION_S = 30 * 86400.0
 # Markers are never rounded, so this only has to cover differences that are too small to be sent.
@@ -110,7 +110,7 @@ class Oracle:
         if any(self._has_disks or isinstance(record, SavedClock) for record in batch):
             self._check_mass(history, state)
         if accountant.oldest_mass_share_age_s > stale_age_s:
-            self._check_stale_shares(history, accountant, stale_age_s)
+            self._check_stale_shares(history, state, accountant, stale_age_s)
         return accountant.oldest_mass_share_age_s
 
     def check_receipt(self, history: History, receipt: Receipt) -> None:
@@ -259,12 +259,16 @@ class Oracle:
             raise PromiseViolationError("mass", f"{history.name} is off by {error:.3g} of {self.magnitude:.3g}")
         history.current.digest = _compute_digest(state, mass)
 
-    def _check_stale_shares(self, history: History, accountant: BatchAccountant, stale_age_s: float) -> None:
-        """A peer may keep half of a stale share, or all of one that is light for a group of all live weight."""
+    def _check_stale_shares(
+        self, history: History, state: PeerState, accountant: BatchAccountant, stale_age_s: float
+    ) -> None:
+        """A peer may keep half of a stale share, or all of a remainder or of one that is light for the live weight."""
         light_weight = STALE_WEIGHT_FRACTION * self.compute_total(self.list_live()).weight / UNITS_PER_WEIGHT
         for amount, committed_at, _ in accountant.credited_mass_shares:
             is_dropped = amount.generation_number < history.current.held.generation_number
-            if self.scheduler.now - committed_at > stale_age_s and amount.mass.any() and not is_dropped:
+            estimate = state.holding.estimate[amount.offset : amount.offset + len(amount.mass)]
+            is_remainder = np.linalg.norm(amount.mass) <= TARGET_ERROR * np.linalg.norm(estimate)
+            if self.scheduler.now - committed_at > stale_age_s and not (is_remainder or is_dropped):
                 weight, passed_weight = abs(amount.scale), _sum_scales(accountant.debits, amount)
                 if weight > light_weight > 0 and 2 * passed_weight < weight:
                     details = f"{history.name} kept {1 - passed_weight / weight:.3g} of a share of weight {weight:.4g}"
