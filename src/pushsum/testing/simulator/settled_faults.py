@@ -43,7 +43,7 @@ def run_mass_kill(swarm: Swarm, rng: random.Random) -> bool:
         return False
     on_stop, swarm.on_stop = swarm.on_stop, lambda device: None
     # Mixing in pairs may magnify an update, and so does the target itself if weight has been destroyed.
-    if rng.random() < 0.5 and swarm.config.settings.mixing == "groups" and has_joined_weight(swarm):
+    if rng.random() < 0.5 and swarm.config.settings.mixing != "pairs" and has_joined_weight(swarm):
         for device in rng.choice((survivors, victims, survivors + victims)):
             for index in range(rng.randint(1, 3)):
                 swarm.scheduler.call_later((index + rng.random()) * swarm.period_s, swarm.submit_update, device.name)
@@ -71,7 +71,7 @@ def run_stale_return(swarm: Swarm, rng: random.Random) -> bool:
     """
     # The first host connects the others.
     candidates = [each for each in swarm.devices.values() if each.name != next(iter(swarm.hosts))]
-    if len(candidates) < 2 or not has_joined_weight(swarm) or swarm.config.settings.mixing != "groups":
+    if len(candidates) < 2 or not has_joined_weight(swarm) or swarm.config.settings.mixing == "pairs":
         return False
     stale = max(candidates, key=_get_weight)
     others = [each for each in swarm.devices.values() if each is not stale]
