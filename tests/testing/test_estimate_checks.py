@@ -46,9 +46,9 @@ def create_history(scenario, machine_index, machine_count, samples):
 
 @pytest.fixture
 def check_samples(tmp_path):
-    def check(samples, machine_count=1, mixing="groups", **fields):
+    def check(samples, machine_count=1, mixing="groups", checks=(), **fields):
         swarm = {"round_period_s": 1, "mixing": mixing}
-        scenario = Scenario(peer_count=len(PEERS), swarm=swarm, checks={"audit": False}, **fields)
+        scenario = Scenario(peer_count=len(PEERS), swarm=swarm, checks=dict(checks, audit=False), **fields)
         summaries = []
         for machine_index in range(machine_count):
             records = create_history(scenario, machine_index, machine_count, samples)
@@ -115,3 +115,45 @@ def test_isolation_counts_the_time_that_a_peer_was_off(monkeypatch):
     assert [connectivity.measure_isolation_s(index) for index in range(2)] == [95, 95]
     connectivity.states[0] = "left"
     assert connectivity.measure_isolation_s(1) == 0
+
+
+def check_stability(check_samples, machine_count, settled_error, later_error, action="kill", **fields):
+    samples = [create_sample(5.5, peer, TARGET + settled_error * NOISE) for peer in PEERS]
+    samples.append(create_sample(7, 1, TARGET + later_error * NOISE, **fields))
+    result = check_samples(samples, machine_count, duration_s=8, faults=[{"action": action, "at_s": 6}])
+    return result.promises_kept.get("stability")
+
+
+@pytest.mark.parametrize("machine_count", [1, 2])
+@pytest.mark.parametrize(
+    ("settled_error", "later_error", "options", "is_kept"),
+    [
+        (3e-4, 9e-4, {}, True),
+        (3e-4, 2e-3, {}, False),
+        (3e-4, np.nan, {}, False),
+        (3e-4, 1, {"is_current": False}, True),
+        (3e-4, 1, {"action": "join"}, True),
+        (2e-3, 1, {}, None),
+    ],
+)
+def test_settled_swarm_must_keep_its_average(
+    check_samples, machine_count, settled_error, later_error, options, is_kept
+):
+    assert check_stability(check_samples, machine_count, settled_error, later_error, **options) == is_kept
+
+
+@pytest.mark.parametrize("machine_count", [1, 2])
+@pytest.mark.parametrize(("multiple", "is_kept"), [(1.19, True), (1.21, False)])
+def test_update_on_any_machine_widens_the_stability_bound(check_samples, machine_count, multiple, is_kept):
+    samples = [create_sample(time_s, peer, TARGET) for time_s in (5.5, 6.5) for peer in PEERS]
+    samples += [
+        history.UpdateSent(peer=0, update_id="0-1", delta=NOISE),
+        create_sample(7, 1, TARGET + multiple * NOISE),
+    ]
+    result = check_samples(samples, machine_count, duration_s=8, faults=[{"action": "kill", "at_s": 6}])
+    assert result.promises_kept["stability"] == is_kept
+
+
+def test_swarm_must_be_settled_at_settled_at_s(check_samples):
+    result = check_samples([create_sample(5.5, peer, MODEL) for peer in PEERS], checks={"settled_at_s": 6})
+    assert "stability: the swarm was not settled at checks.settled_at_s = 6" in result.violations

@@ -60,6 +60,12 @@ def test_old_disks_are_never_spent_twice(tmp_path):
     assert "interrupted while a copied disk started" in str(read_result(process, expected_exit_code=1))
 
 
+def test_settled_swarm_keeps_its_average_when_most_weight_is_killed():
+    result = run_example("mass-kill")
+    assert result["promises_kept"]["stability"]
+    assert result["error_against_receipts"] <= 1e-3
+
+
 def test_split_groups_converge_alone_and_reconcile():
     result = run_example("split")
     assert result["departed_weight"] == 0

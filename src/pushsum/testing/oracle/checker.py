@@ -14,7 +14,7 @@ import numpy as np
 from pushsum.arrays import Float64Array
 from pushsum.errors import InvalidInputError
 from pushsum.ledger.audit import compute_audit
-from pushsum.testing.oracle import accounting, limits, tracking
+from pushsum.testing.oracle import accounting, limits, stability, tracking
 from pushsum.testing.oracle.accounting import UNITS_PER_WEIGHT, Reconciliation
 from pushsum.testing.oracle.disks import decode_report
 from pushsum.testing.oracle.projection import compute_norms
@@ -89,13 +89,7 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[CheckResult, T
     rounds = round((until_converged[-1].time_s - quiet_time_s) / round_period_s, 1) if until_converged else None
     counters = _sum_counters(summary.counters for summary in summaries)
 
-    promises = [name for name in get_args(Promise) if any(name not in each.unchecked_promises for each in summaries)]
-    if scenario.settings.mixing == "pairs" or not counters["rounds_completed"]:
-        # Only a swarm whose groups publish makes these two.
-        promises = [name for name in promises if name not in ("same_model", "current")]
-    violations: list[tuple[str, str]] = [
-        (name, text) for summary in summaries for name, text in summary.violations if name in promises
-    ]
+    promises, violations = _collect_violations(summaries, counters)
     for text in [*result.list_violations(), *(_check_audit(summaries, result) if scenario.checks.audit else [])]:
         violations.append(("conservation", text))
     if rounds is None or rounds > scenario.checks.convergence_rounds:
@@ -148,6 +142,23 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[CheckResult, T
         counters=dict(sorted(counters.items())),
     )
     return check_result, _build_timeline(summaries, points, maxima, check_result)
+
+
+def _collect_violations(
+    summaries: Sequence[MachineSummary], counters: Counter[str]
+) -> tuple[list[str], list[tuple[str, str]]]:
+    """Return the promises that the run checks, and their violations in the machines' samples and inspections."""
+    scenario, bounds = summaries[0].scenario, summaries[0].bounds
+    promises = [name for name in get_args(Promise) if any(name not in each.unchecked_promises for each in summaries)]
+    if scenario.settings.mixing == "pairs" or not counters["rounds_completed"]:
+        # Only a swarm whose groups publish makes these two.
+        promises = [name for name in promises if name not in ("same_model", "current")]
+    violations: list[tuple[str, str]] = [
+        (name, text) for summary in summaries for name, text in summary.violations if name in promises
+    ]
+    if (texts := stability.list_violations([each.stability for each in summaries], scenario, bounds)) is None:
+        promises.remove("stability")
+    return promises, violations + [("stability", text) for text in texts or ()]
 
 
 def _sum_counters(counters: Iterable[Mapping[T, int]]) -> Counter[T]:

@@ -21,10 +21,11 @@ from pushsum.testing.oracle import accounting, history, magnification, tracking
 from pushsum.testing.oracle.accounting import Balance, DiskTotals
 from pushsum.testing.oracle.disks import decode_report, encode_report
 from pushsum.testing.oracle.history import Model, Vector, read_history
+from pushsum.testing.oracle.stability import StabilityRecorder, StabilitySummary
 from pushsum.testing.scenarios.definition import Scenario, describe_validation_error
 from pushsum.testing.workloads import NORMAL_WORKLOAD_NAMES
 
-Promise = Literal["conservation", "saved", "convergence", "staleness", "progress", "same_model", "current"]
+Promise = Literal["conservation", "saved", "convergence", "staleness", "progress", "same_model", "current", "stability"]
 # After decompression. A peer adds about 10 kB.
 MAX_SUMMARY_SIZE_BYTES = 256 * 2**20
 
@@ -63,6 +64,7 @@ class MachineSummary(Model):
     violations: list[tuple[Promise, str]]
     events: list[tuple[float, str]]
     measurements: list[history.Measured]
+    stability: StabilitySummary | None = None
 
 
 def summarize_history(path: Path) -> MachineSummary:
@@ -131,6 +133,7 @@ class _Summarizer:
         self._started, self._final, self._magnification_check = started, final, check
         self._scenario, self._bounds = started.scenario, started.bounds
         self._book = accounting.ReceiptBook(self._bounds)
+        self._stability = StabilityRecorder(started, self._book)
         self._running = self._sum_group(final, final.running_peers)
         self._reference = accounting.compute_average(self._running.compute_total())
         if started.machine_count > 1 and final.estimates:
@@ -151,6 +154,7 @@ class _Summarizer:
         self._measurements: list[history.Measured] = []
 
     def add_record(self, record: history.Record) -> None:
+        self._stability.add_record(record)
         self._book.add_record(record)
         match record:
             case history.ClockStarted():
@@ -201,6 +205,7 @@ class _Summarizer:
             violations=[*self._violations, *(("saved", text) for text in self._book.violations)],
             events=self._events,
             measurements=self._measurements,
+            stability=self._stability.summary,
         )
 
     def _sum_group(self, inspection: history.Inspected, group: list[int]) -> DiskTotals:

@@ -152,6 +152,9 @@ class Checks(_Table):
     convergence_rounds: PositiveInt = 60
     # How long the error must stay within `target_error` before the run ends.
     stable_rounds: PositiveInt = 5
+    # The swarm must be settled at this time, from which Stability is checked. None checks it from the first fault, if
+    # the swarm is settled then.
+    settled_at_s: PositiveFloat | None = None
     sample_period_rounds: PositiveFloat = 1.0
     # See `lazy_sampling`, which keeps reads out of the peers' CPU time. It is off because the other checks then see
     # few samples; turn it on to measure costs (journal/one-runner.md).
@@ -223,6 +226,8 @@ class Scenario(_Table):
                 f"expected load.start_s <= load.end_s <= duration_s, "
                 f"got {self.load.start_s:g}, {self.load_end_s:g} and {self.duration_s:g}"
             )
+        if (settled_at_s := self.checks.settled_at_s or 0.0) > self.duration_s:
+            raise ValueError(f"checks.settled_at_s is {settled_at_s:g}, after duration_s = {self.duration_s:g}")
         if self.load.tracking and (self.checks.sample_period_rounds != 1 or self.checks.lazy_sampling):
             raise ValueError("load.tracking needs checks.sample_period_rounds = 1 and no lazy_sampling")
         if self.load.in_process and (self.faults or self.churn.fraction_per_hour):
