@@ -4,6 +4,7 @@ Nothing here needs hard links, chmod or a system temporary directory, which phon
 """
 
 import contextlib
+import errno
 import fcntl
 import os
 from collections.abc import Iterable, Iterator
@@ -12,6 +13,8 @@ from typing import BinaryIO
 
 from pushsum.arrays import Buffer
 from pushsum.errors import InvalidInputError
+
+_UNSUPPORTED_ERRNOS = (errno.ENOTSUP, errno.EOPNOTSUPP, errno.ENOTTY, errno.EINVAL)
 
 
 def write_private_file(path: Path, buffers: Iterable[Buffer], *, overwrite: bool = False) -> None:
@@ -72,7 +75,13 @@ def sync_descriptor(descriptor: int, *, is_data_only: bool = False) -> None:
     """Make an open file or directory durable. `is_data_only` may skip metadata other than the size."""
     if hasattr(fcntl, "F_FULLFSYNC"):
         # On Apple systems fsync does not flush the drive's write cache.
-        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+        try:
+            fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+        except OSError as error:
+            # Some file systems lack it. After any other error, a successful fsync would hide lost data.
+            if error.errno not in _UNSUPPORTED_ERRNOS:
+                raise
+            os.fsync(descriptor)
     elif is_data_only:
         os.fdatasync(descriptor)
     else:

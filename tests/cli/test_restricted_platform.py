@@ -14,7 +14,8 @@ del os.pwritev, os.preadv, os.sched_getaffinity
 tempfile._candidate_tempdir_list = list
 
 def restrict(event, arguments):
-    if event in ("os.link", "os.chmod") or (event == "open" and str(arguments[0]).startswith("/proc")):
+    is_forbidden = event in ("os.link", "os.chmod", "os.fork", "subprocess.Popen")
+    if is_forbidden or (event == "open" and str(arguments[0]).startswith("/proc")):
         raise PermissionError(errno.EPERM, f"{event} is not permitted")
     if event in ("socket.bind", "socket.connect") and isinstance(arguments[1], str):
         if len(arguments[1]) > 103 or arguments[1].startswith("/proc"):

@@ -10,6 +10,7 @@ from typing import Any
 
 from pushsum.errors import InvalidInputError
 from pushsum.forking import release_on_fork
+from pushsum.network.sockets import Listener, allow_fragmentation
 
 _MAX_PORT = 65535
 _MAX_HOST_LENGTH = 253
@@ -54,12 +55,6 @@ def normalize_host(host: str) -> str:
     return host.removeprefix("::ffff:")
 
 
-def share_port(tcp_socket: socket.socket) -> None:
-    """Let the punch port's reservation, listener and connections bind the same port."""
-    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
-
-
 def enable_reset_on_close(tcp_socket: socket.socket) -> None:
     """Make `close` discard unsent data and free the pair of ports at once."""
     with contextlib.suppress(OSError):
@@ -75,12 +70,9 @@ def may_resolve_to(address: str, host: str, port: int) -> bool:
         return True
 
 
-async def open_listener(host: str, port: int) -> socket.socket:
+async def open_listener(host: str, port: int) -> Listener:
     """Return a non-blocking listening socket. The host "::" accepts IPv4 too."""
-    family, socket_address = (await resolve_address(host, port))[0]
-    listener = socket.create_server(socket_address, family=family, backlog=_LISTEN_BACKLOG, dualstack_ipv6=host == "::")
-    listener.setblocking(False)
-    return listener
+    return Listener(*(await resolve_address(host, port))[0], _LISTEN_BACKLOG)
 
 
 def configure_socket(tcp_socket: socket.socket) -> None:
@@ -88,6 +80,7 @@ def configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setblocking(False)
     # Every write is a complete batch, so Nagle's algorithm could only delay it.
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    allow_fragmentation(tcp_socket)
 
 
 async def resolve_address(host: str, port: int) -> list[Candidate]:

@@ -14,11 +14,11 @@ from pushsum.network.addresses import (
     parse_address,
     query_resolver,
     resolve_address,
-    share_port,
 )
+from pushsum.network.sockets import StreamSocket, limit_segment_size, share_port
 
 # How connecting to an IPv4 address fails on an IPv6-only network.
-_NO_ROUTE_ERRNOS = (errno.ENETUNREACH, errno.EHOSTUNREACH, errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
+NO_ROUTE_ERRNOS = (errno.ENETUNREACH, errno.EHOSTUNREACH, errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
 # RFC 7050: this name has only IPv4 addresses, so its IPv6 addresses reveal the network's NAT64 prefix.
 _NAT64_DISCOVERY_HOST = "ipv4only.arpa"
 _NAT64_DISCOVERY_ADDRESS = socket.inet_aton("192.0.0.170")
@@ -50,9 +50,9 @@ async def connect_socket(address: str, source_port: int = 0) -> tuple[socket.soc
         return await _connect_first(candidates, source_port)
     except DialError as failure:
         is_ipv4_only = all(family == socket.AF_INET for family, _ in candidates)
-        has_no_route = all(getattr(error, "errno", None) in _NO_ROUTE_ERRNOS for error in failure.errors)
+        has_no_route = all(getattr(error, "errno", None) in NO_ROUTE_ERRNOS for error in failure.errors)
         ipv4_host = candidates[0][1][0]
-        if not (is_ipv4_only and has_no_route and (translated := await _find_nat64_candidates(ipv4_host, port))):
+        if not (is_ipv4_only and has_no_route and (translated := await find_nat64_candidates(ipv4_host, port))):
             raise
     # The translated address is valid only on this network, so other peers must not be told about it.
     return (await _connect_first(translated, source_port))[0], ipv4_host
@@ -95,11 +95,12 @@ async def _connect_first(candidates: list[Candidate], source_port: int) -> tuple
 async def connect_candidate(candidate: Candidate, source_port: int) -> tuple[socket.socket, str]:
     """Return a socket connected from `source_port`, or from any port if that is 0, and the remote IP address."""
     family, socket_address = candidate
-    tcp_socket = socket.socket(family, socket.SOCK_STREAM)
+    tcp_socket = StreamSocket(family)
     try:
         if not is_within_limit(tcp_socket.fileno(), Headroom.DIAL):
             raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
         configure_socket(tcp_socket)
+        limit_segment_size(tcp_socket, socket_address)
         # Without this, the source port of a dial could keep a restarted peer on this machine from listening on it.
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         if source_port:
@@ -112,7 +113,7 @@ async def connect_candidate(candidate: Candidate, source_port: int) -> tuple[soc
     return tcp_socket, socket_address[0]
 
 
-async def _find_nat64_candidates(ipv4_host: str, port: int) -> list[Candidate]:
+async def find_nat64_candidates(ipv4_host: str, port: int) -> list[Candidate]:
     """Return the IPv6 addresses that this network translates to `ipv4_host`, if any."""
     # Apple's resolver translates an IPv4 literal itself.
     hosts = await _query_ipv6_hosts(ipv4_host, port)

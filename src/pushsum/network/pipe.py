@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import math
 import socket
 from collections import deque
@@ -13,6 +14,9 @@ from pushsum.network.link import Link
 
 # Bytes that may be in flight on a link with an emulated delay, like a TCP window.
 _DELAY_WINDOW_BYTES = 4 * 1024 * 1024
+# The kernel is short of memory, and the socket stays writable, so retrying at once would spin.
+_TRANSIENT_ERRNOS = (errno.ENOBUFS, errno.ENOMEM)
+_TRANSIENT_RETRY_DELAY_S = 0.01
 
 
 class PipeOwner(Protocol):
@@ -44,7 +48,7 @@ class Pipe:
         self._next_take_time = 0.0
         self._send_timer: asyncio.TimerHandle | None = None
         self._receive_timer: asyncio.TimerHandle | None = None
-        self._is_reading = self._is_writing = self._is_paused = self._is_closed = False
+        self._is_reading = self._is_writing = self._is_paused = self._is_closed = self._has_send_failed = False
         self._update_reader()
 
     def set_paused(self, is_paused: bool) -> None:
@@ -104,19 +108,32 @@ class Pipe:
         due_time, piece = self._in_flight.popleft()
         try:
             if self._link.counters["bytes_sent"] + len(piece) > self._link.max_bytes_sent:
-                # The stream would have a gap, so it ends here, and the send fails.
-                self._socket.shutdown(socket.SHUT_RDWR)
+                raise OSError(errno.EDQUOT, "the send would exceed max_bytes_sent")
+            if self._has_send_failed:
                 raise BrokenPipeError
             sent_bytes = self._socket.send(piece)
             self._link.counters["bytes_sent"] += sent_bytes
         except BlockingIOError:
             sent_bytes = 0
-        except OSError:
-            # The reader reports the end, after any data that arrived before it, such as a TLS alert.
-            sent_bytes = len(piece)
+        except OSError as error:
+            if error.errno in _TRANSIENT_ERRNOS:
+                sent_bytes, due_time = 0, self._link.loop.time() + _TRANSIENT_RETRY_DELAY_S
+            else:
+                sent_bytes = len(piece)
+                self._end_output(error)
         self._in_flight_bytes -= sent_bytes
         if sent_bytes < len(piece):
             self._in_flight.appendleft((due_time, memoryview(piece)[sent_bytes:]))
+
+    def _end_output(self, error: OSError) -> None:
+        """Discard all further output, since the stream has a gap.
+
+        The reader reports the end, after any data that arrived before it, such as a TLS alert.
+        """
+        self._has_send_failed = True
+        if not isinstance(error, ConnectionResetError):
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
 
     def _schedule_flush(self, next_time: float, now: float) -> None:
         loop = self._link.loop
@@ -143,7 +160,10 @@ class Pipe:
             byte_count = self._socket.recv_into(self._link.receive_buffer)
         except BlockingIOError:
             return
-        except OSError:
+        except OSError as error:
+            if error.errno in _TRANSIENT_ERRNOS:
+                self._delay_input(self._link.loop.time() + _TRANSIENT_RETRY_DELAY_S, b"")
+                return
             byte_count = 0
         if not byte_count:
             self._owner.handle_end()
@@ -151,13 +171,16 @@ class Pipe:
         self._link.counters["bytes_received"] += byte_count
         data = self._link.receive_buffer[:byte_count]
         if limiter := self._link.receive_limiter:
-            arrival_time = limiter.reserve_bytes(byte_count, self._link.loop.time())
-            self._receive_timer = self._link.loop.call_at(arrival_time, self._deliver_limited_piece, bytes(data))
-            self._update_reader()
+            self._delay_input(limiter.reserve_bytes(byte_count, self._link.loop.time()), bytes(data))
         else:
             self._owner.handle_input(data)
 
-    def _deliver_limited_piece(self, data: bytes) -> None:
+    def _delay_input(self, due_time: float, data: bytes) -> None:
+        """Stop reading until `due_time`, and then deliver `data`."""
+        self._receive_timer = self._link.loop.call_at(due_time, self._deliver_delayed_input, data)
+        self._update_reader()
+
+    def _deliver_delayed_input(self, data: bytes) -> None:
         self._receive_timer = None
         self._update_reader()
         self._owner.handle_input(data)

@@ -18,10 +18,10 @@ from pushsum.network.addresses import (
     enable_reset_on_close,
     normalize_host,
     parse_address,
-    share_port,
 )
-from pushsum.network.dialing import connect_candidate
-from pushsum.protocol.hosts import parse_host
+from pushsum.network.dialing import NO_ROUTE_ERRNOS, connect_candidate, find_nat64_candidates
+from pushsum.network.sockets import Listener, StreamSocket, share_port
+from pushsum.protocol.hosts import Scope, get_scope, parse_host
 
 GREETING = struct.Struct("<7s?Q")
 GREETING_MAGIC = b"pushpun"
@@ -38,7 +38,8 @@ _ACCEPT_RETRY_PERIOD_S = 0.02
 class _Punch:
     token: int
     is_client: bool
-    hosts: set[str]
+    # Each expected remote host, and the host to report for it, which differs for an address that NAT64 translates.
+    hosts: dict[str, str]
     on_selected: Callable[[socket.socket, str], None]
     tasks: set[asyncio.Task[None]] = field(default_factory=set)
 
@@ -53,6 +54,7 @@ class PunchPort:
         self._loop = loop
         self._delay_s = delay_s
         self._reservation: socket.socket | None = None
+        self._port = 0
         self._listener: socket.socket | None = None
         self._punches: dict[int, _Punch] = {}
         self._accepted: dict[asyncio.Task[None], socket.socket] = {}
@@ -60,8 +62,11 @@ class PunchPort:
     def reserve_port(self) -> int:
         """Return the port, which is bound on first use."""
         if self._reservation is None:
-            self._reservation = _bind_wildcard(0)
-        return int(self._reservation.getsockname()[1])
+            # A shared socket could get a port that another shared socket has, so an exclusive one chooses the port.
+            with _bind_wildcard(0) as probe:
+                self._port = probe.getsockname()[1]
+            self._reservation = _bind_wildcard(self._port)
+        return self._port
 
     def start_punch(
         self,
@@ -73,13 +78,12 @@ class PunchPort:
     ) -> None:
         """`on_selected` receives the selected socket and its remote host."""
         candidates = _parse_candidates(addresses)
-        punch = _Punch(token, is_client, {address[0] for _, address in candidates}, on_selected)
+        punch = _Punch(token, is_client, {address[0]: address[0] for _, address in candidates}, on_selected)
         self._punches[connection_id] = punch
         # A punch can succeed without the listener, through its own attempts.
         with contextlib.suppress(OSError):
             if self._listener is None:
-                self._listener = _bind_wildcard(self.reserve_port())
-                self._listener.listen(_MAX_ACCEPTED_COUNT)
+                self._listener = Listener(*_get_wildcard(self.reserve_port()), _MAX_ACCEPTED_COUNT, is_shared=True)
                 self._resume_accepting()
         punch.tasks.update(self._loop.create_task(self._connect(punch, candidate)) for candidate in candidates)
 
@@ -105,19 +109,32 @@ class PunchPort:
             self._reservation.close()
 
     async def _connect(self, punch: _Punch, candidate: Candidate) -> None:
+        # A private IPv4 address is not reachable through a carrier's NAT64.
+        may_translate = candidate[0] == socket.AF_INET and get_scope(candidate[1][0]) is Scope.GLOBAL
         for delay_s in _ATTEMPT_DELAYS_S:
             # The kernel's handshake and the greetings bypass the emulated link, so their round trips are added here.
             await asyncio.sleep(delay_s + 4 * self._delay_s)
-            with contextlib.suppress(OSError):
+            try:
                 tcp_socket, host = await connect_candidate(candidate, self.reserve_port())
-                try:
+            except OSError as error:
+                if may_translate and error.errno in NO_ROUTE_ERRNOS:
+                    may_translate = False
+                    punch.tasks.add(self._loop.create_task(self._connect_through_nat64(punch, *candidate[1])))
+                continue
+            try:
+                with contextlib.suppress(OSError):
                     async with asyncio.timeout(_GREETING_TIMEOUT_S):
                         tcp_socket.send(punch.create_greeting())
                         greeting = await self._receive_exactly(tcp_socket, GREETING.size)
                     if greeting == punch.create_greeting(is_remote=True):
                         await self._select_socket(punch, tcp_socket, host)
-                finally:
-                    _reset_socket(tcp_socket)
+            finally:
+                _reset_socket(tcp_socket)
+
+    async def _connect_through_nat64(self, punch: _Punch, ipv4_host: str, port: int) -> None:
+        if candidates := await find_nat64_candidates(ipv4_host, port):
+            punch.hosts[candidates[0][1][0]] = ipv4_host
+            await self._connect(punch, candidates[0])
 
     def _resume_accepting(self) -> None:
         if self._listener:
@@ -163,9 +180,9 @@ class PunchPort:
                 if punch.is_client:
                     tcp_socket.send(_SELECTION)
                 self.end_punch(connection_id)
-                selected_socket = socket.socket(fileno=tcp_socket.detach())
+                selected_socket = StreamSocket(fileno=tcp_socket.detach())
                 selected_socket.setblocking(False)
-                punch.on_selected(selected_socket, host)
+                punch.on_selected(selected_socket, punch.hosts[host])
                 return
 
     async def _receive_exactly(self, tcp_socket: socket.socket, size_bytes: int) -> bytes:
@@ -190,18 +207,21 @@ def _parse_candidates(addresses: Sequence[str]) -> list[Candidate]:
     return list(candidates)[:_MAX_ADDRESS_COUNT]
 
 
+def _get_wildcard(port: int) -> Candidate:
+    return (socket.AF_INET6, ("::", port)) if socket.has_dualstack_ipv6() else (socket.AF_INET, ("0.0.0.0", port))
+
+
 def _bind_wildcard(port: int) -> socket.socket:
-    has_ipv6 = socket.has_dualstack_ipv6()
-    tcp_socket = socket.socket(socket.AF_INET6 if has_ipv6 else socket.AF_INET)
+    """Return a socket that shares `port`, or that has a free port to itself if `port` is 0."""
+    family, address = _get_wildcard(port)
+    tcp_socket = socket.socket(family)
     try:
         tcp_socket.setblocking(False)
-        if has_ipv6:
+        if family == socket.AF_INET6:
             tcp_socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
-        # Port 0 is shared only after the bind, so that the kernel chooses a port that no other socket has.
         if port:
             share_port(tcp_socket)
-        tcp_socket.bind(("", port))
-        share_port(tcp_socket)
+        tcp_socket.bind(address)
     except OSError:
         tcp_socket.close()
         raise

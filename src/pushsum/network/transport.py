@@ -20,6 +20,7 @@ from pushsum.network.link import Link
 from pushsum.network.punching import PunchPort
 from pushsum.network.relay import Relay
 from pushsum.network.shaping import RateLimiter, Shaping
+from pushsum.network.sockets import Listener
 
 # Above either limit, or near the process's descriptor limit, new inbound connections wait in the kernel's backlog.
 MAX_CONNECTION_COUNT = 768
@@ -31,6 +32,9 @@ HANDSHAKE_TIMEOUT_S = 30.0
 # At the handshake limit, a handshake older than this makes room, so that silent sockets cannot lock peers out.
 _HANDSHAKE_EVICTION_AGE_S = 2.0
 _ACCEPT_RETRY_PERIOD_S = 0.02
+# An invalidated listener need not become readable, so it is also checked at this period.
+_LISTENER_CHECK_PERIOD_S = 5.0
+_REBIND_RETRY_PERIOD_S = 0.5
 # How long `close` waits for queued frames to reach the kernel.
 _DRAIN_TIMEOUT_S = 0.25
 _DRAIN_POLL_PERIOD_S = 0.005
@@ -84,7 +88,7 @@ class Transport:
         self._relays: dict[int, Relay] = {}
         self._relay_quota = None if relay_bytes_per_s is None else RateLimiter(relay_bytes_per_s)
         self._inbound_ids = itertools.count(-1, -1)
-        self._listener: socket.socket | None = None
+        self._listener: Listener | None = None
         self._accept_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -104,10 +108,11 @@ class Transport:
         self._relay_quota = self._relay_quota or RateLimiter(relay_bytes_per_s)
         self._relay_quota.set_rate(relay_bytes_per_s)
 
-    def start_accepting(self, listener: socket.socket) -> None:
+    def start_accepting(self, listener: Listener) -> None:
         """Accept connections on `listener`, which `close` will close."""
         self._listener = listener
         self._link.loop.add_reader(listener, self._accept_connection, listener)
+        self._check_listener(listener)
 
     def take_events(self) -> list[NetworkEvent]:
         return self._link.take_events()
@@ -231,13 +236,13 @@ class Transport:
         del self._connections[connection.connection_id]
         self._punch_port.end_punch(connection.connection_id)
 
-    def _accept_connection(self, listener: socket.socket) -> None:
+    def _accept_connection(self, listener: Listener) -> None:
         if not self._make_room(listener):
             self._pause_accepting(listener)
             return
         try:
             tcp_socket, socket_address = listener.accept()
-        except (BlockingIOError, ConnectionAbortedError):
+        except BlockingIOError:
             return
         except OSError as error:
             # The listener stays readable, so retrying at once would spin.
@@ -272,6 +277,14 @@ class Transport:
             return True
         return False
 
-    def _pause_accepting(self, listener: socket.socket) -> None:
+    def _check_listener(self, listener: Listener) -> None:
+        if listener.rebind_if_invalid():
+            self._pause_accepting(listener, _REBIND_RETRY_PERIOD_S)
+        else:
+            self._accept_timer = self._link.loop.call_later(_LISTENER_CHECK_PERIOD_S, self._check_listener, listener)
+
+    def _pause_accepting(self, listener: Listener, duration_s: float = _ACCEPT_RETRY_PERIOD_S) -> None:
+        if self._accept_timer:
+            self._accept_timer.cancel()
         self._link.loop.remove_reader(listener)
-        self._accept_timer = self._link.loop.call_later(_ACCEPT_RETRY_PERIOD_S, self.start_accepting, listener)
+        self._accept_timer = self._link.loop.call_later(duration_s, self.start_accepting, listener)

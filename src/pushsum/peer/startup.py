@@ -12,6 +12,7 @@ from pushsum.identity.credentials import AUTHORITY_FILE_NAME, Credentials
 from pushsum.ledger.state import PeerState, create_state
 from pushsum.ledger.weights import to_float, to_units
 from pushsum.network.addresses import format_address, open_listener, parse_address
+from pushsum.network.sockets import Listener
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.model_check import check_saved_schema
 from pushsum.private_files import sync_path
@@ -83,7 +84,7 @@ def discard_join(data_directory: Path) -> None:
         _logger.warning("cannot delete the refused join in %s: %s", data_directory, error)
 
 
-async def bind_listener(listen: str, data_directory: Path) -> socket.socket:
+async def bind_listener(listen: str, data_directory: Path) -> Listener:
     """Listen on `listen`. Port 0 means the previous port if it is free, since other peers have saved that one."""
     host, port = parse_address(listen, allow_any_port=True)
     if host == _IPV4_WILDCARD and socket.has_dualstack_ipv6():

@@ -2,9 +2,9 @@
 
 import contextlib
 import os
+import secrets
 import socket
-import subprocess
-import sys
+import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,26 +12,18 @@ from typing import Literal
 
 from pushsum.errors import InvalidInputError
 from pushsum.forking import release_on_fork
+from pushsum.network.sockets import StreamSocket
 
 # sockaddr_un holds 104 bytes on macOS and 108 on Linux, with the terminator.
 _MAX_ADDRESS_SIZE_BYTES = 103
 _PROBE_TIMEOUT_S = 1.0
 _CONNECT_RETRY_PERIOD_S = 0.01
 _DESCRIPTOR_DIRECTORY = "/proc/self/fd"
-# Binds or connects the socket that is its standard input, and prints the errno.
-_CHILD_PROGRAM = """
-import _socket, sys
-try:
-    getattr(_socket.socket(fileno=0), sys.argv[1])(sys.argv[2])
-    print(0)
-except OSError as error:
-    print(error.errno)
-"""
 
 
 def connect_unix_socket(path: Path, timeout_s: float) -> socket.socket:
     """Return a connected blocking socket whose operations time out after `timeout_s`."""
-    connection = socket.socket(socket.AF_UNIX)
+    connection = StreamSocket(socket.AF_UNIX)
     try:
         connection.settimeout(timeout_s)
         _connect_with_retries(connection, path, time.monotonic() + timeout_s)
@@ -60,7 +52,7 @@ def check_socket_path(path: Path) -> None:
 def open_unix_listener(path: Path) -> Iterator[socket.socket]:
     """Listen on `path` with a non-blocking socket, and remove the file on exit."""
     check_socket_path(path)
-    with socket.socket(socket.AF_UNIX) as listener:
+    with StreamSocket(socket.AF_UNIX) as listener:
         try:
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             path.unlink(missing_ok=True)
@@ -90,7 +82,7 @@ def call_with_path(unix_socket: socket.socket, method_name: Literal["bind", "con
         if _fits_address(alias) and os.path.isdir(alias.parent):
             getattr(unix_socket, method_name)(str(alias))
         else:
-            _call_in_child_process(unix_socket, method_name, path)
+            _call_through_symlink(unix_socket, method_name, path.absolute())
     finally:
         os.close(descriptor)
 
@@ -99,14 +91,42 @@ def _fits_address(path: str | Path) -> bool:
     return len(os.fsencode(path)) <= _MAX_ADDRESS_SIZE_BYTES
 
 
-def _call_in_child_process(unix_socket: socket.socket, method_name: str, path: Path) -> None:
-    """Use a relative path. Changing this process's own working directory would affect its other threads."""
-    command = [sys.executable, "-I", "-S", "-c", _CHILD_PROGRAM, method_name, path.name]
-    result = subprocess.run(command, stdin=unix_socket.fileno(), cwd=path.parent, capture_output=True)
-    if result.returncode:
-        raise OSError(f"{sys.executable} exited with code {result.returncode} during {method_name}")
-    if error_number := int(result.stdout):
-        raise OSError(error_number, os.strerror(error_number))
+def _call_through_symlink(unix_socket: socket.socket, method_name: str, path: Path) -> None:
+    """Changing the working directory would affect other threads, and iOS has no child processes."""
+    if method_name == "connect":
+        with _create_short_symlink(path) as link:
+            unix_socket.connect(str(link))
+        return
+    # `bind` follows no link in the last component, and `path.name` may not fit.
+    with _create_short_symlink(path.parent) as link:
+        unix_socket.bind(str(temporary_path := link / _create_short_name()))
+        temporary_path.rename(path)
+
+
+def _create_short_name() -> str:
+    """Return a random name of 5 bytes. The temporary directory of an iOS app leaves room for two."""
+    return f".{secrets.token_urlsafe(3)}"
+
+
+@contextlib.contextmanager
+def _create_short_symlink(target: Path) -> Iterator[Path]:
+    """Yield a symbolic link to `target` whose path fits sockaddr_un with one more short name."""
+    directories = list(target.parents)
+    with contextlib.suppress(FileNotFoundError):
+        directories.insert(0, Path(tempfile.gettempdir()))
+    name = _create_short_name()
+    directory = next(
+        (each for each in directories if _fits_address(each / name / name) and os.access(each, os.W_OK)), None
+    )
+    if directory is None:
+        raise OSError(
+            f"the path exceeds {_MAX_ADDRESS_SIZE_BYTES} bytes, and no directory for a shorter link is writable"
+        )
+    (link := directory / name).symlink_to(target)
+    try:
+        yield link
+    finally:
+        link.unlink()
 
 
 def _bind_owner_only(listener: socket.socket, path: Path) -> None:
