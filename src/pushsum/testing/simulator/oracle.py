@@ -235,7 +235,12 @@ class Oracle:
         return total
 
     def _check_marker_minimums(self, name: str, estimate: Array) -> None:
-        """Check that no update counts in `estimate` for less than both 0 and its coefficient in the target."""
+        """Check that no update's coefficient is below minus its peak in the target and in current estimates.
+
+        A late correction subtracts a mean that its receiver no longer holds, so 0 is not a bound. It must not subtract
+        more than has been served.
+        """
+        np.minimum(self._marker_minimums, -estimate[self._marker_indexes], out=self._marker_minimums)
         values = estimate[self._marker_indexes] + _MARKER_TOLERANCE
         if (values < self._marker_minimums).any():
             self._accept_target()
@@ -245,7 +250,8 @@ class Oracle:
 
     def _accept_target(self) -> None:
         if (total := self.compute_total(self.list_live())).weight > 0:
-            self.raise_marker_limits(total.mass * (UNITS_PER_WEIGHT / total.weight))
+            self.raise_marker_limits(target := total.mass * (UNITS_PER_WEIGHT / total.weight))
+            np.minimum(self._marker_minimums, -target[self._marker_indexes], out=self._marker_minimums)
 
     def _report_marker(self, promise: str, name: str, estimate: Array, index: int, limit: float) -> None:
         coordinate = self._marker_indexes[index]
