@@ -1,5 +1,6 @@
 """The oracle's checks of a whole swarm: the audit, forks, settlement, convergence and handovers."""
 
+import contextlib
 import itertools
 from collections.abc import Callable, Sequence
 
@@ -20,7 +21,7 @@ from pushsum.testing.simulator.history import (
 )
 from pushsum.testing.simulator.stability import TARGET_ERROR, StabilityBound
 from pushsum.testing.simulator.swarm import Swarm
-from pushsum.testing.simulator.withheld_mass import list_withheld_shares, subtract_withheld_mass
+from pushsum.testing.simulator.withheld_mass import list_heavy_devices, list_withheld_shares, subtract_withheld_mass
 
 MAX_CONVERGENCE_ROUNDS = 60
 MAX_HANDOVER_ROUNDS = 6
@@ -33,9 +34,22 @@ _STABLE_ROUND_COUNT = 3
 def wait_for_convergence(
     swarm: Swarm, names: Sequence[str] | None = None, before_round: Callable[[], None] = lambda: None
 ) -> int:
-    """Return the rounds until the connected peers `names` converge for good, or by default the whole healed swarm."""
+    """Return the rounds until the connected peers `names` converge for good, or by default the whole healed swarm.
+
+    The deadline is `MAX_CONVERGENCE_ROUNDS`. Only the pending mass of a peer that joined with more weight than all of
+    them hold has `departure_timeout_s` more. Until then its weight may return, and Same model forbids publishing it.
+    """
     oracle, round_count, passed_count = swarm.oracle, 0, 0
     due_ids = set(oracle.list_in_flight(oracle.list_live()))
+    max_rounds = float(MAX_CONVERGENCE_ROUNDS)
+
+    def check_round(devices: list[Device], *, may_wait: bool) -> None:
+        if names is None:
+            _check_settlement(swarm, due_ids.difference(list_withheld_shares(swarm, devices, may_wait=may_wait)))
+            _check_forks(swarm)
+            check_audit(swarm)
+        _check_convergence(swarm, devices, may_wait=may_wait)
+
     while passed_count < _STABLE_ROUND_COUNT:
         before_round()
         if names is not None and (round_count + 1) * swarm.period_s >= swarm.config.settings.departure_timeout_s:
@@ -44,15 +58,15 @@ def wait_for_convergence(
         round_count += 1
         devices = [swarm.devices[name] for name in names or swarm.devices]
         try:
-            if names is None:
-                _check_settlement(swarm, due_ids)
-                _check_forks(swarm)
-                check_audit(swarm)
-            _check_convergence(swarm, devices)
+            check_round(devices, may_wait=False)
             passed_count += 1
         except PromiseViolationError:
             passed_count = 0
-            if round_count >= MAX_CONVERGENCE_ROUNDS:
+            if list_heavy_devices(swarm, devices):
+                with contextlib.suppress(PromiseViolationError):
+                    check_round(devices, may_wait=True)
+                    max_rounds = MAX_CONVERGENCE_ROUNDS + swarm.config.settings.departure_timeout_s / swarm.period_s
+            if round_count >= max_rounds:
                 for device in devices:
                     swarm.scheduler.log_event(device.history.name, "final state", device.get_status(), device.state)
                 raise
@@ -151,10 +165,10 @@ def _is_settled(swarm: Swarm, bound: StabilityBound, total: Amount) -> bool:
     return not swarm.oracle.list_in_flight(swarm.oracle.list_live())
 
 
-def _check_convergence(swarm: Swarm, devices: list[Device]) -> None:
+def _check_convergence(swarm: Swarm, devices: list[Device], *, may_wait: bool = False) -> None:
     total = swarm.oracle.compute_total([device.history for device in devices])
     if devices and devices[0].state is not None:
-        total = subtract_withheld_mass(swarm, devices, total, devices[0].state.holding.estimate)
+        total = subtract_withheld_mass(swarm, devices, total, devices[0].state.holding.estimate, may_wait=may_wait)
     # If all the weight was on lost disks, there is no target.
     for device in devices if total.weight > 0 else ():
         name, served = device.history.name, device.get_estimate()
@@ -177,7 +191,6 @@ def _check_convergence(swarm: Swarm, devices: list[Device]) -> None:
 
 def _check_settlement(swarm: Swarm, due_ids: set[ShareId]) -> None:
     open_ids = due_ids.intersection(swarm.oracle.list_in_flight(swarm.oracle.list_live()))
-    open_ids.difference_update(list_withheld_shares(swarm, list(swarm.devices.values())))
     require(not open_ids, "settlement", f"the shares {sorted(open_ids)[:4]} between live disks were never credited")
 
 

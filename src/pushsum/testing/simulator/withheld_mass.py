@@ -5,7 +5,8 @@ It is derived from the oracle's accounts and from values, and never from what a 
 
 import math
 from collections.abc import Sequence
-from itertools import pairwise
+from functools import partial
+from itertools import combinations, pairwise
 
 import numpy as np
 
@@ -22,10 +23,19 @@ _FINE_STEP_RATIO = math.sqrt(6)
 _MIN_RELATIVE_TOLERANCE = 2.0**-21
 
 
-def list_withheld_shares(swarm: Swarm, devices: Sequence[Device]) -> list[ShareId]:
-    """Return the shares of mass that a peer addressed to itself, for over twice the weight of `devices`."""
+def list_heavy_devices(swarm: Swarm, devices: Sequence[Device], factor: int = 1) -> list[Device]:
+    """Return those of `devices` that joined with over `factor` times the weight that all of them hold."""
+    weight = sum(device.history.current.held.weight for device in devices)
+    return [device for device in devices if device.history.client.units > factor * weight]
+
+
+def list_withheld_shares(swarm: Swarm, devices: Sequence[Device], *, may_wait: bool = False) -> list[ShareId]:
+    """Return the shares of mass that a peer addressed to itself, for over twice the weight of `devices`.
+
+    With `may_wait`, which ends with the departure timeout, any weight above that of `devices` is enough.
+    """
     oracle, histories = swarm.oracle, [device.history for device in devices]
-    max_weight = _MAX_MAGNIFICATION * oracle.compute_total(histories).weight / UNITS_PER_WEIGHT
+    max_weight = (1 if may_wait else _MAX_MAGNIFICATION) * oracle.compute_total(histories).weight / UNITS_PER_WEIGHT
     return [
         (channel, number)
         for channel, number in oracle.list_in_flight(histories)
@@ -35,28 +45,40 @@ def list_withheld_shares(swarm: Swarm, devices: Sequence[Device]) -> list[ShareI
     ]
 
 
-def subtract_withheld_mass(swarm: Swarm, devices: Sequence[Device], total: Amount, estimate: Array) -> Amount:
+def subtract_withheld_mass(
+    swarm: Swarm, devices: Sequence[Device], total: Amount, estimate: Array, *, may_wait: bool = False
+) -> Amount:
     """Return `total`, which `devices` hold, less the mass that they may withhold and that `estimate` lacks."""
     shares = Amount(0, np.zeros(swarm.schema.size), generation=total.generation)
-    for share_id in list_withheld_shares(swarm, devices):
+    for share_id in list_withheld_shares(swarm, devices, may_wait=may_wait):
         shares.add(swarm.oracle.shares[share_id].amount)
-    heavy_devices = [each for each in devices if each.history.client.units > _MAX_MAGNIFICATION * total.weight]
+    if may_wait:
+        pending = [_gather_pending(swarm, device) for device in list_heavy_devices(swarm, devices)]
+    else:
+        pending = [_extract_remainder(swarm, each) for each in list_heavy_devices(swarm, devices, _MAX_MAGNIFICATION)]
     published, served_mass = total.copy(), total.weight / UNITS_PER_WEIGHT * estimate.astype(np.float64)
-    for mass in (shares.mass, *(_extract_remainder(swarm, device) for device in heavy_devices)):
-        for segment in _list_segments(devices[0]) if mass.any() else ():
-            missing = published.mass[segment] - served_mass[segment]
-            if np.linalg.norm(missing - mass[segment]) < np.linalg.norm(missing):
-                published.mass[segment] -= mass[segment]
+    masses = [mass for mass in (shares.mass, *pending) if mass.any()]
+    for segment in _list_segments(devices[0]) if masses else ():
+        missing = published.mass[segment] - served_mass[segment]
+        subsets = (subset for count in range(len(masses) + 1) for subset in combinations(masses, count))
+        candidates = (sum((mass[segment] for mass in subset), np.zeros_like(missing)) for subset in subsets)
+        published.mass[segment] -= min(candidates, key=partial(math.dist, missing))
     return published
+
+
+def _gather_pending(swarm: Swarm, device: Device) -> Float64Array:
+    pending = np.zeros(swarm.schema.size)
+    if (state := device.state) is not None:
+        for index, values in state.holding.pending.items():
+            state.stripes[index].select(pending)[:] = values
+    return pending
 
 
 def _extract_remainder(swarm: Swarm, device: Device) -> Float64Array:
     """Return the pending mass of `device` in the segments where its RMS is at most one fine step, and 0 elsewhere."""
-    schema, pending = swarm.schema, np.zeros(swarm.schema.size)
+    schema, pending = swarm.schema, _gather_pending(swarm, device)
     if (state := device.state) is None:
         return pending
-    for index, values in state.holding.pending.items():
-        state.stripes[index].select(pending)[:] = values
     tolerance, sizes = max(swarm.config.settings.agreement_tolerance, _MIN_RELATIVE_TOLERANCE), np.diff(schema.bounds)
     magnitudes = np.repeat(compute_tensor_norms(schema, state.holding.estimate) / np.sqrt(sizes), sizes)
     steps = _FINE_STEP_RATIO * tolerance * device.history.client.weight * magnitudes
