@@ -29,3 +29,11 @@ Twelve kinds of module now go from a checkpoint through `publish` and `export --
 
 The cost is that a checkpoint with an additional layer is no longer refused. Nothing in a file separates that from a frozen
 layer, and a `pushsum peer` does not know the frozen tensors.
+
+## The names of a plain export
+
+`export` cannot rename `lm_head.weight`, since only the module knows its other name. So the trainer now shares a Transformers or
+PEFT model under its checkpoint's names. For a tied weight it takes the first registered name. `_tied_weights_keys` would be more
+direct, but it is private, and peers with different library versions must agree.
+
+A swarm that was founded with the earlier names keeps them: the trainer opens its peer again with those after a refusal.

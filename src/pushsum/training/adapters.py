@@ -1,7 +1,7 @@
 """How the trainer reads and writes a model's tensors, and the adapter for a dictionary of NumPy arrays."""
 
 import abc
-from collections.abc import MutableMapping
+from collections.abc import Collection, MutableMapping
 from typing import Any
 
 import numpy as np
@@ -40,9 +40,13 @@ class ModelAdapter(abc.ABC):
         """Return a digest of each frozen tensor's values, by name."""
         return {}
 
-    def create_prefixed_adapter(self) -> "ModelAdapter | None":
-        """Return an adapter whose names keep the prefixes of the model's wrappers, or None if it has no wrapper."""
-        return None
+    def sort_names(self, names: Collection[str]) -> list[str]:
+        """Return `names` in order of preference. A tied tensor is shared under the first of its names."""
+        return sorted(names)
+
+    def create_legacy_adapters(self) -> list["ModelAdapter"]:
+        """Return an adapter for each different set of names under which an earlier version shared this model."""
+        return []
 
 
 def create_unsupported_error(name: str, reason: str) -> InvalidInputError:
@@ -65,12 +69,22 @@ def clip_values(values: Array, dtype: np.dtype[Any]) -> Array:
 def list_shared_names(adapter: ModelAdapter) -> list[str]:
     """Return the names of the tensors that are averaged: no local tensors, and tied tensors once."""
     names_by_key: dict[object, str] = {}
-    for name, role in sorted(adapter.get_roles().items()):
-        if role.is_averaged:
+    roles = adapter.get_roles()
+    for name in adapter.sort_names(roles):
+        if roles[name].is_averaged:
             names_by_key.setdefault(adapter.get_storage_key(name), name)
     if not names_by_key:
         raise InvalidInputError("model has no trainable floating-point tensor that is not excluded")
     return list(names_by_key.values())
+
+
+def select_adapter(adapter: ModelAdapter, swarm_names: Collection[str]) -> ModelAdapter:
+    """Return `adapter`, unless only one of its legacy adapters has all of `swarm_names`."""
+
+    def has_names(candidate: ModelAdapter) -> bool:
+        return candidate.get_roles().keys() >= set(swarm_names)
+
+    return adapter if has_names(adapter) else next(filter(has_names, adapter.create_legacy_adapters()), adapter)
 
 
 def copy_shared_tensors(adapter: ModelAdapter) -> Tensors:

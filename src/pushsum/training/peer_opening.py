@@ -42,9 +42,8 @@ def close_peer(peer: PeerInterface, error_type: type[BaseException] | None) -> N
 
 def _iterate_models(adapter: ModelAdapter, is_resumed: bool) -> Iterator[Tensors | None]:
     yield copy_shared_tensors(adapter)
-    # Version 0.1 kept the prefixes of wrappers, and version 0.2 the optimizer state.
-    if prefixed_adapter := adapter.create_prefixed_adapter():
-        yield copy_shared_tensors(prefixed_adapter)
+    yield from map(copy_shared_tensors, adapter.create_legacy_adapters())
+    # Version 0.2 shared the optimizer state.
     if optimizer_state := copy_optimizer_state(adapter):
         yield copy_shared_tensors(adapter) | optimizer_state
     if is_resumed and {TensorRole.STATISTIC, TensorRole.VARIANCE}.intersection(adapter.get_roles().values()):

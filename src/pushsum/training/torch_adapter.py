@@ -1,6 +1,6 @@
 """The adapter for a `torch.nn.Module`: which entries of its state dict are averaged, frozen or local."""
 
-from typing import Self
+from collections.abc import Collection
 
 import numpy as np
 import torch
@@ -8,10 +8,10 @@ import torch
 from pushsum.arrays import Array
 from pushsum.errors import InvalidInputError
 from pushsum.tensors.schema import MAX_MAGNITUDE
-from pushsum.training.adapters import ModelAdapter, create_unsupported_error
+from pushsum.training.adapters import ModelAdapter, create_unsupported_error, list_shared_names
 from pushsum.training.roles import TensorRole, get_statistic_role, infer_roles
 from pushsum.training.selection import TensorSelection
-from pushsum.training.torch_names import map_plain_names
+from pushsum.training.torch_names import Naming, has_pretrained_format, map_checkpoint_names, map_plain_names
 from pushsum.training.torch_optimizers import reset_optimizers
 from pushsum.training.torch_tensors import compute_digest, describe_unsupported, is_dense, read_values, write_values
 
@@ -19,16 +19,25 @@ from pushsum.training.torch_tensors import compute_digest, describe_unsupported,
 class TorchAdapter(ModelAdapter):
     """Writes are in place, so optimizers keep their references and their state."""
 
-    def __init__(self, module: torch.nn.Module, selection: TensorSelection, *, keeps_prefixes: bool = False) -> None:
+    def __init__(self, module: torch.nn.Module, selection: TensorSelection, naming: Naming = Naming.CHECKPOINT) -> None:
         check_module("model", module)
         self.module = module
         self._selection = selection
-        self._keeps_prefixes = keeps_prefixes
+        self._naming = naming
         self._scan_module()
         selection.check_patterns(self.plain_names.values())
 
-    def create_prefixed_adapter(self) -> Self | None:
-        return type(self)(self.module, self._selection, keeps_prefixes=True) if self._has_prefixes else None
+    def create_legacy_adapters(self) -> list[ModelAdapter]:
+        adapters: dict[frozenset[str], ModelAdapter] = {frozenset(list_shared_names(self)): self}
+        for naming in (Naming.PLAIN, Naming.PREFIXED):
+            adapter = TorchAdapter(self.module, self._selection, naming)
+            adapters.setdefault(frozenset(list_shared_names(adapter)), adapter)
+        return [adapter for adapter in adapters.values() if adapter is not self]
+
+    def sort_names(self, names: Collection[str]) -> list[str]:
+        if self._naming is Naming.CHECKPOINT and has_pretrained_format(self.module):
+            return [name for name in self.plain_names if name in names]
+        return sorted(names)
 
     def get_roles(self) -> dict[str, TensorRole]:
         self._scan_module()
@@ -84,8 +93,10 @@ class TorchAdapter(ModelAdapter):
         }
         paths |= {path: path for path in sorted(self._unlisted_paths)}
         keys = map_plain_names(module, [*state, *paths])
-        names = {key: key if self._keeps_prefixes else plain_name for plain_name, key in keys.items()}
-        self._has_prefixes = any(plain_name != key for plain_name, key in keys.items())
+        if self._naming is Naming.CHECKPOINT:
+            names = {keys[plain_name]: name for plain_name, name in map_checkpoint_names(module, keys).items()}
+        else:
+            names = {key: key if self._naming is Naming.PREFIXED else plain_name for plain_name, key in keys.items()}
         # For each name that the peer uses, the name without wrapper prefixes.
         self.plain_names = {names[key]: plain_name for plain_name, key in keys.items()}
         self._paths = {name: paths[key] for key, name in names.items() if key in paths}

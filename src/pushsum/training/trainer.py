@@ -27,7 +27,7 @@ from pushsum.peer.config import check_path, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, PeerInterface
 from pushsum.results import Estimate
 from pushsum.storage.store import STATE_NAME
-from pushsum.training.adapters import ModelAdapter, NumpyAdapter, copy_shared_tensors
+from pushsum.training.adapters import ModelAdapter, NumpyAdapter, copy_shared_tensors, select_adapter
 from pushsum.training.checkpoint import Checkpoint, decode_checkpoint
 from pushsum.training.interruption import CallInterruptedError, Waiter
 from pushsum.training.local_model import LocalModel
@@ -79,10 +79,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self.step_count, self.user_state = checkpoint.step_count, checkpoint.user_state
         self._weight = checkpoint.weight or self._monitor.status.joined_weight
         estimate = self._monitor.estimate
-        self._adapter = self.create_adapter(model, TensorSelection(include, exclude))
-        prefixed_adapter = self._adapter.create_prefixed_adapter()
-        if prefixed_adapter and estimate.tensors.keys() <= prefixed_adapter.get_roles().keys():
-            self._adapter = prefixed_adapter
+        self._adapter = select_adapter(self.create_adapter(model, TensorSelection(include, exclude)), estimate.tensors)
         self._local_model = LocalModel(self._adapter, estimate.tensors)
         self._replacements = ReplacementTracker(self._adapter, self._local_model, self.counters)
         self._saver = UpdateSaver(
