@@ -17,10 +17,13 @@ from pushsum.testing.simulator.swarm_checks import (
     start_stability_check,
     wait_for_convergence,
 )
+from pushsum.testing.simulator.withheld_mass import list_withheld_masses
 
 _KILLED_FRACTIONS = (0.9, 0.95, 0.99)
 # How long the survivors of a mass kill run after the departure timeout.
 _DEPARTED_ROUNDS = 15
+# docs/guarantees.md: how long a publish waits for an absent peer.
+_MAX_WITHHOLDING_ROUNDS = 30
 # docs/guarantees.md: however heavy a stale peer is, its difference enters within this many rounds.
 _MAX_STALE_ROUNDS = 8
 # Of the stale peer's difference. It covers the error of the converged estimates before and after.
@@ -49,6 +52,7 @@ def run_mass_kill(swarm: Swarm, rng: random.Random) -> bool:
                 swarm.scheduler.call_later((index + rng.random()) * swarm.period_s, swarm.submit_update, device.name)
         swarm.run_rounds(2 * rng.random())
     gap_rounds = rng.choice((0, 1, 10)) / max(1, len(victims))
+    swarm.scheduler.call_later(_MAX_WITHHOLDING_ROUNDS * swarm.period_s, _accept_late_mass, swarm, survivors)
     for device in rng.sample(victims, len(victims)):
         device.stop(is_power_lost=rng.random() < 0.5)
         swarm.run_rounds(gap_rounds)
@@ -91,6 +95,17 @@ def run_stale_return(swarm: Swarm, rng: random.Random) -> bool:
 def has_joined_weight(swarm: Swarm) -> bool:
     """Return whether the live disks hold at least the weight that they joined with."""
     return sum(each.current.held.weight - each.client.units for each in swarm.oracle.list_live()) >= 0
+
+
+def _accept_late_mass(swarm: Swarm, survivors: list[Device]) -> None:
+    """Accept the average of `survivors`, less what they may withhold. A late share can put it above an update's size.
+
+    Convergence requires that average within 60 rounds, since the others may be gone for good (journal/late-mass.md).
+    """
+    total = swarm.oracle.compute_total([each.history for each in survivors])
+    if total.weight > 0:
+        mass = total.mass - sum(list_withheld_masses(swarm, survivors, total.generation, may_wait=True))
+        swarm.oracle.raise_marker_limits(mass * (UNITS_PER_WEIGHT / total.weight))
 
 
 def _get_weight(device: Device) -> float:

@@ -12,7 +12,7 @@ import numpy as np
 
 from pushsum.arrays import Array, Float64Array
 from pushsum.testing.simulator.device import Device
-from pushsum.testing.simulator.history import UNITS_PER_WEIGHT, Amount, ShareId
+from pushsum.testing.simulator.history import UNITS_PER_WEIGHT, Amount, Generation, ShareId
 from pushsum.testing.simulator.stability import compute_tensor_norms
 from pushsum.testing.simulator.swarm import Swarm
 
@@ -45,19 +45,26 @@ def list_withheld_shares(swarm: Swarm, devices: Sequence[Device], *, may_wait: b
     ]
 
 
-def subtract_withheld_mass(
-    swarm: Swarm, devices: Sequence[Device], total: Amount, estimate: Array, *, may_wait: bool = False
-) -> Amount:
-    """Return `total`, which `devices` hold, less the mass that they may withhold and that `estimate` lacks."""
-    shares = Amount(0, np.zeros(swarm.schema.size), generation=total.generation)
+def list_withheld_masses(
+    swarm: Swarm, devices: Sequence[Device], generation: Generation | None, *, may_wait: bool
+) -> list[Float64Array]:
+    """Return the sum of the shares, and each pending vector, that `devices` may withhold."""
+    shares = Amount(0, np.zeros(swarm.schema.size), generation=generation)
     for share_id in list_withheld_shares(swarm, devices, may_wait=may_wait):
         shares.add(swarm.oracle.shares[share_id].amount)
     if may_wait:
         pending = [_gather_pending(swarm, device) for device in list_heavy_devices(swarm, devices)]
     else:
         pending = [_extract_remainder(swarm, each) for each in list_heavy_devices(swarm, devices, _MAX_MAGNIFICATION)]
+    return [mass for mass in (shares.mass, *pending) if mass.any()]
+
+
+def subtract_withheld_mass(
+    swarm: Swarm, devices: Sequence[Device], total: Amount, estimate: Array, *, may_wait: bool = False
+) -> Amount:
+    """Return `total`, which `devices` hold, less the mass that they may withhold and that `estimate` lacks."""
     published, served_mass = total.copy(), total.weight / UNITS_PER_WEIGHT * estimate.astype(np.float64)
-    masses = [mass for mass in (shares.mass, *pending) if mass.any()]
+    masses = list_withheld_masses(swarm, devices, total.generation, may_wait=may_wait)
     for segment in _list_segments(devices[0]) if masses else ():
         missing = published.mass[segment] - served_mass[segment]
         subsets = (subset for count in range(len(masses) + 1) for subset in combinations(masses, count))
