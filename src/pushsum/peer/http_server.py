@@ -16,7 +16,7 @@ import h11
 from pushsum import errors
 from pushsum.arrays import Buffer, allocate_array
 from pushsum.descriptors import Headroom, can_accept_connection
-from pushsum.peer.byte_budget import ByteBudget
+from pushsum.peer.byte_semaphore import ByteSemaphore
 
 # Further connections wait in the kernel's backlog.
 MAX_CONNECTION_COUNT = 128
@@ -95,7 +95,7 @@ async def serve_http(listener: socket.socket, routes: Routes) -> AsyncIterator[N
 
 async def _accept_connections(listener: socket.socket, routes: Routes, tasks: set[asyncio.Task[None]]) -> None:
     # All large request bodies with the same limit together take no more memory than that limit.
-    get_body_budget = functools.cache(ByteBudget)
+    get_body_semaphore = functools.cache(ByteSemaphore)
     headroom = Headroom.LOCAL_API if listener.family == socket.AF_UNIX else Headroom.INBOUND
     while True:
         while len(tasks) >= MAX_CONNECTION_COUNT:
@@ -109,7 +109,7 @@ async def _accept_connections(listener: socket.socket, routes: Routes, tasks: se
             logger.debug("cannot accept an HTTP connection: %s", error)
             await asyncio.sleep(_ACCEPT_RETRY_PERIOD_S)
             continue
-        task = asyncio.create_task(_Connection(client_socket, routes, get_body_budget).serve_request())
+        task = asyncio.create_task(_Connection(client_socket, routes, get_body_semaphore).serve_request())
         tasks.add(task)
         task.add_done_callback(tasks.discard)
         # `sock_accept` does not yield while connections are queued, which would starve the peer.
@@ -118,11 +118,11 @@ async def _accept_connections(listener: socket.socket, routes: Routes, tasks: se
 
 class _Connection:
     def __init__(
-        self, client_socket: socket.socket, routes: Routes, get_body_budget: Callable[[int], ByteBudget]
+        self, client_socket: socket.socket, routes: Routes, get_body_semaphore: Callable[[int], ByteSemaphore]
     ) -> None:
         self._socket = client_socket
         self._routes = routes
-        self._get_body_budget = get_body_budget
+        self._get_body_semaphore = get_body_semaphore
         self._method = ""
         self._has_read_request = False
         self._loop = asyncio.get_running_loop()
@@ -169,7 +169,7 @@ class _Connection:
             await asyncio.sleep(0)
 
     async def _read_request(self, resources: contextlib.AsyncExitStack) -> tuple[Route, Request]:
-        """Return the request. A large body counts against the budget until `resources` is closed."""
+        """Return the request. A large body holds its bytes of the semaphore until `resources` is closed."""
         head = await self._read_event()
         if not isinstance(head, h11.Request):
             raise ConnectionAbortedError
@@ -198,9 +198,9 @@ class _Connection:
             _check_body_size(size_bytes, route)
             if len(body) <= _SMALL_BODY_SIZE_BYTES < size_bytes:
                 # The whole size at once: partial reservations could all wait for each other.
-                budget = self._get_body_budget(route.get_max_body_size())
+                semaphore = self._get_body_semaphore(route.get_max_body_size())
                 _check_body_size(max_size_bytes, route)
-                await resources.enter_async_context(budget.reserve_bytes(max_size_bytes))
+                await resources.enter_async_context(semaphore.reserve_bytes(max_size_bytes))
                 if not is_chunked:
                     return await self._read_remaining_body(body + event.data, max_size_bytes)
             body += event.data

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator
 
 
-class ByteBudget:
+class ByteSemaphore:
     """A semaphore that counts bytes."""
 
     def __init__(self, size_bytes: int) -> None:
@@ -14,7 +14,7 @@ class ByteBudget:
 
     @contextlib.asynccontextmanager
     async def reserve_bytes(self, size_bytes: int) -> AsyncIterator[None]:
-        """Wait until `size_bytes`, which must be within the whole budget, are free, and hold them in the context."""
+        """Wait until `size_bytes`, which must be at most the initial size, are free, and hold them in the context."""
         while size_bytes > self._free_bytes:
             self._released.clear()
             await self._released.wait()
