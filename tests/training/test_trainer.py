@@ -138,7 +138,7 @@ def test_a_diverged_step_is_refused_and_undone(lone_peer):
     assert lone_peer.get_estimate().tensors["w"] == pytest.approx(5)
 
 
-@pytest.mark.parametrize("value", ["x" * 5000, object()])
+@pytest.mark.parametrize("value", ["x" * 5000, "語" * 1400, object()], ids=["ascii", "cjk", "object"])
 def test_invalid_user_state_is_refused_and_keeps_the_progress(lone_peer, value):
     model = create_model()
     trainer = Trainer(lone_peer, model, UNPACED)
@@ -148,6 +148,15 @@ def test_invalid_user_state_is_refused_and_keeps_the_progress(lone_peer, value):
     trainer.user_state.clear()
     assert trainer.synchronize()
     assert lone_peer.get_estimate().tensors["w"] == pytest.approx(5)
+
+
+@pytest.mark.parametrize(("text", "count"), [("é", 1950), ("語", 1300), ("😀", 975), ("\udc80\n\u2028", 480)])
+def test_user_state_is_limited_by_its_utf8_size(lone_peer, text, count):
+    model = create_model()
+    with Trainer(lone_peer, model, UNPACED) as trainer:
+        trainer.user_state["value"] = text * count
+        take_steps(trainer, model, 5)
+    assert Trainer(lone_peer, model).user_state == {"value": text * count}
 
 
 def test_a_foreign_checkpoint_is_refused(lone_peer):

@@ -51,7 +51,7 @@ def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
         )
     header: dict[str, Any] = {"format": _FORMAT, "step_count": step_count, "user_state": user_state}
     try:
-        size_bytes = len(json.dumps(header))
+        size_bytes = len(_encode_header(header))
     except (TypeError, ValueError) as error:
         raise InvalidInputError(f"user_state must be JSON-serializable: {error}") from error
     if size_bytes > MAX_CHECKPOINT_SIZE_BYTES:
@@ -60,11 +60,11 @@ def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
         )
     header.update(weight=checkpoint.weight, generation=checkpoint.generation, recent_steps=checkpoint.recent_steps)
     if checkpoint.deferral is None:
-        return json.dumps(header).encode()
+        return _encode_header(header)
     sizes = {name: values.size for name, values in progress.items() if values.size}
     header |= {"deferral": asdict(checkpoint.deferral), "sizes": sizes}
     vector = np.concatenate([values.ravel() for values in progress.values()])
-    return json.dumps(header).encode() + b"\n" + encode_exact(vector, _compute_bounds(sizes))
+    return _encode_header(header) + b"\n" + encode_exact(vector, _compute_bounds(sizes))
 
 
 def decode_checkpoint(data: bytes | None) -> Checkpoint:
@@ -91,6 +91,11 @@ def decode_checkpoint(data: bytes | None) -> Checkpoint:
     except (ValueError, KeyError, TypeError, ProtocolError):
         pass
     raise InvalidInputError(f"the peer's checkpoint is not in the format {_FORMAT!r}, so a trainer did not write it")
+
+
+def _encode_header(header: dict[str, Any]) -> bytes:
+    """Return `header` as one line of UTF-8 JSON. `json.loads` also decodes lone surrogates with "surrogatepass"."""
+    return json.dumps(header, ensure_ascii=False).encode("utf-8", "surrogatepass")
 
 
 def _compute_bounds(sizes: dict[str, int]) -> Bounds:
