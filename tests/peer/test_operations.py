@@ -113,6 +113,12 @@ def test_generation_of_a_base_without_tensors_takes_effect(front_end):
         front_end.submit_update(**UPDATE, base=Estimate({}, 0, is_current=True, generation=2))
 
 
+def test_base_from_another_round_counter_is_refused(front_end):
+    with pytest.raises(StaleUpdateError, match="rounds ahead of the peer"):
+        front_end.submit_update(**UPDATE, base=Estimate({}, 10**9, is_current=True))
+    assert front_end.get_receipt("one") is None
+
+
 def test_invalid_timeout_runs_no_stop_callback(open_peer):
     class Listener:
         call_count = 0

@@ -81,8 +81,12 @@ def _describe_staleness(router: Router, base_round_index: int | None, generation
         return f"the update is for generation {generation}, but the peer is in generation {own_generation}"
     if router.models.is_outdated:
         return f"generation {own_generation} has been replaced, and the peer is downloading the new model"
-    if base_round_index is not None and (age_rounds := router.clock.round_index - base_round_index) > limit_rounds:
+    age_rounds = 0 if base_round_index is None else router.clock.round_index - base_round_index
+    if age_rounds > limit_rounds:
         return f"base last mixed {age_rounds} rounds ago; staleness_limit_rounds is {limit_rounds}"
+    # A restart can set the round counter back a little, so a small negative age is possible.
+    if age_rounds < -limit_rounds:
+        return f"base is {-age_rounds} rounds ahead of the peer, so its age is unknown; pass an estimate of this peer"
     return None
 
 
