@@ -51,6 +51,40 @@ partners. Times are medians in ms, and only comparisons within a row mean much.
   7.6 ms for float32, against 4.0 ms for a bare `astype`; the difference is the clip that keeps infinity out. It takes
   19 ms for float16 and 45 ms for bfloat16, mostly in the cast.
 
+## One table of operations
+
+`Peer`, `Client`, the server and the driver each had their own copy of the 17 operations' checks or encodings. Reading them
+side by side found arguments that had no effect, or a different one on each path:
+
+| Argument | Before | Now |
+|---|---|---|
+| `timeout_s=None` | `Client` used the default, and `Peer` raised | Both raise |
+| `mixed_after`, another peer's receipt | `Peer` waited for its own update with that index, and `Client` raised | Both look up the id |
+| `generation` of a `base` without tensors | Ignored | It applies, unless it is the default 0 |
+| `base.round_index` far ahead of the peer's | The staleness check always passed | `StaleUpdateError` beyond K rounds |
+| An invalid `timeout_s` of `Peer.suspend` | The stop callbacks ran before the error | The check comes first |
+
+`peer/operations.py` now declares each operation once. Generating the public methods from it would be shorter, but editors and
+type checkers would lose their signatures, so `peer/front_end.py` spells them out once for both classes. A test compares the
+table with the interface and with the routes in the manual.
+
+A repeated `update_id` still saves nothing, even with another `checkpoint` or `step_weight`. Raising a conflict there would fail
+the retry of an app that rebuilds its checkpoint after a crash, and an app that then picks a new id would apply its update twice.
+
+`python benchmarks/local_api.py`, five alternating runs on 32 cores at a load average of about 90. Each cell has the
+best, median and worst of the runs' medians, in ms. Every pair of ranges overlaps.
+
+| Call | Before | After |
+|---|---|---|
+| `Peer.get_estimate`, 10k | 0.15 / 0.2 / 0.24 | 0.15 / 0.25 / 0.38 |
+| `Peer.submit_update`, 10k | 1.55 / 2.23 / 5.57 | 1.43 / 1.92 / 2.84 |
+| `Client.get_estimate`, 10k | 1.18 / 1.4 / 1.5 | 1 / 1.13 / 1.28 |
+| `Client.submit_update`, 10k | 3.78 / 3.85 / 5.6 | 2.86 / 3.49 / 4.82 |
+| `Peer.get_estimate`, 5M | 15.8 / 17.5 / 18.8 | 13.6 / 18.2 / 21.9 |
+| `Peer.submit_update`, 5M | 62.6 / 110 / 118 | 52.6 / 73.5 / 121 |
+| `Client.get_estimate`, 5M | 11.1 / 13.2 / 15.6 | 12.9 / 13.5 / 17.3 |
+| `Client.submit_update`, 5M | 71.2 / 108 / 126 | 93.2 / 108 / 118 |
+
 ## Wrong guesses
 
 - I first pluralized `_count` fields for Prometheus, which produced `pushsum_join_copys`. Metrics now keep the field's name.
