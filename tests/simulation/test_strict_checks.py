@@ -27,7 +27,7 @@ from tests.protocol.support import add_peer, create_swarm, submit_update, wait_f
 
 
 def kill_most_weight():
-    for seed in range(4):
+    for seed in range(8):
         swarm = create_swarm("abcd", workload=MarkedWorkload({"w": 300}, "float64", 1000, seed))
         assert run_mass_kill(swarm, random.Random(seed))
 
@@ -56,7 +56,8 @@ def leave_during_faults(offline_names="c"):
 
 
 def round_for_group_weight(uploader, stripe):
-    return uploader._precision.compute_tolerances(stripe) * uploader._configuration.weight / UNITS_PER_WEIGHT
+    weight = uploader._configuration.weight / UNITS_PER_WEIGHT
+    return uploader._precision.compute_tolerances(stripe) * weight * math.sqrt(6)
 
 
 @pytest.mark.parametrize(

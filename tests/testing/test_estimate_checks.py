@@ -155,5 +155,6 @@ def test_update_on_any_machine_widens_the_stability_bound(check_samples, machine
 
 
 def test_swarm_must_be_settled_at_settled_at_s(check_samples):
-    result = check_samples([create_sample(5.5, peer, MODEL) for peer in PEERS], checks={"settled_at_s": 6})
+    samples = [create_sample(5.5, peer, MODEL) for peer in PEERS]
+    result = check_samples(samples, duration_s=8, checks={"settled_at_s": 6})
     assert "stability: the swarm was not settled at checks.settled_at_s = 6" in result.violations
