@@ -76,15 +76,19 @@ def wait_for_convergence(
 def start_stability_check(swarm: Swarm) -> bool:
     """Run until the swarm is settled, and check every later current estimate against its average.
 
+    It must stay settled for one round of its slowest peer: after a tensor has shrunk, a peer needs its next upload to
+    round its remainder for the new magnitude.
+
     Return False, and check nothing, if it has no weight or does not settle within `MAX_CONVERGENCE_ROUNDS`.
     """
-    oracle = swarm.oracle
+    oracle, settled_count = swarm.oracle, 0
     for _ in range(MAX_CONVERGENCE_ROUNDS):
         if (total := oracle.compute_total(oracle.list_live())).weight <= 0:
             break
         weight = total.weight / UNITS_PER_WEIGHT
         bound = StabilityBound(swarm.schema, total.mass / weight, MASS_TOLERANCE * oracle.magnitude / weight)
-        if _is_settled(swarm, bound, total):
+        settled_count = settled_count + 1 if _is_settled(swarm, bound, total) else 0
+        if settled_count > max(each.config.slowdown for each in swarm.devices.values()) + 1:
             swarm.scheduler.log_event("swarm", "settled")
             oracle.stability_bound = bound
             return True
