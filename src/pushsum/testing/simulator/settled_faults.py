@@ -17,7 +17,7 @@ from pushsum.testing.simulator.swarm_checks import (
     start_stability_check,
     wait_for_convergence,
 )
-from pushsum.testing.simulator.withheld_mass import list_withheld_masses
+from pushsum.testing.simulator.withheld_mass import extract_pending_updates, list_heavy_devices, list_withheld_masses
 
 _KILLED_FRACTIONS = (0.9, 0.95, 0.99)
 # How long the survivors of a mass kill run after the departure timeout.
@@ -58,6 +58,7 @@ def run_mass_kill(swarm: Swarm, rng: random.Random) -> bool:
         swarm.run_rounds(gap_rounds)
     swarm.run_rounds(swarm.config.settings.departure_timeout_s / swarm.period_s - gap_rounds * len(victims) - 1)
     accept_own_average(swarm, [each.name for each in survivors])
+    _accept_waiting_updates(swarm, survivors)
     swarm.run_rounds(gap_rounds * len(victims) + _DEPARTED_ROUNDS)
     swarm.on_stop = on_stop
     for device in victims:
@@ -106,6 +107,14 @@ def _accept_late_mass(swarm: Swarm, survivors: list[Device]) -> None:
     if total.weight > 0:
         mass = total.mass - sum(list_withheld_masses(swarm, survivors, total.generation, may_wait=True))
         swarm.oracle.raise_marker_limits(mass * (UNITS_PER_WEIGHT / total.weight))
+
+
+def _accept_waiting_updates(swarm: Swarm, survivors: list[Device]) -> None:
+    """Count an update that has waited for the departure timeout at its size in the survivors' target."""
+    weight = sum(map(_get_weight, survivors))
+    if (bound := swarm.oracle.stability_bound) is not None and weight > 0:
+        for device in list_heavy_devices(swarm, survivors):
+            bound.add_update(extract_pending_updates(swarm, device) / weight)
 
 
 def _get_weight(device: Device) -> float:

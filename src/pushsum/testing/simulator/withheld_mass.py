@@ -73,6 +73,11 @@ def subtract_withheld_mass(
     return published
 
 
+def extract_pending_updates(swarm: Swarm, device: Device) -> Float64Array:
+    """Return the pending mass of `device` in the segments where it is more than a rounding remainder."""
+    return _gather_pending(swarm, device) - _extract_remainder(swarm, device)
+
+
 def _gather_pending(swarm: Swarm, device: Device) -> Float64Array:
     pending = np.zeros(swarm.schema.size)
     if (state := device.state) is not None:
