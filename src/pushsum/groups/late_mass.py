@@ -149,8 +149,10 @@ class LateMass:
         return 2 * to_float(self._state.joined_weight) <= weight or self._former_owners.confirm_settled()
 
     def has_heavy_correction(self, index: int) -> bool:
-        weight = self._accounts[index].pending.weight + self._accounts[index].pending.late_weight
-        return weight > 0 and weight > tuning.STALE_WEIGHT_FRACTION * to_float(self._configuration.weight)
+        """Return whether the stripe's pending corrections weigh enough to matter to the group's mean."""
+        pending = self._accounts[index].pending
+        weight = pending.weight / tuning.STALE_WEIGHT_FRACTION + pending.late_weight / tuning.MAX_LATE_FRACTION
+        return weight > max(0.0, to_float(self._configuration.weight))
 
     def take_pending(self, index: int, fraction: float) -> Correction:
         """Return what an upload of `fraction` of the pending mass carries."""
