@@ -134,6 +134,7 @@ def test_only_a_remainder_of_a_peer_with_over_twice_the_weight_is_exempt(connect
     estimate = device.state.holding.estimate
     device.state.holding.pending[0] = pending_value * estimate
     total = Amount(int(connected_weight * UNITS_PER_WEIGHT), (connected_weight + pending_value) * estimate)
+    device.history.current.held = total
     published = subtract_withheld_mass(swarm, [device], total, estimate)
     assert published.mass == pytest.approx(connected_weight * estimate if is_exempt else total.mass)
 

@@ -25,7 +25,7 @@ _MIN_RELATIVE_TOLERANCE = 2.0**-21
 
 def list_heavy_devices(swarm: Swarm, devices: Sequence[Device], factor: int = 1) -> list[Device]:
     """Return those of `devices` that joined with over `factor` times the weight that all of them hold."""
-    weight = sum(device.history.current.held.weight for device in devices)
+    weight = swarm.oracle.compute_total([device.history for device in devices]).weight
     return [device for device in devices if device.history.client.units > factor * weight]
 
 
