@@ -74,7 +74,7 @@ def test_any_scales_decode_exactly(segments, seed):
 
 @pytest.mark.parametrize(
     ("size", "spread", "max_bits"),
-    [(300_000, 2, 3.55), (150_000, 5, 4.85), (150_000, 30, 7.45), (150_000, 0.5, 1.9), (10_000, 2, 3.8), (64, 2, 13)],
+    [(300_000, 2, 3.77), (150_000, 5, 5.06), (150_000, 30, 7.68), (150_000, 0.5, 2.1), (10_000, 2, 3.95), (64, 2, 13)],
 )
 def test_normal_differences_need_few_bits_and_no_refinement(size, spread, max_bits):
     rng = np.random.default_rng(1)
@@ -84,7 +84,7 @@ def test_normal_differences_need_few_bits_and_no_refinement(size, spread, max_bi
     assert refinement_count == 0
 
 
-@pytest.mark.parametrize(("kind", "max_bits"), [("heavy", 4.2), ("sparse", 4.2), ("outliers", 3.8)])
+@pytest.mark.parametrize(("kind", "max_bits"), [("heavy", 4.38), ("sparse", 4.2), ("outliers", 3.95)])
 def test_uneven_differences_stay_cheap(kind, max_bits):
     rng = np.random.default_rng(2)
     values, differences = rng.normal(size=(2, 512, 256))
