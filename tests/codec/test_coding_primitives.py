@@ -33,8 +33,9 @@ def test_repair_table_corrects_sparse_errors(width, error_count, max_magnitude):
 def test_parity_code_finds_the_bits_that_wrapped():
     differences = np.random.default_rng(0).normal(size=100_000) / 4.4
     wraps = np.rint(differences).astype(np.int32)
-    reliabilities = ((1 - 2 * np.abs(differences - wraps)) * parity_code.MAX_RELIABILITY).astype(np.int8)
-    width = parity_code.choose_width(0.25 * len(wraps))
-    flips = parity_code.find_flips(reliabilities, parity_code.compute_parities(wraps, width), width, 50)
+    reliabilities = ((1 - 2 * np.abs(differences - wraps)) * parity_code._MAX_RELIABILITY).astype(np.int8)
+    width = 8217
+    assert parity_code.count_checks(width) <= 0.25 * len(wraps)
+    flips = parity_code._find_flips(reliabilities, parity_code._compute_parities(wraps, width), width, 50)
     assert np.count_nonzero(wraps) > 2500
     assert len(np.setxor1d(flips, np.flatnonzero(wraps))) < 100

@@ -2,6 +2,7 @@
 
 import copy
 import hashlib
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -169,6 +170,15 @@ def test_refinement_of_a_finished_decoding_is_refused():
     payload = encode_points(quantize(values, (0, 8), np.ones(1), 0), (0, 8), np.ones(1))
     with pytest.raises(ProtocolError):
         apply_refinement(decode_points(payload, values, (0, 8)), b"\1", (0, 8))
+
+
+def test_payload_with_parity_checks_from_an_earlier_release_needs_no_refinement():
+    # The stream of RandomState is the same in every NumPy release.
+    values, differences = np.random.RandomState(0).normal(size=(2, 9000))
+    payload = Path(__file__).with_name("parity_payload.bin").read_bytes()
+    decoding = decode_points(payload, values + differences, (0, 9000))
+    assert decoding.request == b""
+    assert decoding.points.tobytes() == quantize(values, (0, 9000), np.array([0.5]), 0).points.tobytes()
 
 
 def test_decoding_is_identical_on_every_platform():

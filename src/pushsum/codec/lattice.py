@@ -238,7 +238,7 @@ def _check_refinement(header: _Header, number: int, item: _FrameRequest, coded: 
         raise ProtocolError(f"the moduli of frame {item.frame_index} multiply to more than {MAX_KNOWN_MODULUS}")
     if number == MAX_REFINEMENT_COUNT and (
         np.any(coded.plan.moduli != RAW)
-        or coded.plan.parity_width
+        or coded.parity_width
         or coded.plan.table_width
         or xxhash.xxh3_128_digest(coded.residues, header.digest_seed) != header.digests[item.frame_index]
     ):

@@ -2,8 +2,8 @@
 
 Before a pass, the receiver knows each index modulo its block's *known modulus* (1 at first) and has a guess of the
 quotient. The pass sends that quotient modulo the block's *modulus*, and the receiver picks the candidate nearest to
-its guess. What remains unknown is the *wrap count*, the quotient by both moduli. Optional parity checks and an
-optional repair table over the wrap counts correct the candidates that were wrong.
+its guess. What remains unknown is the *wrap count*, the quotient by both moduli. An optional repair table over the
+wrap counts corrects the candidates that were wrong. Parity checks are decoded but never sent; see `parity_code`.
 """
 
 import struct
@@ -23,6 +23,7 @@ RAW = 0
 MAX_MODULUS = MAX_RADIX
 _PER_BLOCK = -1
 _MODULUS = struct.Struct("<i")
+# Of the parity checks and of the repair table.
 _WIDTHS = struct.Struct("<HH")
 
 # One number for a whole frame, which is faster, or an int32 column with one for each block.
@@ -31,10 +32,9 @@ Moduli = Any
 
 @dataclass(frozen=True)
 class PassPlan:
-    """The sender's choices. A block of modulus RAW is sent as int32 indexes. A width of 0 omits that code."""
+    """The sender's choices. A block of modulus RAW is sent as int32 indexes. A width of 0 omits the table."""
 
     moduli: Moduli
-    parity_width: int = 0
     table_width: int = 0
 
 
@@ -44,6 +44,7 @@ class CodedPass:
 
     plan: PassPlan
     residues: memoryview
+    parity_width: int
     parities: Array
     cells: Array
 
@@ -110,13 +111,11 @@ def encode_pass(indexes: Array, known: Moduli, plan: PassPlan) -> list[bytes]:
     # Everything that is sent fits 16 bits, and narrow arithmetic is faster.
     wrap_counts, residues = divide_blocks(quotients, divisors).astype(np.uint16), quotients.astype(np.uint16)
     residues -= wrap_counts * np.asarray(divisors).astype(np.uint16)
-    parts = [write_moduli(plan.moduli), _WIDTHS.pack(plan.parity_width, plan.table_width)]
+    parts = [write_moduli(plan.moduli), _WIDTHS.pack(0, plan.table_width)]
     for modulus, rows, count in _group_blocks(plan.moduli, size):
         digits = (blocks if modulus == RAW else residues)[rows].ravel()[:count]
         parts.append(digits.tobytes() if modulus == RAW else pack_digits(digits, modulus))
     wrap_counts = wrap_counts.ravel()[:size]
-    if plan.parity_width:
-        parts.append(np.packbits(parity_code.compute_parities(wrap_counts, plan.parity_width)).tobytes())
     if plan.table_width:
         parts.append(repair_table.build_table(wrap_counts, plan.table_width).tobytes())
     return parts
@@ -124,9 +123,11 @@ def encode_pass(indexes: Array, known: Moduli, plan: PassPlan) -> list[bytes]:
 
 def read_pass(reader: Reader, size: int) -> CodedPass:
     """Validate and return the pass over a frame of `size` values. Decoding it cannot fail."""
-    plan = PassPlan(read_moduli(reader, size, RAW, MAX_MODULUS), *reader.read_struct(_WIDTHS))
-    if 0 < min(plan.parity_width or size, plan.table_width or size) < repair_table.compute_min_width(size):
-        raise ProtocolError(f"widths {plan.parity_width} and {plan.table_width} are too small for {size} values")
+    moduli = read_moduli(reader, size, RAW, MAX_MODULUS)
+    parity_width, table_width = reader.read_struct(_WIDTHS)
+    plan = PassPlan(moduli, table_width)
+    if 0 < min(parity_width or size, plan.table_width or size) < repair_table.compute_min_width(size):
+        raise ProtocolError(f"widths {parity_width} and {plan.table_width} are too small for {size} values")
     residue_size = sum(
         4 * count if modulus == RAW else compute_packed_size(count, modulus)
         for modulus, _, count in _group_blocks(plan.moduli, size)
@@ -134,7 +135,8 @@ def read_pass(reader: Reader, size: int) -> CodedPass:
     return CodedPass(
         plan,
         reader.read_bytes(residue_size),
-        reader.read_array("u1", plan.parity_width and -(-parity_code.count_checks(plan.parity_width) // 8)),
+        parity_width,
+        reader.read_array("u1", parity_width and -(-parity_code.count_checks(parity_width) // 8)),
         reader.read_array("<u2", plan.table_width and repair_table.count_cells(plan.table_width)),
     )
 
@@ -182,16 +184,8 @@ def _round_quotients(integers: Array, fractions: Float32Array, divisors: Moduli)
 def _correct_wrap_counts(coded: CodedPass, wrap_counts: Array, residuals: Array) -> bool:
     """Correct `wrap_counts` and scale `residuals`. Return whether the repair table shows few errors or none."""
     plan, size = coded.plan, len(wrap_counts)
-    if plan.parity_width:
-        syndrome = parity_code.compute_parities(wrap_counts, plan.parity_width)
-        syndrome ^= np.unpackbits(coded.parities, count=len(syndrome))
-        # For normal differences, the log-likelihood ratio is proportional to the distance from the wrap boundary.
-        residuals *= np.float32(2 * parity_code.MAX_RELIABILITY)
-        reliabilities = parity_code.MAX_RELIABILITY - np.abs(residuals.astype(np.int8))
-        flips = parity_code.find_flips(reliabilities, syndrome, plan.parity_width, plan.table_width)
-        moves = np.sign(residuals[flips])
-        wrap_counts[flips] += moves.astype(np.int32)
-        residuals[flips] = -moves
+    if coded.parity_width:
+        parity_code.correct_wrap_counts(wrap_counts, residuals, coded.parities, coded.parity_width, plan.table_width)
     if not plan.table_width:
         return False
     cells = coded.cells - repair_table.build_table(wrap_counts, plan.table_width)

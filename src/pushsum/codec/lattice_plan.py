@@ -9,20 +9,16 @@ from itertools import pairwise
 import numpy as np
 
 from pushsum.arrays import Array
-from pushsum.codec import parity_code, repair_table
+from pushsum.codec import repair_table
 from pushsum.codec.grid import BLOCK_SIZE, count_blocks
 from pushsum.codec.lattice_pass import MAX_MODULUS, RAW, Moduli, PassPlan, collapse_moduli
 
 MAX_REFINEMENT_COUNT = 4
 MAX_KNOWN_MODULUS = 1 << 23
 _MIN_TABLE_SIZE = 1024
-_MIN_PARITY_SIZE = 1 << 13
-# The modulus in standard deviations, by the codes that the frame is large enough for. A larger _PARITY_SPAN trades
-# bits for decoding time.
-_PLAIN_SPAN, _TABLE_SPAN, _PARITY_SPAN = 8.0, 5.2, 4.2
+# The modulus in standard deviations, without and with a repair table.
+_PLAIN_SPAN, _TABLE_SPAN = 8.0, 5.2
 _REFINEMENT_SPAN = 6.5
-# Parity checks for each bit of entropy in the positions of the wrapped values.
-_PARITY_OVERHEAD = 1.3
 _ERRORS_PER_CELL = 0.65
 # Below this spread, a value crosses a lattice boundary so rarely that a residue of one bit costs more than repair.
 _MIN_SPREAD = 0.02
@@ -39,7 +35,7 @@ _REFINEMENT_MODULI = np.array([1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 26, 32, 42, 
 def plan_first_pass(frame_bounds: list[int], spreads: list[float]) -> PassPlan:
     """Plan the pass over a frame whose segments differ from the reference by `spreads` steps RMS, at most."""
     size = frame_bounds[-1]
-    span = _PARITY_SPAN if size >= _MIN_PARITY_SIZE else _TABLE_SPAN if size >= _MIN_TABLE_SIZE else _PLAIN_SPAN
+    span = _TABLE_SPAN if size >= _MIN_TABLE_SIZE else _PLAIN_SPAN
     moduli, error_count = np.ones(count_blocks(size), np.int32), 0.0
     for (start, end), spread in zip(pairwise(frame_bounds), spreads, strict=True):
         if (spread < _MIN_SPREAD and size >= _MIN_TABLE_SIZE) or spread == 0:
@@ -54,14 +50,7 @@ def plan_first_pass(frame_bounds: list[int], spreads: list[float]) -> PassPlan:
     block_moduli = collapse_moduli(moduli)
     if size < _MIN_TABLE_SIZE or error_count == 0:
         return PassPlan(block_moduli)
-    table_width, min_width = _choose_table_width(error_count, size), repair_table.compute_min_width(size)
-    if size < _MIN_PARITY_SIZE or table_width < 2 * min_width:
-        return PassPlan(block_moduli, 0, table_width)
-    rate = error_count / size
-    entropy = -rate * math.log2(rate) - (1 - rate) * math.log2(1 - rate)
-    return PassPlan(
-        block_moduli, max(min_width, parity_code.choose_width(_PARITY_OVERHEAD * entropy * size)), min_width
-    )
+    return PassPlan(block_moduli, _choose_table_width(error_count, size))
 
 
 def plan_refinement(differences: Array, known: Moduli, size: int, exact_blocks: list[slice], number: int) -> PassPlan:
@@ -90,7 +79,7 @@ def plan_refinement(differences: Array, known: Moduli, size: int, exact_blocks: 
     error_count = BLOCK_SIZE * np.where(is_dense, _REFINEMENT_ERROR_RATE, variances)[moduli != RAW].sum()
     table_width = max(_choose_table_width(error_count * (1 + is_last), size), -(-size // row_count))
     # A wider table each time also regroups the values, so that the errors which blocked the last table separate.
-    return PassPlan(collapse_moduli(moduli), 0, table_width + number * (2 + repair_table.compute_min_width(size) // 4))
+    return PassPlan(collapse_moduli(moduli), table_width + number * (2 + repair_table.compute_min_width(size) // 4))
 
 
 def _estimate_variances(squares: Array, block_size: int) -> Array:

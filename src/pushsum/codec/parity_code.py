@@ -1,4 +1,7 @@
-"""A low-density parity-check code, decoded by layered min-sum in 8-bit integers.
+"""The decoder of a low-density parity-check code: layered min-sum in 8-bit integers.
+
+Logs of disk format 1 contain these checks, so its results must never change.
+Peers send none, since they save too few bytes for their CPU time (journal/parity-code.md).
 
 In a layer of `width` checks, bit `i` belongs to check `i % width`. A layer is then just another shape of the same
 flat array, so decoding needs no gather or scatter, and every operation is a dense SIMD pass.
@@ -13,20 +16,32 @@ from pushsum.arrays import Array
 # Added to the base width. No two pairs of these have the same difference, which avoids the lightest codewords.
 _WIDTH_OFFSETS = (0, 37, 311)
 # The initial reliability and one message from each layer must add up to at most 127.
-MAX_RELIABILITY = 55
+_MAX_RELIABILITY = 55
 _MAX_MESSAGE = 24
 _MAX_ITERATION_COUNT = 12
-
-
-def choose_width(check_count: float) -> int:
-    return round((check_count - sum(_WIDTH_OFFSETS)) / len(_WIDTH_OFFSETS))
 
 
 def count_checks(width: int) -> int:
     return len(_WIDTH_OFFSETS) * width + sum(_WIDTH_OFFSETS)
 
 
-def compute_parities(bits: Array, width: int) -> Array:
+def correct_wrap_counts(wrap_counts: Array, residuals: Array, parities: Array, width: int, tolerance: int) -> None:
+    """Correct `wrap_counts` in place until they match the packed `parities` in all but about `tolerance` values.
+
+    `residuals` are the rounding errors of `wrap_counts`. They are overwritten, and only their signs remain valid.
+    """
+    syndrome = _compute_parities(wrap_counts, width)
+    syndrome ^= np.unpackbits(parities, count=len(syndrome))
+    # For normal differences, the log-likelihood ratio is proportional to the distance from the wrap boundary.
+    residuals *= np.float32(2 * _MAX_RELIABILITY)
+    reliabilities = _MAX_RELIABILITY - np.abs(residuals.astype(np.int8))
+    flips = _find_flips(reliabilities, syndrome, width, tolerance)
+    moves = np.sign(residuals[flips])
+    wrap_counts[flips] += moves.astype(np.int32)
+    residuals[flips] = -moves
+
+
+def _compute_parities(bits: Array, width: int) -> Array:
     """Return the uint8 parity of every check over the lowest bits of the integers `bits`."""
     padded = np.zeros(len(bits) + width + _WIDTH_OFFSETS[-1], np.uint8)
     padded[: len(bits)] = bits
@@ -34,15 +49,15 @@ def compute_parities(bits: Array, width: int) -> Array:
     return parities & np.uint8(1)
 
 
-def find_flips(reliabilities: Array, syndrome: Array, width: int, tolerance: int) -> Array:
+def _find_flips(reliabilities: Array, syndrome: Array, width: int, tolerance: int) -> Array:
     """Return the positions of the bits that are probably wrong, or none if decoding does not converge.
 
-    `reliabilities` are int8 in [0, MAX_RELIABILITY]; `syndrome` is 1 for each failed check. Decoding stops once
+    `reliabilities` are int8 in [0, _MAX_RELIABILITY]; `syndrome` is 1 for each failed check. Decoding stops once
     about `tolerance` wrong bits remain.
     """
     size = len(reliabilities)
     # Beliefs are odd and messages even, so no belief is ever zero and its sign is always 1 or -1.
-    beliefs = np.full(size + width + _WIDTH_OFFSETS[-1], MAX_RELIABILITY, np.int8)
+    beliefs = np.full(size + width + _WIDTH_OFFSETS[-1], _MAX_RELIABILITY, np.int8)
     np.bitwise_or(reliabilities, 1, out=beliefs[:size])
     layers = _view_layers(beliefs, size, width)
     parity_signs, starts = -syndrome.view(np.int8), accumulate((layer.shape[1] for layer in layers), initial=0)
