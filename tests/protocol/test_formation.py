@@ -113,6 +113,8 @@ def test_a_new_owner_does_not_gossip_before_the_previous_owner_can_forward_its_s
 
     swarm.run_rounds(0.55)
     swarm.network.intercept = record_gossip
+    mixer = swarm.devices[previous_owners[0]].node.core._router.mixer
+    mixer.is_releasing = True
     swarm.devices[previous_owners[0]].hand_over(60.0, is_permanent=False)
     swarm.run_rounds(0.2)
     assert set(list_owners(swarm)) - set(previous_owners)
