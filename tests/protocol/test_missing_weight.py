@@ -98,6 +98,23 @@ def test_a_handover_does_not_release_an_update_that_waits_for_weight(is_permanen
     assert_stays_at(swarm, expected + 0.1, 1)
 
 
+def test_a_withheld_update_that_is_older_than_the_staleness_limit_enters_by_halves():
+    swarm = create_fleet(staleness_limit_rounds=6)
+    initial_values = read_values(swarm)
+    resume_without_weight(swarm)
+    swarm.submit_update("x", {"w": np.full(SIZE, 3.0)})
+    complete_handover(swarm, "x", is_permanent=True)
+    swarm.run_rounds(10)
+    for name in "yz":
+        swarm.devices[name].start()
+    changes = [0.0]
+    for _ in range(30):
+        swarm.run_rounds(1)
+        changes.append((read_values(swarm) - initial_values).mean())
+    assert np.diff(changes).max() < 0.6
+    assert changes[-1] == pytest.approx(1.0, abs=1e-3)
+
+
 def test_a_step_is_scaled_to_the_weight_that_is_connected():
     swarm = create_fleet()
     expected, phone = read_values(swarm), resume_without_weight(swarm)

@@ -125,6 +125,10 @@ class Transfers:
         self._active.update(dict.fromkeys(channels))
         self._clock.schedule(self._clock.now)
 
+    def delay_delivery(self, receiver: Contact) -> None:
+        """Deliver the shares for `receiver` no sooner than one round from now."""
+        self._get_attempts(self._get_channel(receiver)).retry_at = self._clock.now + self._clock.period_s
+
     def restart_deliveries(self) -> None:
         """Forget all attempts, whose shares and stripes a switch of generation has replaced."""
         self._attempts.clear()
@@ -319,10 +323,10 @@ class Transfers:
             return
         if connection is None or is_local:
             origin = Origin(None, is_direct=False, sender_incarnation=channel[0], is_stale=True, is_overdue=is_overdue)
+            self._postpone(attempts, is_local=True)
             self._receiver.credit_shares(origin, channel, number, tuple(shares))
             if self._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) >= (last := number + len(shares) - 1):
                 self._writer.write(records.SharesAcknowledged(channel, last, self._state.ledger.head.incarnation))
-            self._postpone(attempts, is_local=True)
             return
         self._send_shares(connection, channel, outbox, number, shares[:_MAX_DELIVERY_SHARE_COUNT])
 
