@@ -1,13 +1,15 @@
 """Joining, suspending, leaving and being uninstalled."""
 
 import itertools
+import random
 
 import numpy as np
 import pytest
 
 from pushsum.ledger.audit import build_ledger_report, compute_audit
 from pushsum.protocol.messages import Acknowledgment
-from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
+from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, measure_errors, wait_for_convergence
+from pushsum.testing.workloads import Workload
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
@@ -79,6 +81,29 @@ def test_suspend_sends_no_payload_and_the_resumed_peer_takes_its_weight_back():
     device.start()
     assert_converges_to(swarm, 2.0)
     assert device.get_status().weight == 1
+
+
+@pytest.mark.parametrize(("seed", "spread_rounds"), [(0, 3), (1, 0)])
+def test_58_of_64_peers_that_unplug_together_each_suspend_within_two_rounds(seed, spread_rounds):
+    swarm, rng = create_swarm("", workload=Workload(64, 2400, seed), round_period_s=4.0), random.Random(seed)
+    devices = [add_peer(swarm, f"peer{index}", None, is_dial_only=index >= 4) for index in range(64)]
+    swarm.run_rounds(6)
+
+    def suspend_device(device):
+        device.hand_over(2 * swarm.period_s, is_permanent=False)
+
+    for device in devices[6:]:
+        start_round = rng.random() * spread_rounds
+        for index in range(3):
+            swarm.scheduler.call_later((start_round + index) * swarm.period_s, swarm.submit_update, device.name)
+        swarm.scheduler.call_later((start_round + 2 + rng.random()) * swarm.period_s, suspend_device, device)
+    swarm.run_rounds(spread_rounds + 5)
+    assert [each.name for each in devices[6:] if each.node] == []
+    staying_names = [each.name for each in devices[:6]]
+    wait_for_convergence(swarm, staying_names)
+    total = swarm.oracle.compute_total(swarm.oracle.list_live())
+    assert sum(each.state.holding.weight for each in devices[:6]) == total.weight
+    assert max(measure_errors(swarm, devices[0].state.holding.estimate, total)) < 1e-3
 
 
 def test_a_leaver_keeps_its_last_update_in_the_target():

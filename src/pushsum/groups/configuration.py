@@ -61,6 +61,11 @@ class Member:
         return self.connectivity is Connectivity.PUBLIC and self.capability > Capability.SLOW
 
     @property
+    def is_draining(self) -> bool:
+        """Whether it is handing over, and still waits for the publish of its updates."""
+        return self.capability is Capability.LEAVING and self.joined_weight > 0
+
+    @property
     def is_dependent(self) -> bool:
         return self.connectivity is Connectivity.DEPENDENT
 
@@ -244,24 +249,19 @@ def list_eligible(members: Sequence[Member]) -> list[Member]:
     return [member for member in synced if member.capability == best]
 
 
-def _list_owner_candidates(members: Sequence[Member]) -> list[Member]:
-    """If most members hand over at once they keep their stripes, or a few would have to publish all to everyone."""
-    eligible = list_eligible(members)
-    leaving = [
-        each for each in members if each.capability is Capability.LEAVING and each.is_synced and each.joined_weight
-    ]
-    return (
-        eligible + leaving if eligible[0].capability > Capability.LEAVING and len(eligible) < len(leaving) else eligible
-    )
-
-
 def assign_owners(members: Sequence[Member], previous_ids: Sequence[int | None]) -> tuple[int, ...]:
-    """Spread the stripes evenly over the eligible members, and move as few as possible."""
-    loads = Counter({member.contact.peer_id: 0 for member in _list_owner_candidates(members)})
-    base_load, extra_count = divmod(len(previous_ids), len(loads))
-    owner_ids: dict[int, int] = {}
+    """Spread the stripes evenly over the eligible members, and move as few as possible.
+
+    An owner that hands over keeps its stripes until its updates are published, since a move could miss that publish.
+    """
+    draining_ids = {each.contact.peer_id for each in members if each.is_draining and each.is_synced}
+    owner_ids = {index: each for index, each in enumerate(previous_ids) if each is not None and each in draining_ids}
+    loads = Counter({member.contact.peer_id: 0 for member in list_eligible(members)})
+    base_load, extra_count = divmod(len(previous_ids) - len(owner_ids), len(loads))
     for index, owner_id in enumerate(previous_ids):
-        if owner_id is not None and owner_id in loads and loads[owner_id] < base_load + (extra_count > 0):
+        if owner_id is None or index in owner_ids:
+            continue
+        if owner_id in loads and loads[owner_id] < base_load + (extra_count > 0):
             extra_count -= loads[owner_id] == base_load
             loads[owner_id] += 1
             owner_ids[index] = owner_id
@@ -279,7 +279,12 @@ def assign_target_weights(members: Sequence[Member]) -> tuple[Member, ...]:
     if total < 0 or not any(joined):
         targets = weights
     elif total >= sum(joined):
-        targets = _divide(total, joined)
+        # A draining member gets no surplus, since it cannot upload until its owners count the new weight.
+        staying = [0 if member.is_draining else member.joined_weight for member in members]
+        fixed = [max(member.weight, member.joined_weight) * member.is_draining for member in members]
+        if not 0 < sum(staying) <= total - sum(fixed):
+            staying, fixed = joined, [0] * len(members)
+        targets = [weight + part for weight, part in zip(fixed, _divide(total - sum(fixed), staying), strict=True)]
         if kept == joined and all(w <= tuning.MAX_WEIGHT_RATIO * t for w, t in zip(weights, targets, strict=True)):
             targets = weights
     elif total >= sum(kept):

@@ -9,7 +9,7 @@ import random
 from collections.abc import Callable
 from dataclasses import replace
 
-from pushsum.groups.configuration import GroupConfiguration, GroupSummary, Member, get_min_size
+from pushsum.groups.configuration import Capability, GroupConfiguration, GroupSummary, Member, get_min_size
 from pushsum.groups.coordinator import Coordinator
 from pushsum.groups.weight_sender import WeightSender
 from pushsum.ledger.shares import Contact
@@ -57,6 +57,8 @@ class Formation:
         self._failover_at: float | None = None
         self._merge_candidate: GroupSummary | None = None
         self.may_merge = True
+        # By peer id, when this coordinator first saw a member hand over.
+        self._leaving_since: dict[int, float] = {}
         self._is_behind = False
         self.restart()
 
@@ -250,7 +252,9 @@ class Formation:
 
     def _send_excess_weight(self, leader: Contact) -> None:
         coordinator, own = self.configuration.members[0], self.configuration.by_peer_id[self._own_id]
-        excess = min(own.weight, self._writer.state.holding.weight) - own.target_weight
+        # A member that hands over knows its next target, and need not wait for the configuration that has it.
+        is_releasing = coordinator.capability > Capability.LEAVING and not self._describe_self().joined_weight
+        excess = min(own.weight, self._writer.state.holding.weight) - (0 if is_releasing else own.target_weight)
         if excess > 0 and self._leader_digest is not None and coordinator.contact.peer_id == leader.peer_id:
             self._weight_sender.send_weight(coordinator, excess, self._leader_digest)
 
@@ -283,7 +287,18 @@ class Formation:
         connection = self._connections.connect(coordinator)
         return connection is not None and self._connections.confirm_alive(connection)
 
+    def _wait_for_handovers(self) -> bool:
+        """Return whether to postpone a merge, whose rebase would cost each handover another publish."""
+        clock, group = self._clock, self.configuration
+        leaving_ids = (each.contact.peer_id for each in group.members if each.capability is Capability.LEAVING)
+        self._leaving_since = {each: self._leaving_since.get(each, clock.now) for each in leaving_ids}
+        can_take_weight = group.is_current and group.summary.capability > Capability.LEAVING and not group.is_starved
+        deadline = max(self._leaving_since.values(), default=-math.inf) + tuning.HANDOVER_ROUNDS * clock.period_s
+        return can_take_weight and not clock.is_due(deadline)
+
     def _seek_merge(self) -> None:
+        if self._wait_for_handovers():
+            return
         clock, configuration, candidate = self._clock, self.configuration, self._merge_candidate
         if candidate is not None and self._connections.has_failed(
             candidate.coordinator, self._merge_at - 2 * clock.retry_s

@@ -69,6 +69,9 @@ class _OfferQueue:
     own_offer: UploadOffer | None = None
     has_new_offer: bool = False
 
+    def list_offers(self) -> list[UploadOffer]:
+        return [*self.offers.values(), *filter(None, [self.own_offer])]
+
 
 class BatchCollector:
     def __init__(
@@ -163,6 +166,8 @@ class BatchCollector:
             if queue.has_new_offer and is_in_phase:
                 queue.has_new_offer = False
                 queue.close_at = min(queue.close_at, clock.now + self._compute_offer_wait_s(queue, configuration))
+            if self._has_overdue_offer(queue):
+                queue.close_at = min(queue.close_at, clock.now + tuning.OVERDUE_OFFER_WAIT_ROUNDS * clock.period_s)
             if clock.now >= queue.close_at:
                 queue.close_at = self._find_closing_time(phases)
                 self._close_queue(index, queue, configuration)
@@ -170,6 +175,10 @@ class BatchCollector:
                 clock.schedule(queue.close_at)
             else:
                 del self._queues[index]
+
+    def _has_overdue_offer(self, queue: _OfferQueue) -> bool:
+        due_rounds = (each.due_round for each in queue.list_offers() if each.due_round is not None)
+        return self._clock.now >= self._clock.get_time(min(due_rounds, default=math.inf) + tuning.BATCH_PHASES[0])
 
     def _compute_offer_wait_s(self, queue: _OfferQueue, configuration: GroupConfiguration) -> float:
         """Return how long it is worth waiting for the members that have not offered."""
@@ -194,9 +203,8 @@ class BatchCollector:
             if self._connections.find(each.contact.peer_id) is each
             and self._publisher.accepts_upload(each.contact, index)
         }
-        all_offers = [*offers.values(), *filter(None, [queue.own_offer])]
-        is_exposed = not self._hides_updates(all_offers)
-        if is_exposed and not self._has_waited(index, queue, all_offers, configuration):
+        is_exposed = not self._hides_updates(queue.list_offers())
+        if is_exposed and not self._has_waited(index, queue, configuration):
             return
         queue.offers = {}
         is_deferral = len(offers) > 1 and self._defer_offers(index, list(offers.values()), queue.own_offer)
@@ -224,17 +232,15 @@ class BatchCollector:
         """Remainders hide each other, but not a new update."""
         return (sum(each.purpose.has_update for each in offers) or len(offers)) >= self._min_count
 
-    def _has_waited(
-        self, index: int, queue: _OfferQueue, offers: list[UploadOffer], configuration: GroupConfiguration
-    ) -> bool:
-        """Return whether too few `offers` may go up anyway. Members of an open batch are about to offer again."""
+    def _has_waited(self, index: int, queue: _OfferQueue, configuration: GroupConfiguration) -> bool:
+        """Return whether too few offers may go up anyway. Members of an open batch are about to offer again."""
         if not self._may_expose or any(each.stripe_index == index for each in self._batches.values()):
             return False
         wait_rounds = tuning.AGGREGATION_WAIT_ROUNDS
         if sum(each.is_training for each in configuration.members) >= self._min_count:
-            wait_rounds = tuning.TRAINING_AGGREGATION_WAIT_ROUNDS // (1 + any(each.is_urgent for each in offers))
-        waited_s = self._clock.now - queue.waiting_since
-        return waited_s >= wait_rounds * self._clock.period_s or not is_worth_waiting(self._state, self._settings)
+            wait_rounds = tuning.TRAINING_AGGREGATION_WAIT_ROUNDS
+        has_timed_out = self._clock.now - queue.waiting_since >= wait_rounds * self._clock.period_s
+        return has_timed_out or self._has_overdue_offer(queue) or not is_worth_waiting(self._state, self._settings)
 
     def _separate_slow_members(self, offers: _Offers) -> list[_Offers]:
         """A batch takes as long as its slowest member, so as few others as possible share one with slow members."""

@@ -50,8 +50,8 @@ def is_worth_waiting(state: PeerState, settings: SwarmSettings) -> bool:
 class _SentOffer(NamedTuple):
     # None if this peer owns the stripe.
     connection: Connection | None
-    # The offer is replaced when any of these changes: the update count, `purpose`, `is_urgent` and `may_defer`.
-    version: tuple[int, Purpose, bool, bool]
+    # The offer is replaced when any of these changes: the update count, `purpose`, `due_round` and `may_defer`.
+    version: tuple[int, Purpose, int | None, bool]
     sent_at: float
 
 
@@ -112,7 +112,7 @@ class MaskedSender:
         stripe: Stripe,
         owner: Contact,
         purpose: Purpose,
-        is_urgent: bool,
+        due_round: int | None,
         may_defer: bool,
         compute_fine_steps: Callable[[Stripe], Float64Array],
     ) -> None:
@@ -121,14 +121,15 @@ class MaskedSender:
         connection, previous = self._connections.find(owner.peer_id), self._offers.get(stripe.index)
         if not is_own and (connection is None or connection.contact.incarnation != owner.incarnation):
             return
-        sent = _SentOffer(connection, (self._state.receipts.count, purpose, is_urgent, may_defer), clock.now)
+        sent = _SentOffer(connection, (self._state.receipts.count, purpose, due_round, may_defer), clock.now)
         interval_s = max(clock.period_s, self._connections.timeout_s)
         if previous is not None and previous[:2] == sent[:2] and not clock.is_due(previous.sent_at + interval_s):
             return
         self._offers[stripe.index] = sent
         declarations = () if is_own else self._declare_segments(stripe, purpose, compute_fine_steps(stripe))
         ratios, key = self._compute_tensor_ratios(stripe) if may_defer else (), self._keys.public_key
-        offer = UploadOffer(stripe.index, purpose, declarations, key, is_urgent, self._slowness.is_slow, ratios)
+        is_urgent, is_slow = due_round is not None, self._slowness.is_slow
+        offer = UploadOffer(stripe.index, purpose, declarations, key, is_urgent, is_slow, ratios, due_round)
         if connection is None:
             self._on_own_offer(offer)
         else:

@@ -21,6 +21,7 @@ from pushsum.ledger.masked_uploads import is_upload_channel, seal_outbox
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Channel, Contact
+from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connections
 from pushsum.protocol.membership import Membership
@@ -32,6 +33,8 @@ from pushsum.protocol.writer import StateWriter
 # fewer peers (journal/resource-bounds.md).
 JOIN_BATCH_SIZE = 4096
 _WEIGHT_WAIT_TIMEOUTS = 2.5
+# Until this phase of a round, an owner keeps its stripes for the members that have not acknowledged its publish.
+_DELIVERY_PHASE = 0.25
 
 
 class Throttle(enum.Enum):
@@ -135,7 +138,8 @@ class Handover:
         if self._stage is _Stage.DRAINING:
             self._stage = _Stage.IDLE
         if mixer is not None:
-            mixer.is_leaving = mixer.is_releasing = mixer.uploader.is_flushing = False
+            mixer.is_leaving = mixer.is_releasing = False
+            mixer.uploader.stop_flush()
 
     def restart(self) -> None:
         """Start over in a new incarnation."""
@@ -172,8 +176,8 @@ class Handover:
         """Take the next step, and return what the peer is waiting for."""
         state, uploader, configuration = self._state, mixer.uploader, mixer.configuration
         if not mixer.is_leaving:
-            mixer.is_leaving = uploader.is_flushing = True
-            uploader.find_coarse_remainders()
+            mixer.is_leaving = True
+            uploader.start_flush()
             self._weight_deadline = self._clock.now + _WEIGHT_WAIT_TIMEOUTS * self._connections.min_timeout_s
             self._clock.schedule(self._clock.now)
         staying = [
@@ -191,6 +195,8 @@ class Handover:
                     return "its group has too little weight to take its updates"
             elif not is_published or self._transfers.is_delivering_upload:
                 return "its updates are not published yet"
+            if state.ledger.peer_id in configuration.stripes_by_owner and not self._can_release_stripes():
+                return "its group is waiting for its publish"
             mixer.is_releasing = True
             self._clock.schedule(self._clock.now)
         if state.holding.weight < 0:
@@ -207,6 +213,13 @@ class Handover:
         staying.sort(key=lambda each: (self._connections.find(each.contact.peer_id) is not None, each.capability))
         self._successors = [each.contact for each in staying]
         return None
+
+    def _can_release_stripes(self) -> bool:
+        """Return whether the last publish has arrived, and a new owner has the time to take over before the next."""
+        clock = self._clock
+        if clock.now >= clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE):
+            return False
+        return not self._transfers.is_delivering or clock.is_due(clock.get_time(clock.swarm_round + _DELIVERY_PHASE))
 
     def _withdraw(self, mixer: Mixer) -> None:
         self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"

@@ -423,6 +423,8 @@ class UploadOffer:
     is_slow: bool
     # For each segment, the RMS of its whole tensor over its own. Empty unless the upload may be deferred.
     tensor_ratios: tuple[float, ...] = ()
+    # During a handover, the swarm round whose first batch must include the upload. After that it is overdue.
+    due_round: int | None = None
 
 
 @dataclass(frozen=True, slots=True)

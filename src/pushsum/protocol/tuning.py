@@ -86,6 +86,8 @@ DEMOTION_ROUNDS = 64
 # then followed by the second number without a publish, up to an eighth of K, so that uploads and gossip get through.
 OVERLOAD_MEMBER_COUNT = 6
 PUBLISH_PAUSE_ROUNDS = 3
+# A handover takes less than this without faults, and its group postpones a merge for as long.
+HANDOVER_ROUNDS = 2
 # Weight is spread again once a member holds this multiple of its fair part.
 MAX_WEIGHT_RATIO = 1.5
 # The wait for missing weight starts again if a group is left with less than this fraction of its weight.
@@ -122,8 +124,9 @@ DROP_TIMEOUTS = 1.25
 BATCH_PHASES = (0.35, 0.75)
 # How much longer it waits for slow members once all others have offered.
 SLOW_OFFER_WAIT_ROUNDS = 0.05
-# How long offers wait for `min_aggregation_count` updates: normally, and if that many members are training. A member
-# that is handing over halves the second.
+# How long an overdue offer waits for the other members of an aborted batch, or of a stripe that has a new owner.
+OVERDUE_OFFER_WAIT_ROUNDS = 0.1
+# How long offers wait for `min_aggregation_count` updates: normally, and if that many members are training.
 AGGREGATION_WAIT_ROUNDS = 1
 TRAINING_AGGREGATION_WAIT_ROUNDS = 4
 # While training, a stripe stays pending if its RMS is below this fraction of its tensor's, for a limited time.
