@@ -22,3 +22,28 @@ both, so that failover does not wait for a relay. An address that has failed is 
 A tenth of the seeds get address families, and a tenth blocked pairs, from a separate random stream. Both last until the healed
 swarm has converged. At first they also lasted through the final partition or leave, and 6 of 184 seeds failed. That step
 can remove the only common neighbor, so the routes now return before it, and those seeds pass.
+
+## No common neighbor
+
+One relay is not enough. A group can span peers that are further apart, and a phone's rendezvous may be blocked for the peer that
+needs it. The hardest case is a line in which each peer reaches only the next. These are simulated lines of 4, 5 and 8 peers, with
+group sizes of 4 and 48, and rounds of 0.5 and 10 s:
+
+| Design | Runs that converged |
+|---|---|
+| One relay, which dials the target if needed | 9 of 48, and none with 5 or 8 peers |
+| A chain of relays, found by a self-avoiding random walk | 42 of 48 |
+| That, and gossip partners from any group that a neighbor names | 45 of 48: walks reached dead ends, and a share is retried only every 8 rounds |
+| A depth-first search, and shuffles through relays when the view has too few contacts | 96 of 96, within 23 rounds. Chosen. |
+
+Most targets of a failed search are gone, so a first attempt visits one neighbor and only a repeated one visits 12. Nothing waits for
+either. Flooding was not built, because each dead peer would cost a message on every connection. Tunnels inside tunnels were not built,
+because a relay already joins any two connections by their token.
+
+`python benchmarks/partial_reachability.py --seeds 8` simulates 24 peers, all public or three quarters behind NAT:
+
+| Routes | Rounds to converge, 32 runs each |
+|---|---|
+| All | 2 to 4 |
+| Two address families and one dual-stack peer | 2 to 12 |
+| Up to half of all pairs blocked | 2 to 10 |

@@ -56,6 +56,24 @@ def test_peers_converge_with_as_many_blocked_pairs_as_leave_common_neighbors(see
     average_early_updates(swarm)
 
 
+@pytest.mark.parametrize("round_period_s", [0.5, 10.0])
+@pytest.mark.parametrize(("peer_count", "group_size"), [(5, 4), (8, 4), (8, 48)])
+def test_a_line_of_peers_converges_through_chains_of_relays(peer_count, group_size, round_period_s):
+    swarm = create_hosts(peer_count, group_size=group_size, round_period_s=round_period_s)
+    for first, second in itertools.combinations(range(peer_count), 2):
+        swarm.network.set_pair_blocked(f"host{first}", f"host{second}", second > first + 1)
+    average_early_updates(swarm)
+
+
+def test_phones_converge_although_their_rendezvous_peers_are_blocked_for_each_other():
+    swarm = create_hosts(6, ("none", "home", "home"))
+    for index in (1, 2):
+        swarm.network.set_pair_blocked("host0", f"host{index + 3}")
+        for other_index in (3, 4, 5):
+            swarm.network.set_pair_blocked(f"host{index}", f"host{other_index}")
+    average_early_updates(swarm)
+
+
 @pytest.mark.parametrize("kind", ["upload", "gossip", "publish"])
 def test_a_share_settles_after_its_route_is_blocked_for_good(kind):
     swarm = create_swarm("abcdefgh", group_size=4)

@@ -53,6 +53,8 @@ class Membership:
             self._incompatible.observe_contact(contact)
         # In the order of their next retry.
         self._lost = list(saved.lost)
+        # By address, the lost contacts that a neighbor still has in its view, and that a relay may therefore reach.
+        self._indirect: dict[str | None, Contact] = {}
         self.rendezvous = saved.rendezvous
         self._seed_index = rng.randrange(len(self.seeds) or 1)
         # Addresses to shuffle with once they answer.
@@ -84,6 +86,8 @@ class Membership:
         candidates = [contact for contact in self.list_contacts() if contact.peer_id not in excluded_ids]
         for contact in self._rng.sample(candidates, min(count, len(candidates))):
             self._shuffle_with(contact.address, contact.peer_id)
+        if len(candidates) < count:
+            self._sample_indirect(excluded_ids)
         if may_retry:
             self._retry_addresses(count - len(candidates))
 
@@ -188,6 +192,14 @@ class Membership:
         outcome = self._connections.get_outcome(address)
         return outcome.peer_id if outcome else None
 
+    def _sample_indirect(self, excluded_ids: Container[int]) -> None:
+        """Shuffle through relays with public peers: a new one outside `excluded_ids`, and a connected one."""
+        if candidates := [each for each in self._indirect.values() if each.peer_id not in excluded_ids]:
+            # `add_partner` shuffles with each lost contact that connects.
+            self._connections.connect(self._indirect.pop(self._rng.choice(candidates).address))
+        if tunnels := [each for each in self._connections if each.is_relayed and each.contact.address]:
+            self._send_shuffle(self._rng.choice(tunnels))
+
     def _retry_addresses(self, count: int) -> None:
         for _ in range(min(count, len(self._lost))):
             self._lost.append(self._lost.pop(0))
@@ -238,12 +250,14 @@ class Membership:
             # A shuffle does not restore a lost address, or small swarms would circulate dead ones forever.
             elif contact.address in self._lost:
                 self._lost.insert(0, self._lost.pop(self._lost.index(contact.address)))
+                self._indirect[contact.address] = contact
             # Every peer starts with the seeds, so passing their entries on would keep them in too many views.
             elif not (age and contact.address in self.seeds and self._is_full):
                 while len(self._view) >= tuning.VIEW_SIZE and self._sent_ids:
                     self._view.pop(self._sent_ids.pop(), None)
                 if len(self._view) < tuning.VIEW_SIZE:
                     self._view[contact.peer_id] = (contact, age)
+        self._indirect = {address: each for address, each in self._indirect.items() if address in self._lost}
         # The former occupant of an address never fails to answer, so nothing else would remove it.
         occupant_ids = {each.contact.address: each.contact.peer_id for each in self._connections}
         self._view = {key: entry for key, entry in self._view.items() if occupant_ids.get(entry[0].address, key) == key}

@@ -20,6 +20,8 @@ from pushsum.tensors.schema import TensorSchema
 MAX_SCALAR_MESSAGE_SIZE_BYTES = 16 * 2**20
 # Bounds the number of objects in a message.
 MAX_HEADER_SIZE_BYTES = 2**20
+# The peers that one search for a chain of relays can visit.
+MAX_CHAIN_VISIT_COUNT = 12
 
 
 @dataclass(frozen=True, slots=True)
@@ -361,10 +363,24 @@ class RouteReply:
 
 
 @dataclass(frozen=True, slots=True)
+class RelayChain:
+    """The state of a depth-first search for relays to `target`, which may visit `remaining_count` more peers."""
+
+    target: Contact
+    remaining_count: int
+    # The initiator, as the first relay knows it.
+    origin: Contact | None = None
+    # The peer ids from the initiator's to the one before the receiver's.
+    path: tuple[int, ...] = ()
+    visited_ids: tuple[int, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
 class IntroductionRequest:
     peer_id: int
     token: int
     is_relayed: bool
+    chain: RelayChain | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -376,6 +392,8 @@ class Introduction:
     # Where the other end's punch port has been observed, and where it is on a network that the two share.
     punch_addresses: tuple[str, ...]
     lan_address: str | None
+    # For a relay of a chain, the peer ids from the initiator's to the one to which it passes this on.
+    return_path: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

@@ -44,11 +44,6 @@ class RelaySelection:
         public = sorted((each for each in neighbors if each.contact.address), key=lambda each: each not in proven)
         return neighbors[:count] + public[: tuning.SAMPLE_COUNT]
 
-    def choose_dialer(self, target: Contact) -> Connection | None:
-        """Return a random direct neighbor that is to dial `target` and relay, or None if `target` has no address."""
-        neighbors = [each for each in self._connections if not each.is_relayed]
-        return self._rng.choice(neighbors) if neighbors and target.address else None
-
     def compute_cost(self, relay: Connection, target: Contact) -> int:
         member_ids = self._list_member_ids()
         is_non_member = target.peer_id in member_ids and relay.contact.peer_id not in member_ids

@@ -6,8 +6,10 @@ Until then the host gets a few attempts, on no system port, and none inside this
 
 import math
 import zlib
+from collections import deque
 from dataclasses import replace
 
+from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
 from pushsum.protocol.hosts import Scope, get_scope, get_site, is_on_lan, split_address
@@ -21,6 +23,8 @@ _REFILL_TIMEOUTS = 8
 # Sites share a fixed number of token buckets, so that naming many others cannot evict the record of one.
 _BUCKET_COUNT = 1024
 _MAX_VERIFIED_COUNT = 1024
+# How many punches and dials other peers can make this one start within the shortest timeout.
+_MAX_REQUEST_COUNT = 2 * tuning.MAX_TRAVERSAL_COUNT
 
 
 class TargetFilter:
@@ -32,6 +36,7 @@ class TargetFilter:
         # By bucket index, when it is full again.
         self._refilled_at: dict[int, float] = {}
         self._min_scope = Scope.GLOBAL
+        self._request_times: deque[float] = deque(maxlen=_MAX_REQUEST_COUNT)
 
     def record_connection(self, connection: Connection) -> None:
         """Note that an enrolled peer has answered at the remote host of `connection`."""
@@ -57,6 +62,14 @@ class TargetFilter:
         lan_address = introduction.lan_address
         is_admitted = lan_address is not None and is_on_lan(lan_address) and self._admit_punch(lan_address)
         return replace(introduction, punch_addresses=addresses, lan_address=lan_address if is_admitted else None)
+
+    def admit_request(self) -> bool:
+        """Return whether another peer may make this one start a punch or a dial now, and count the request."""
+        times = self._request_times
+        if len(times) == times.maxlen and times[0] > self._clock.now - self._connections.min_timeout_s:
+            return False
+        times.append(self._clock.now)
+        return True
 
     def admit_attempt(self, address: str) -> bool:
         """Return whether `address` may be contacted now, and count the attempt."""

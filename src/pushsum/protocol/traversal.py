@@ -4,15 +4,13 @@
     initiator -- IntroductionRequest --> one of them -- Introduction --> both ends, which punch or open a tunnel
 
 Reachability is not transitive, so a public peer whose dial fails or stalls gets a relay too. If no neighbor is
-connected to it, one of them is asked to dial it, at the address that this neighbor has recorded itself.
-
-An introduction names only addresses at which a peer has been observed, never ones that it claims, so no requester can
-aim a punch at a third party. The one exception is a LAN address, which goes only to a peer behind the same router.
+connected to it, the request asks for a chain of relays; see `introducer.py`.
 """
 
 import enum
+import math
 import random
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -21,15 +19,20 @@ from pushsum.ledger.state import PeerState
 from pushsum.protocol import tuning
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.connections import Connection, Connections
-from pushsum.protocol.hosts import is_ipv6, is_on_lan, split_address
-from pushsum.protocol.messages import Introduction, IntroductionRequest, RouteReply, RouteRequest
+from pushsum.protocol.introducer import Introducer, find_known_address
+from pushsum.protocol.messages import (
+    MAX_CHAIN_VISIT_COUNT,
+    Introduction,
+    IntroductionRequest,
+    RelayChain,
+    RouteReply,
+    RouteRequest,
+)
 from pushsum.protocol.relay_selection import FULL_LOAD, RelaySelection
 from pushsum.protocol.target_filter import TargetFilter
 
 _NO_ROUTE = "no neighbor is connected to it"
 _MAX_UNPUNCHABLE_COUNT = 1024
-# How many punches and dials other peers can make this one start within the shortest timeout.
-_MAX_REQUESTED_PUNCH_COUNT = 2 * tuning.MAX_TRAVERSAL_COUNT
 
 
 class _Stage(enum.Enum):
@@ -73,13 +76,11 @@ class Traversal:
         self._rng = rng
         self._selection = RelaySelection(state, clock, connections, rng)
         self.targets = TargetFilter(clock, connections)
+        self._introducer = Introducer(state, clock, connections, self.targets, rng)
         self._attempts: dict[int, _Attempt] = {}
         self._dials: dict[int, _Dial] = {}
-        # By requester, the request that waits for a dial to its target, and the address dialed.
-        self._pending_requests: dict[Connection, tuple[IntroductionRequest, str]] = {}
         # The peers with which a punch has failed, in a dict for its order.
         self._unpunchable_ids: dict[int, None] = {}
-        self._requested_punch_times: deque[float] = deque(maxlen=_MAX_REQUESTED_PUNCH_COUNT)
         self.has_punched = False
         self._test_count = 0
         self._test_at = self._review_at = clock.now
@@ -123,11 +124,7 @@ class Traversal:
         if self._clock.now >= self._review_at:
             self._review_tunnels()
         self._advance_dials()
-        for requester, (request, address) in list(self._pending_requests.items()):
-            if self._connections.get_dial(address) is None:
-                del self._pending_requests[requester]
-                if self._connections.get(requester.connection_id):
-                    self._introduce_peers(requester, request)
+        self._introducer.advance()
         for peer_id, attempt in list(self._attempts.items()):
             connection = self._connections.find(peer_id)
             if connection is not attempt.replaced:
@@ -145,7 +142,7 @@ class Traversal:
 
     def handle_route_request(self, connection: Connection, request: RouteRequest) -> None:
         target = self._connections.find(request.peer_id)
-        can_relay = target is not None and self._can_relay(connection, target)
+        can_relay = target is not None and self._introducer.can_relay(connection, target)
         reply = RouteReply(request.peer_id, target is not None, can_relay, self.load, self._connections.relay_count)
         self._connections.send(connection, reply)
 
@@ -156,48 +153,28 @@ class Traversal:
             attempt.replies[connection.contact.peer_id] = reply
 
     def handle_introduction_request(self, connection: Connection, request: IntroductionRequest) -> None:
-        if self._connections.find(request.peer_id) is not None:
-            self._introduce_peers(connection, request)
-        elif request.is_relayed and self._admit_request() and (address := self._dial_known_address(request.peer_id)):
-            self._pending_requests[connection] = request, address
-
-    def _introduce_peers(self, connection: Connection, request: IntroductionRequest) -> None:
-        target = self._connections.find(request.peer_id)
-        if target is None or target is connection or (request.is_relayed and not self._can_relay(connection, target)):
-            return
-        if request.is_relayed:
-            self._connections.start_relay(request.token, connection, target)
-        # If the target has vanished, the next RouteReply must say so.
-        self._connections.confirm_alive(target)
-        for receiver, other in ((connection, target), (target, connection)):
-            hosts, local = {split_address(each)[0] for each in receiver.punch_addresses}, other.addresses.local
-            shares_router = any(split_address(each)[0] in hosts for each in other.punch_addresses if not is_ipv6(each))
-            lan_address = local if local is not None and shares_router and is_on_lan(local) else None
-            self._connections.send(
-                receiver,
-                Introduction(
-                    other.contact,
-                    request.token,
-                    request.is_relayed,
-                    other is target,
-                    other.punch_addresses,
-                    lan_address,
-                ),
-            )
+        self._introducer.handle_request(connection, request)
 
     def handle_introduction(
         self, via: Connection, introduction: Introduction, own_peer_id: int, is_public: bool
     ) -> None:
+        if introduction.return_path:
+            self._introducer.forward_introduction(via, introduction)
+            return
         contact, connections = introduction.contact, self._connections
         attempt = self._attempts.get(contact.peer_id)
         if introduction.is_initiator and (attempt is None or attempt.token != introduction.token or attempt.connection):
             return
         if not introduction.is_relayed and (is_public or contact.address is not None):
-            if contact.address is not None and self._admit_request() and self.targets.admit_attempt(contact.address):
+            if (
+                contact.address is not None
+                and self.targets.admit_request()
+                and self.targets.admit_attempt(contact.address)
+            ):
                 connections.dial(contact.address)
             return
         if attempt is None or not introduction.is_initiator:
-            if not (introduction.is_relayed or self._admit_request()) or not self._yield_to(
+            if not (introduction.is_relayed or self.targets.admit_request()) or not self._yield_to(
                 contact, attempt, own_peer_id
             ):
                 return
@@ -209,14 +186,6 @@ class Traversal:
         self._set_stage(attempt, _Stage.TUNNELING if introduction.is_relayed else _Stage.PUNCHING)
         admitted = introduction if introduction.is_relayed else self.targets.filter_punch(introduction)
         attempt.connection = connections.open_introduced(via, admitted)
-
-    def _dial_known_address(self, peer_id: int) -> str | None:
-        """Dial the address that `peer_id` had when it was last connected, if any, and return that address."""
-        observation = self._state.ledger.observations.get(peer_id)
-        if observation is None or observation.address is None or observation.has_left:
-            return None
-        self._connections.dial(observation.address, peer_id)
-        return observation.address
 
     def _advance_dials(self) -> None:
         """Start the search for a relay to each public peer whose dial has failed or stalled. The dial continues."""
@@ -230,8 +199,8 @@ class Traversal:
                 self._clock.schedule(self._clock.now)
             elif self._needs_relay(dial) and len(self._attempts) < tuning.MAX_TRAVERSAL_COUNT:
                 del self._dials[peer_id]
-                # A dual-stack peer may have been named by its address in the other family.
-                self._dial_known_address(peer_id)
+                if (address := find_known_address(self._state, dial.contact)) and address != dial.contact.address:
+                    connections.dial(address, peer_id)
                 attempt = self._attempts[peer_id] = _Attempt(dial.contact, _Stage.FINDING_RELAY, 0.0, is_initiator=True)
                 self._start_search(attempt, _Stage.FINDING_RELAY)
 
@@ -261,13 +230,6 @@ class Traversal:
     def _find_replaced_carrier(self, attempt: _Attempt) -> Connection | None:
         return None if attempt.replaced is None else self._connections.find_carrier(attempt.replaced)
 
-    def _admit_request(self) -> bool:
-        times = self._requested_punch_times
-        if len(times) == times.maxlen and times[0] > self._clock.now - self._connections.min_timeout_s:
-            return False
-        times.append(self._clock.now)
-        return True
-
     def _yield_to(self, contact: Contact, attempt: _Attempt | None, own_peer_id: int) -> bool:
         """Make room for an attempt that the other end has started. Of two simultaneous ones, the lower id's goes on."""
         if attempt is None:
@@ -277,9 +239,6 @@ class Traversal:
         if attempt.connection is not None:
             self._connections.close(attempt.connection)
         return True
-
-    def _can_relay(self, first: Connection, second: Connection) -> bool:
-        return not (first.is_relayed or second.is_relayed) and self._connections.relay_count < tuning.MAX_RELAY_COUNT
 
     def _has_timed_out(self, attempt: _Attempt) -> bool:
         # Once its TLS handshake is done, a connection has its own timeout.
@@ -331,19 +290,32 @@ class Traversal:
         if usable:
             via = min(usable, key=lambda each: self._selection.compute_cost(each, attempt.contact))
             via.relay_count += is_relayed
-            self._request_introduction(attempt, via)
-        elif is_relayed and attempt.replaced is None and (dialer := self._selection.choose_dialer(attempt.contact)):
-            # The peer is probably gone, so nothing waits for the outcome.
-            self._connections.record_failure(attempt.contact.peer_id, _NO_ROUTE)
-            self._request_introduction(attempt, dialer)
-        else:
+            request = IntroductionRequest(attempt.contact.peer_id, self._start_opening(attempt, is_relayed), is_relayed)
+            self._connections.send(via, request)
+        elif not self._request_chain(attempt):
             self._fail(attempt, _NO_ROUTE)
 
-    def _request_introduction(self, attempt: _Attempt, via: Connection) -> None:
-        is_relayed = attempt.stage is _Stage.FINDING_RELAY
+    def _request_chain(self, attempt: _Attempt) -> bool:
+        """Ask for a chain of relays, unless the peer's rendezvous has shown that it is gone. Return whether it did."""
+        contact, connections = attempt.contact, self._connections
+        may_be_running = (
+            contact.address is not None
+            or connections.has_dial_failed(contact.rendezvous)
+            or any(reply and reply.can_introduce for reply in attempt.replies.values())
+        )
+        if not (may_be_running and connections and attempt.may_relay) or attempt.replaced is not None:
+            return False
+        # Most such peers are gone. So nothing waits for the outcome, and only a repeated attempt searches far.
+        visit_count = MAX_CHAIN_VISIT_COUNT if connections.has_failed(contact, -math.inf) else 1
+        connections.record_failure(contact.peer_id, _NO_ROUTE)
+        self._introducer.extend_chain(self._start_opening(attempt, is_relayed=True), RelayChain(contact, visit_count))
+        return True
+
+    def _start_opening(self, attempt: _Attempt, is_relayed: bool) -> int:
+        """Make `attempt` wait for an introduction, and return its token."""
         attempt.token = self._rng.getrandbits(62) + 1
         self._set_stage(attempt, _Stage.TUNNELING if is_relayed else _Stage.PUNCHING)
-        self._connections.send(via, IntroductionRequest(attempt.contact.peer_id, attempt.token, is_relayed))
+        return attempt.token
 
     def _ask_rendezvous(self, attempt: _Attempt) -> bool:
         """Return whether an answer from the other end's rendezvous is still to come."""

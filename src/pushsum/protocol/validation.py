@@ -87,7 +87,12 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
             _check_range("relay_count", message.relay_count, 0, tuning.MAX_RELAY_COUNT)
         case messages.IntroductionRequest():
             _check_range("token", message.token, 0, 2**63 - 1)
+            if (chain := message.chain) is not None:
+                _check_range("the length of path", len(chain.path), 0, len(chain.visited_ids))
+                max_count = messages.MAX_CHAIN_VISIT_COUNT - len(chain.visited_ids)
+                _check_range("remaining_count", chain.remaining_count, 0, max_count)
         case messages.Introduction():
+            _check_range("the length of return_path", len(message.return_path), 0, messages.MAX_CHAIN_VISIT_COUNT - 1)
             _check_range("token", message.token, 0, 2**63 - 1)
             _check_range("the number of punch_addresses", len(message.punch_addresses), 0, 2)
         case messages.Hello():

@@ -1,5 +1,6 @@
 """Simulated hole punching and relaying, on top of the network's connections."""
 
+import itertools
 import random
 
 from pushsum.protocol.effects import Punch, Relay, Tunnel
@@ -13,25 +14,38 @@ class NatTraversal:
         self.punch_failure_fraction = 0.0
         self._network = network
         self._first_ends: dict[int, tuple[Socket, Punch | Tunnel]] = {}
-        self._relays: dict[int, Socket] = {}
+        # By token, from the target's neighbor to the initiator's, which is the order in which they open.
+        self._relays: dict[int, list[Socket]] = {}
 
     def open(self, socket: Socket, opening: Punch | Tunnel | Relay, own_sockets: dict[int, Socket]) -> None:
         if isinstance(opening, Relay):
-            self._relays[opening.token] = socket
+            relays = self._relays.setdefault(opening.token, [])
+            # A duplicated request opens the same relay again.
+            relays[:] = itertools.takewhile(lambda each: each.host is not socket.host, relays)
+            for previous in relays[-1:]:
+                previous.dependents.append(socket)
+                socket.dependents.append(previous)
+            relays.append(socket)
             self._attach(
                 socket, [own_sockets.get(opening.first_connection_id), own_sockets.get(opening.second_connection_id)]
             )
             return
         if isinstance(opening, Tunnel):
-            socket.relay = self._relays.get(opening.token)
-            self._attach(socket, [own_sockets.get(opening.via_connection_id), socket.relay])
-            if socket.relay is not None:
-                socket.dependents.append(socket.relay)
+            via = own_sockets.get(opening.via_connection_id)
+            relays = self._relays.get(opening.token, [])
+            relay = next((each for each in relays if via is not None and each.host is via.remote_host), None)
+            self._attach(socket, [via, relay])
+            if relay is not None:
+                socket.relays = [relay]
+                socket.dependents.append(relay)
         other, other_opening = self._first_ends.setdefault(opening.token, (socket, opening))
         is_punched = (
             _is_aimed_at(opening, other) and _is_aimed_at(other_opening, socket) and self._can_punch(socket, other)
         )
-        if other.host is not socket.host and (socket.relay is not None or is_punched):
+        if other.host is not socket.host and (socket.relays or is_punched):
+            if isinstance(opening, Tunnel):
+                client, server = (socket, other) if opening.is_client else (other, socket)
+                client.relays, server.relays = relays[::-1], list(relays)
             del self._first_ends[opening.token]
             self._network.pair(socket, other)
 

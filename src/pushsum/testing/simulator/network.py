@@ -6,6 +6,7 @@ without telling either end, and healing releases it. `_connect` alone decides wh
 address family or their pair is blocked, and healing changes neither.
 """
 
+import itertools
 import math
 import random
 from collections import Counter, deque
@@ -90,8 +91,8 @@ class Socket:
     is_sending: bool = True
     last_arrival: float = 0.0
     remote_port: int = 0
-    # For a tunnel, its relay's handle. Tunnels and relays end with the connections that they depend on.
-    relay: "Socket | None" = None
+    # For a tunnel, its relays' handles, nearest first. Tunnels and relays end with the connections that they depend on.
+    relays: list["Socket"] = field(default_factory=list)
     dependents: list["Socket"] = field(default_factory=list)
     carriers: list["Socket"] = field(default_factory=list)
     # When traffic in either direction last renewed the connection's NAT mappings.
@@ -99,10 +100,10 @@ class Socket:
 
     def list_hops(self) -> list["Socket"]:
         """Return one end of each TCP connection that its traffic crosses."""
-        return [self] if self.relay is None else self.relay.carriers
+        return [carrier for relay in self.relays for carrier in relay.carriers] if self.relays else [self]
 
     def list_senders(self) -> list[Host]:
-        return [self.host] if self.relay is None else [self.host, self.relay.host]
+        return [self.host, *(relay.host for relay in self.relays)]
 
     def __str__(self) -> str:
         return f"[{self.connection_id} {self.remote_host.name}]"
@@ -228,8 +229,8 @@ class Network:
         for kind, payload_size in payloads:
             size += (scaled_size := round(payload_size * self.links.model_scale))
             counters[f"{kind}_bytes"] += scaled_size
-        if socket.relay is not None:
-            socket.relay.host.counters["relay_bytes"] += size
+        for relay in socket.relays:
+            relay.host.counters["relay_bytes"] += size
         self._enqueue(socket, _Packet(message, size, size > control_size))
 
     def close(self, socket: Socket) -> None:
@@ -307,13 +308,13 @@ class Network:
             self._send_queued(socket)
 
     def _is_stalled(self, socket: Socket) -> bool:
-        source, relay, destination = socket.host, socket.relay, socket.remote_host
         if any(map(self._has_expired, socket.list_hops())):
             return True
-        if relay is None:
-            return self.is_blocked(source, destination)
-        is_blocked = self.is_blocked(source, relay.host) or self.is_blocked(relay.host, destination)
-        return is_blocked or relay.process is None or relay.process.is_paused
+        if not socket.relays:
+            return self.is_blocked(socket.host, socket.remote_host)
+        hops = itertools.pairwise((*socket.list_senders(), socket.remote_host))
+        is_blocked = any(itertools.starmap(self.is_blocked, hops))
+        return is_blocked or any(relay.process is None or relay.process.is_paused for relay in socket.relays)
 
     def _end_dependents(self, socket: Socket) -> None:
         dependents, socket.dependents = socket.dependents, []
@@ -336,8 +337,8 @@ class Network:
                 return
             self._renew_mappings(socket)
             if packet.has_payload:
-                if socket.relay is not None and self.on_relayed_transfer is not None:
-                    self.on_relayed_transfer(socket.relay.host.name)
+                if socket.relays and self.on_relayed_transfer is not None:
+                    self.on_relayed_transfer(socket.relays[0].host.name)
                 for sender in socket.list_senders():
                     sender.upload_count += 1
                 socket.remote_host.download_count += 1
