@@ -1,9 +1,10 @@
 """A peer that was off, asleep or cut off is not current, and its old state does not replace newer state."""
 
+import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, wait_until
 
 
 @pytest.mark.parametrize("wall_error_s", [0.0, -86400.0])
@@ -46,6 +47,25 @@ def test_a_device_that_wakes_serves_no_old_estimate_and_refuses_an_old_base(name
         assert not estimate.is_current or estimate.tensors["w"][0] > 75
         swarm.run_rounds(0.05)
     assert_converges_to(swarm, 100.0)
+
+
+@pytest.mark.parametrize("is_power_lost", [False, True])
+def test_a_peer_that_stops_right_after_its_first_mix_is_limited_when_it_returns(is_power_lost):
+    swarm = create_swarm("abc", staleness_limit_rounds=6)
+    stale = add_peer(swarm, "stale", weight=3.0, slowdown=2.0)
+    wait_until(swarm, lambda: stale.node.core.phase == "active" and stale.get_estimate().is_current)
+    swarm.run_rounds(0.05)
+    stale.stop(is_power_lost=is_power_lost)
+    swarm.run_rounds(2)
+    submit_update(swarm, "a", 30.0)
+    swarm.run_rounds(12)
+    stale.start()
+    values = []
+    for _ in range(12):
+        values.append(swarm.devices["a"].get_estimate().tensors["w"][0])
+        swarm.run_rounds(1)
+    assert np.diff(values).min() > -2
+    assert_converges_to(swarm, 6.0)
 
 
 def test_a_stale_peer_is_limited_visibly_and_its_mass_still_counts():

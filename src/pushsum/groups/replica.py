@@ -101,7 +101,10 @@ class Replica:
         times = [time for time in self._mixed_at if time is not None]
         self._has_mixed = len(times) == len(self._mixed_at)
         if self._has_mixed:
-            clock.mixed_at = min(times)
+            is_first_mix, clock.mixed_at = clock.mixed_at is None, min(times)
+            if is_first_mix:
+                # A disk without it would return as a new peer, whose difference enters at no limited rate.
+                self._writer.write(clock.build_record(), sync=True)
 
     def observe_partner(self, swarm_time: float) -> None:
         self._heard_at = max(self._heard_at, self._clock.now - (self._clock.swarm_time - swarm_time))
