@@ -23,6 +23,9 @@ A tenth of the seeds get address families, and a tenth blocked pairs, from a sep
 swarm has converged. At first they also lasted through the final partition or leave, and 6 of 184 seeds failed. That step
 can remove the only common neighbor, so the routes now return before it, and those seeds pass.
 
+Bandwidth remains a limit, since groups form without regard to routes. In seed 106, relaying took 77% of the only dual-stack host's
+link and its own traffic the rest, and two of ten peers were still stale after 60 rounds. They reported that.
+
 ## No common neighbor
 
 One relay is not enough. A group can span peers that are further apart, and a phone's rendezvous may be blocked for the peer that
