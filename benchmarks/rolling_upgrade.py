@@ -102,7 +102,7 @@ class Device:
         arguments = ["--credentials", "auditor.credentials", "--seed", self.address]
         return self.release.run_command(self.directory, "audit", *arguments)
 
-    def submit_updates(self, interval_s, stop_event):
+    def submit_updates(self, interval_s, as_step, stop_event):
         """Each update adds 1 to this device's element of `counts`, so the average shows every missing receipt."""
         while not stop_event.wait(self.rng.uniform(0, 2 * interval_s)):
             delta = {name: np.zeros(tensor.shape, np.float32) for name, tensor in self.contribution.items()}
@@ -110,7 +110,7 @@ class Device:
             delta["kernel"][:] = self.rng.normal(0, 0.5, delta["kernel"].shape)
             while True:
                 try:
-                    receipt = self.client.submit_update(delta, update_id=str(self.receipt_count))
+                    receipt = self.client.submit_update(delta, update_id=str(self.receipt_count), as_step=as_step)
                     break
                 except (pushsum.PeerUnavailableError, pushsum.PeerStateError):
                     if stop_event.wait(0.1) and self.process.poll() is not None:
@@ -199,7 +199,7 @@ def check_average(devices, period_s):
             for name, tensor in target.items()
         )
     receipt_counts = np.array([device.receipt_count for device in devices])
-    differences = [each["counts"] * weights.sum() / weights - receipt_counts for each in estimates]
+    differences = [(each["counts"] / target["counts"] - 1) * receipt_counts for each in estimates]
     return {
         "receipt_count": int(receipt_counts.sum()),
         "miscounted_receipt_count": int(np.abs(np.rint(differences)).sum(axis=1).max()),
@@ -234,7 +234,9 @@ def create_devices(options, directory, old, new, ports):
 def upgrade_under_load(options, devices, new):
     period_s, stop_event, figures = options.round_period_s, threading.Event(), {}
     with ThreadPoolExecutor(len(devices) + 1) as executor:
-        loads = [executor.submit(device.submit_updates, 2 * period_s, stop_event) for device in devices]
+        loads = [
+            executor.submit(device.submit_updates, 2 * period_s, options.as_steps, stop_event) for device in devices
+        ]
         monitor = executor.submit(monitor_sides, devices, period_s, stop_event)
         try:
             time.sleep(5 * period_s)
@@ -288,6 +290,7 @@ def main():
     parser.add_argument("--hold-rounds", type=int, default=64, help="the pause once half of the peers are upgraded")
     parser.add_argument("--departure-timeout-rounds", type=int, default=30, help="a real rollout outlasts it too")
     parser.add_argument("--stop-methods", nargs="+", choices=STOP_METHODS, default=STOP_METHODS, help="used in turn")
+    parser.add_argument("--as-steps", action="store_true", help="submit training steps instead of plain updates")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--output-directory", type=Path, help="a new directory that keeps the logs and disks")
     options = parser.parse_args()

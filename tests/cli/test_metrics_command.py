@@ -13,6 +13,7 @@ from rich.console import Console
 from pushsum import Client, Peer
 from pushsum.cli.main import main
 from pushsum.cli.metrics import build_view
+from pushsum.peer.metrics import format_fleet_metrics
 from tests.fleet.metrics_support import MARKUP_NAMES, create_fleet_metrics
 from tests.peer.support import create_model
 
@@ -58,6 +59,14 @@ def test_the_table_is_printed_in_any_encoding(monkeypatch, encoding, expected_na
 def test_a_path_that_the_encoding_lacks_does_not_fail_a_command(tmp_path):
     result = CliRunner(charset="latin-1").invoke(main, ["init", str(tmp_path / "я")], catch_exceptions=False)
     assert result.exit_code == 0 and r"\u044f" in result.stdout
+
+
+def test_the_view_and_the_gauges_show_a_split_fleet():
+    metrics = create_fleet_metrics(["loss"])
+    assert "split" not in render_view(metrics)
+    metrics = replace(metrics, windows=(replace(metrics.latest_window, split_fraction=0.25),))
+    assert "The fleet is split: 25.0%" in render_view(metrics)
+    assert "\npushsum_fleet_split_ratio 0.25\n" in format_fleet_metrics(metrics)
 
 
 def test_the_view_dates_a_metric_that_the_latest_window_lacks():
