@@ -147,9 +147,10 @@ def monitor_sides(devices, period_s, stop_event):
             stall_rounds[name] = max(stall_rounds[name], round((now - progressed_at[name]) / period_s, 1))
             current_count = sum(status.is_current for status in side.values())
             waiting_count = sum(status.is_waiting_for_weight for status in side.values())
+            withheld_count = sum(status.counters.get("publishes_withheld", 0) for status in side.values())
             summaries.append(
                 f"{name}: {len(side):2} peers, {current_count:2} current, {len(indexes):2} published, "
-                f"{waiting_count:2} wait for weight"
+                f"{waiting_count:2} wait for weight, {withheld_count} publishes withheld"
             )
         print(" | ".join(summaries), file=sys.stderr)
     return stall_rounds

@@ -4,9 +4,12 @@ from dataclasses import replace
 
 import pytest
 
-from pushsum.protocol.incompatible_peers import ISOLATED_RECHECK_ROUNDS, RECHECK_ROUNDS
+from pushsum.ledger.state import SavedClock
+from pushsum.protocol.clock import Clock
+from pushsum.protocol.incompatible_peers import ISOLATED_RECHECK_ROUNDS, RECHECK_ROUNDS, IncompatiblePeers
 from pushsum.protocol.messages import Hello
-from pushsum.protocol.versions import PROTOCOL_VERSION
+from pushsum.protocol.versions import PROTOCOL_VERSION, IncompatibleProtocolError
+from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from tests.protocol.support import (
     add_peer,
@@ -109,13 +112,28 @@ def test_phone_with_only_incompatible_contacts_keeps_its_update_and_rejoins(firs
     assert_converges_to(swarm, 2.0)
 
 
-def test_phone_whose_seed_stays_incompatible_finds_an_upgraded_contact_after_restarts():
-    swarm = create_fleet("abc", "p", phone_seeds="a")
+def test_rechecks_alternate_between_requested_addresses_and_the_others():
+    clock = Clock(SavedClock(), SwarmSettings(), now=0.0, wall_time=0.0)
+    peers, error, rechecked_addresses = IncompatiblePeers(clock), IncompatibleProtocolError(2, "version 2"), []
+    for address in ("contact0", "contact1", "contact2", "seed0", "seed1"):
+        peers.record_refusal(address, error)
+    for _ in range(6):
+        for seed in ("seed0", "seed1"):
+            peers.request_recheck(seed)
+        assert peers.take_due_address(is_isolated=True) is None
+        clock.now += ISOLATED_RECHECK_ROUNDS * clock.period_s
+        rechecked_addresses.append(peers.take_due_address(is_isolated=True))
+        peers.record_refusal(rechecked_addresses[-1], error)
+    assert rechecked_addresses == ["seed0", "contact0", "seed1", "contact1", "seed0", "contact2"]
+
+
+def test_phone_whose_seeds_stay_incompatible_finds_an_upgraded_contact_after_restarts():
+    swarm = create_fleet("abcd", "p", phone_seeds="abd")
     rollout = Rollout(swarm)
     for _ in range(3):
         rollout.upgrade_peers("p")
         swarm.run_rounds(20)
-    assert swarm.devices["p"].state.contacts.lost == ("a:7400", "b:7400", "c:7400")
+    assert swarm.devices["p"].state.contacts.lost == ("a:7400", "b:7400", "c:7400", "d:7400")
     rollout.upgrade_peers("c")
     wait_until(swarm, lambda: swarm.devices["p"].get_status().group_size == 2, max_rounds=60)
 

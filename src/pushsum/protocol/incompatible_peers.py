@@ -16,8 +16,6 @@ from pushsum.protocol.versions import IncompatibleProtocolError
 # The interval between refused rechecks: half of the promised 60 rounds, and less for a peer that has no connection.
 RECHECK_ROUNDS = 32
 ISOLATED_RECHECK_ROUNDS = 8
-# An address that a component tries to dial, such as a seed or a share's receiver, is rechecked this much more often.
-_REQUESTED_PRIORITY_FACTOR = 16
 # Far above a view, the lost addresses and the receivers of open shares together. An evicted address is dialed again.
 _MAX_BLOCKED_ADDRESS_COUNT = 512
 _MAX_OBSERVED_CONTACT_COUNT = 1024
@@ -26,14 +24,14 @@ _MAX_OBSERVED_CONTACT_COUNT = 1024
 @dataclass(slots=True)
 class _BlockedAddress:
     reason: str
-    # The number of rechecks of other addresses since its refusal, weighted by priority.
-    priority: int = 0
+    # Whether a component has tried to dial it since its refusal, as for a seed or the receiver of a share.
     is_requested: bool = False
 
 
 class IncompatiblePeers:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
+        # In the order of their last refusals.
         self._blocked: dict[str, _BlockedAddress] = {}
         # A dict for its order.
         self._observed_contacts: dict[Contact, None] = {}
@@ -41,6 +39,7 @@ class IncompatiblePeers:
         self._refused_at: dict[int, float] = {}
         self._rechecked_address: str | None = None
         self._rechecked_at = -math.inf
+        self._prefers_requested = False
 
     def list_addresses(self) -> list[str]:
         return list(self._blocked)
@@ -60,6 +59,7 @@ class IncompatiblePeers:
             return
         if not self._blocked:
             self._rechecked_address, self._rechecked_at = dialed_address, self._clock.now
+        self._blocked.pop(dialed_address, None)
         self._blocked[dialed_address] = _BlockedAddress(str(error))
         if len(self._blocked) > _MAX_BLOCKED_ADDRESS_COUNT:
             del self._blocked[min(self._blocked, key=lambda address: self._blocked[address].is_requested)]
@@ -77,20 +77,24 @@ class IncompatiblePeers:
             del self._observed_contacts[next(iter(self._observed_contacts))]
 
     def request_recheck(self, address: str) -> str:
-        """Raise the priority of the blocked `address`, and return the reason of its refusal."""
+        """Mark the blocked `address` as requested, and return the reason of its refusal."""
         self._blocked[address].is_requested = True
         return self._blocked[address].reason
 
     def take_due_address(self, *, is_isolated: bool) -> str | None:
-        """Return the address to recheck now, if any. A recheck that was not refused does not start an interval."""
+        """Return the address to recheck now, if any. A recheck that was not refused does not start an interval.
+
+        Requested addresses alternate with the others, so neither a few seeds nor many contacts delay the other kind.
+        """
         interval_s = self._compute_interval_s(ISOLATED_RECHECK_ROUNDS if is_isolated else RECHECK_ROUNDS)
         if self._rechecked_address not in self._blocked:
             interval_s = 4 * self._clock.retry_s
         if not self._blocked or not self._clock.is_due(self._rechecked_at + interval_s):
             return None
-        for each in self._blocked.values():
-            each.priority += _REQUESTED_PRIORITY_FACTOR if each.is_requested else 1
-        self._rechecked_address = max(self._blocked, key=lambda address: self._blocked[address].priority)
+        self._prefers_requested = not self._prefers_requested
+        self._rechecked_address = max(
+            self._blocked, key=lambda address: self._blocked[address].is_requested == self._prefers_requested
+        )
         self._rechecked_at = self._clock.now
         return self._rechecked_address
 
