@@ -29,14 +29,16 @@ MEMBER_NAMES = {
         Addresses DialBackRequest RouteRequest RouteReply IntroductionRequest Introduction Resignation
         ForwardedDelivery PieceInventory PieceRequest PieceReply UploadOffer UploadInvitation MaskedUpload
         UploadOutcome
-        ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage""",
+        ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage
+        ReleaseRequest ReleaseReply""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged
         OutboxRedirected OutboxArchived OutboxRestored OutboxExpired RecordsExpired RolledBack PeerObserved
         SequenceObserved JoinsReplicated JoinCopied SavedContacts SavedClock Left LateMassNoted
         GenerationAnnounced PieceSaved GenerationSwitched UploadCommitted UploadUnsealed BatchSummed UploadRefunded
-        StripeDeclassified""",
+        StripeDeclassified
+        PublicationNoted""",
     Share: "MassShare PublishShare WeightShare EstateShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",
