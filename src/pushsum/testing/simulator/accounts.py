@@ -87,7 +87,9 @@ class BatchAccountant:
                 version.change_count += 1
                 delta = self._client.updates[receipt.update_id].astype(np.float64) * receipt.scale
                 version.held.add(Amount(0, delta, 0, self._client.weight, version.held.generation))
-                self._oracle.record_update(delta)
+                # A step of a peer that lacks its weight is scaled down only because less weight shares it.
+                is_scaled_down = record.is_step and version.held.weight < self._client.units
+                self._oracle.record_update(delta / min(1.0, receipt.scale) if is_scaled_down else delta)
             case records.Started():
                 self._start_incarnation(record)
             case records.Activated():
