@@ -36,8 +36,9 @@ def wait_for_convergence(
 ) -> int:
     """Return the rounds until the connected peers `names` converge for good, or by default the whole healed swarm.
 
-    The deadline is `MAX_CONVERGENCE_ROUNDS`. Only the pending mass of a peer that joined with more weight than all of
-    them hold has `departure_timeout_s` more. Until then its weight may return, and Same model forbids publishing it.
+    The deadline is `MAX_CONVERGENCE_ROUNDS`. If a peer joined with more weight than all of them hold, they must have
+    converged without its pending mass by then, and get `departure_timeout_s` more to converge with it. Until that
+    timeout its weight may return, so Same model forbids publishing that mass.
     """
     oracle, round_count, passed_count = swarm.oracle, 0, 0
     due_ids = set(oracle.list_in_flight(oracle.list_live()))
@@ -62,7 +63,9 @@ def wait_for_convergence(
             passed_count += 1
         except PromiseViolationError:
             passed_count = 0
-            if list_heavy_devices(swarm, devices):
+            if not list_heavy_devices(swarm, devices):
+                max_rounds = MAX_CONVERGENCE_ROUNDS
+            else:
                 with contextlib.suppress(PromiseViolationError):
                     check_round(devices, may_wait=True)
                     max_rounds = MAX_CONVERGENCE_ROUNDS + swarm.config.settings.departure_timeout_s / swarm.period_s
