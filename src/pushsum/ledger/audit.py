@@ -55,7 +55,7 @@ class LedgerReport:
     has_left: bool = False
 
 
-LEDGER_REPORT_SERIALIZER: Serializer[LedgerReport] = Serializer(LedgerReport)
+LEDGER_REPORT_SERIALIZER: Serializer[LedgerReport] = Serializer(LedgerReport, max_header_size_bytes=16 * 2**20)
 
 
 def format_peer_id(peer_id: int) -> str:
