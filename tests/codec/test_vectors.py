@@ -137,3 +137,12 @@ def test_payload_that_expands_past_its_count_is_refused():
     data = b"".join(encode_integers(np.zeros(4_000_000, np.int32)))
     with limit_memory(2**20), pytest.raises(ProtocolError, match="exactly 5 bytes"):
         decode_integers(Reader(data), 10)
+
+
+@pytest.mark.parametrize("value", [1 / 3, 1e60, 1e-300, -0.5])
+def test_a_sparse_exact_segment_is_compressed_without_loss(value):
+    values, bounds = np.zeros(4096), (0, 4096)
+    values[::64] = value
+    data = encode_rounded(values, bounds, np.array([STEP_EXACT]))
+    assert len(data) < values.nbytes / 8
+    assert read_vector(data, bounds).tobytes() == decode_vector(data, bounds).tobytes() == values.tobytes()

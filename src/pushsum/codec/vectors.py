@@ -194,7 +194,10 @@ def _encode_unrounded(segment: Float64Array, step: float, factor: float) -> byte
     if step == STEP_OMITTED:
         return _CODING.pack(_Coding.ZEROS)
     if step == STEP_EXACT:
-        return _CODING.pack(_Coding.FLOAT64) + (segment * factor).tobytes()
+        values = segment * factor
+        data = _CODING.pack(_Coding.FLOAT64) + values.tobytes()
+        # Dense values barely compress, so only a segment with zeros is worth the time.
+        return data if values.all() else min(data, b"".join(_encode_planes(values)), key=len)
     # Mass can exceed the range of float32.
     scale = math.ldexp(1.0, math.frexp(compute_max_magnitude(segment))[1])
     return _CODING.pack(_Coding.FLOAT32) + _STEP.pack(scale * factor) + round_to_float32(segment / scale).tobytes()
