@@ -79,6 +79,7 @@ class Coordinator:
         self._rotate_at = clock.now + tuning.ROTATION_ROUNDS * clock.period_s
         self._demoted_until: dict[int, float] = {}
         self._ineligible_since: float | None = None
+        self._split_at: float | None = None
 
     def handle_report(self, connection: Connection, report: MemberReport) -> None:
         clock, member = self._clock, replace(report.member, contact=connection.contact, target_weight=0)
@@ -146,7 +147,7 @@ class Coordinator:
         clock, timeout_s = self._clock, self._connections.timeout_s
         self._check_at = clock.now + timeout_s / _CHECKS_PER_TIMEOUT
         clock.schedule(self._check_at)
-        self._is_changed |= self._ineligible_since is not None
+        self._is_changed |= self._ineligible_since is not None or self._split_at is not None
         for peer_id, entry in list(self._entries.items()):
             connection, silence_s = self._connections.find(peer_id), clock.now - entry.reported_at
             # A payload delays reports and pings alike, so a member that answers only pings is in another group.
@@ -177,7 +178,7 @@ class Coordinator:
             members.sort(key=lambda each: each is not successor)
             return self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), members, is_current))
         halves = split_members(members) if len(members) > self._max_size else None
-        if halves is not None and self._should_split(members, halves):
+        if self._confirm_split(members, halves or ()) and halves is not None:
             members, others = halves
             self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), others, is_current))
             for member in others:
@@ -205,13 +206,22 @@ class Coordinator:
         )
         return is_moving and members[0].capability is Capability.SLOW and self._clock.now < deadline
 
-    def _should_split(self, members: list[Member], halves: Sequence[list[Member]]) -> bool:
-        """A group that merged to get weight must not split before it has moved, nor into a half that lacks it."""
+    def _confirm_split(self, members: list[Member], halves: Sequence[list[Member]]) -> bool:
+        """A group that merged to get weight must not split before it has moved, nor into a half that lacks it.
+
+        A split waits for one timeout, because the member that needs the weight may be the last of its group to arrive.
+        """
+        if not halves or len(members) > get_max_starved_size(self._max_size):
+            self._split_at = None
+            return bool(halves)
         lacks_weight = any(
             2 * each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
         )
         lacks_weight |= any(GroupConfiguration(0, 0, tuple(half), (), False).is_starved for half in halves)
-        return not lacks_weight or len(members) > get_max_starved_size(self._max_size)
+        split_at = self._split_at or self._clock.now + self._connections.min_timeout_s
+        is_due = not lacks_weight and self._clock.now >= split_at
+        self._split_at = None if lacks_weight or is_due else split_at
+        return is_due
 
     def _build(self, group_id: int, members: list[Member], is_current: bool) -> GroupConfiguration:
         version = 1 if self._configuration is None else self._configuration.version + 1

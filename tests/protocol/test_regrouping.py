@@ -1,0 +1,41 @@
+"""Merges and splits end, and send no payload that a pending split would make useless."""
+
+from pushsum.protocol.messages import MemberReport, SyncRequest
+from pushsum.testing.simulator.swarm_checks import complete_handover
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_router, submit_update, wait_until
+
+
+def test_updates_stay_pending_while_members_are_queued_for_a_sync():
+    swarm = create_swarm("a", upload_mode="plain")
+    swarm.network.intercept = lambda _, __, message: None if isinstance(message, SyncRequest) else message
+    for name in "bcde":
+        add_peer(swarm, name, 6.0, is_dial_only=True)
+    wait_until(swarm, lambda: get_router(swarm, "a").mixer.configuration.queued_ids)
+    submit_update(swarm, "a", 5.0)
+    swarm.run_rounds(3)
+    assert not swarm.devices["a"].state.holding.sums
+    swarm.network.intercept = None
+    assert_converges_to(swarm, 6.0)
+
+
+def test_a_merge_for_weight_is_not_split_before_its_last_member_arrives():
+    swarm = create_swarm("y", group_size=3, stripe_count=1)
+    swarm.add_host("a", ["y"])
+    heavy = add_peer(swarm, "x", weight=6.0, is_dial_only=True, seeds=["y", "a"])
+    swarm.run_rounds(4)
+    complete_handover(swarm, "x", is_permanent=False)
+    swarm.devices["y"].stop()
+    for name in "abcdef":
+        add_peer(swarm, name)
+    swarm.run_rounds(6)
+    transmit = swarm.network._transmit
+
+    def delay_reports(socket, remote, message, duration_s):
+        transmit(
+            socket, remote, message, duration_s + 2 * (socket.host.name == "x" and isinstance(message, MemberReport))
+        )
+
+    swarm.network._transmit = delay_reports
+    heavy.start()
+    swarm.run_rounds(20)
+    assert not get_router(swarm, "x").mixer.configuration.is_starved
