@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.ledger import records
 from pushsum.ledger.masked_uploads import get_cursor, reverse_channel
-from pushsum.ledger.shares import Channel, MassShare, Purpose, is_empty
+from pushsum.ledger.shares import Channel, MassShare, Purpose, Share, is_empty
 from pushsum.protocol.clock import Clock
 from pushsum.protocol.messages import Acknowledgment
 from pushsum.protocol.writer import StateWriter
@@ -58,12 +58,12 @@ class UploadSettlement:
         share = outbox.shares[number - outbox.first_number] if outbox.sealing_key else None
         # Without the member's inbox, this disk has lost a fork, and the winner gets the refund.
         refunded_number = get_cursor(self._state.ledger, reverse_channel(channel))
-        if isinstance(share, MassShare) and refunded_number is not None:
+        if share is not None and refunded_number is not None:
             # A copy of the owner's disk refuses what the original has summed.
             is_reversal = summed_number == refunded_number == number
             if is_reversal or max(summed_number, refunded_number) < number:
                 self._refund_upload(records.UploadRefunded(channel, number, is_reversal), share)
-            elif summed_number == number:
+            elif summed_number == number and isinstance(share, MassShare):
                 self.on_settled(Settlement(channel, share.block.stripe_index))
         # A new generation empties the share.
         is_final = summed_number >= number or all(map(is_empty, outbox.shares))
@@ -71,12 +71,15 @@ class UploadSettlement:
             records.SharesAcknowledged(channel, number, channel[1] if is_final else acknowledger_incarnation)
         )
 
-    def _refund_upload(self, record: records.UploadRefunded, share: MassShare) -> None:
+    def _refund_upload(self, record: records.UploadRefunded, share: Share) -> None:
+        """Save `record`. If a new generation has emptied `share`, it adds no mass and only advances the cursor."""
+        self._writer.write(record, sync=True)
+        if not isinstance(share, MassShare):
+            return
         ledger, channel = self._state.ledger, record.channel
         inbox = ledger.inboxes[reverse_channel(channel)[1]]
         block = replace(share.block, scale=-share.block.scale) if record.is_reversal else share.block
         refund = MassShare(Purpose.RETURN, block, share.correction.mark_late())
-        self._writer.write(record, sync=True)
         self._writer.record_resumed_mass(ledger.find_holder_depths(inbox), (block,), 0)
         is_stale = not self._clock.is_recent(self._state.outboxes[channel].waiting_since)
         self._counters.update(uploads_refunded=1, stale_shares_limited=int(is_stale))
