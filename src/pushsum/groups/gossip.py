@@ -141,7 +141,9 @@ class Gossip:
             self._census.retire_group(previous.group_id)
         indexes = configuration.stripes_by_owner.get(self._state.ledger.peer_id, ())
         self._owned = {index: self._owned.get(index) or _OwnedStripe() for index in indexes}
-        keeps_members = previous.by_peer_id.keys() <= configuration.by_peer_id.keys()
+        # A member that has restarted keeps its peer id, but its previous incarnation's part leaves the sum.
+        incarnations = {each.contact.incarnation for each in configuration.members}
+        keeps_members = all(each.contact.incarnation in incarnations for each in previous.members)
         for owned in self._owned.values():
             if owned.exchange is not None and not (keeps_members and previous.weight <= configuration.weight):
                 owned.exchange.partner_summary = None
