@@ -64,3 +64,36 @@ The accounting is a bound from weights alone, and it assumes that no large negat
 coordinates on each stripe, set and later cleared by the heaviest peers' recent updates, would travel with all mass and give those
 coefficients exactly. An owner could then withhold only a mean that really exceeds 1, and most rules above could go. It needs
 changes to the codec, the ledger and the masks, and was not built.
+
+## Removing or replacing the rules
+
+Prototypes made during the design review failed 17 of 150 seeds of the dominant-peer search without the late-mass rules, and 1
+with them. Rate limits, partial publishes and forwarding to the heaviest peer all did worse than the rules too. So the rules stay,
+and none is added.
+
+One case cannot be fixed. If the dominant peer stays away, the others must reach their own average, which a late share can put
+above the update's size. Shares that carry their weight avoid that, but then a destroyed owner stops its stripe for good.
+
+## Traced failures
+
+These seeds reproduce at 1d2111a. The first three fixes were each applied to that commit alone.
+
+| Search, seed | Cause | Fix |
+|---|---|---|
+| General 701554 | A generation switch emptied a refused masked upload, so its sender advanced no cursor, and the entry in a clone's outbox counted as uncredited. The first guess, a lost refund, was wrong: the share had no mass. | Save the refusal of an empty upload too. The seed passes. |
+| Dominant 838 | A member restarted during an exchange and got its part of the sum. The gossip share still counted as in time, because members were compared by peer id. The first guess, the halving of a stale share, was wrong: both halves arrived before the publish. | Compare incarnations. The seed passes. |
+| General 701386 | A slow owner's own rebase waited seven rounds for a turn, while it gossiped a mean without it. | A heavy correction to the peer's own sum needs no turn. The negative update is gone; the seed still misses its deadline on saturated links. |
+| Dominant 2337 | Weight left with a removed member, but its part of the sum went to its former holder, who stayed. | 72bab06 |
+
+In the other four, the correction that cancels the excess is with a peer that is absent or has only just returned. They are not fixed.
+
+| Search, seed | Served | Why |
+|---|---|---|
+| General 703812 | 1.473 | The dominant peer had been off for 79 rounds, and restarted a quarter of a round before the publish. The three light peers' own average was 1.31. Marking the returned sum as stale changed nothing. |
+| Dominant 3229 | 1.902 | The dominant peer's rebase of -958 was in doubt with a paused owner, so the running peers' own average was 1.89. The peer held back the late share, as it should, until it began a handover, which must not wait for an absent peer. |
+| Dominant 1917 | 1.080 | The restarted dominant peer held a weight of 167 at the old estimate, and had not rebased. The others' own average was 1.08. |
+| Dominant 88 | 1.011 | Late shares of 56.6 reached a heavy group's sum 0.02 rounds before the one of -61.1 reached the dominant peer, which then waited for its former owners. The group gossiped that mean. |
+
+In 703812 and 3229 the peers that had been running could not tell the schedule from one in which the absent peer is destroyed,
+where a value above 1 is the target. In 88 and 1917 the dominant peer was running, so another wait could cover these schedules,
+but not those in which it stays away.

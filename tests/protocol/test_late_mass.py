@@ -1,16 +1,31 @@
 """Mass that arrives out of order. The oracle checks in every batch that no current estimate magnifies an update."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 
-from pushsum.protocol.messages import GossipOffer
+from pushsum.codec.vectors import encode_exact
+from pushsum.ledger.records import ShareCredited
+from pushsum.ledger.shares import Correction, Publish, PublishShare
+from pushsum.ledger.state import HeaviestPeer
+from pushsum.ledger.weights import UNITS_PER_WEIGHT
+from pushsum.protocol.messages import GossipOffer, MaskedUpload, MeanSummary
+from pushsum.protocol.share_receiver import Origin
 from pushsum.testing.simulator.faults import FaultSchedule
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
     create_swarm,
+    find_non_owner,
+    get_router,
+    list_owners,
+    restart_peer,
     submit_update,
     sum_counter,
+    wait_for_delivery,
+    wait_until,
 )
 
 
@@ -66,3 +81,121 @@ def test_light_peers_keep_publishing_when_a_dominant_peer_dies_with_nothing_late
     swarm.run_rounds(2)
     submit_update(swarm, "a", 3.0)
     assert assert_converges_to(swarm, 3.0, "abc") <= 3
+
+
+def create_single_stripe_group(names, **options):
+    """Return a converged swarm, the name of its owner and the name of another member."""
+    swarm = create_swarm(names, stripe_count=1, **options)
+    (owner,) = list_owners(swarm)
+    return swarm, owner, find_non_owner(swarm)
+
+
+def test_late_weight_from_gossip_survives_a_crash_in_the_same_round():
+    swarm, owner, _ = create_single_stripe_group("ab")
+    device, late_mass = swarm.devices[owner], get_router(swarm, owner).mixer._late_mass
+    assert not device.state.has_late_mass
+    heaviest = HeaviestPeer(1000.0, late_mass.find_heaviest().seen_at)
+    late_mass.observe_heaviest(heaviest)
+    summaries = late_mass.summarize_mean(0), MeanSummary(2.0, 2.0, 0.0, heaviest)
+    device.call(lambda core, now: late_mass.record_average(0, *summaries, was_equal=False))
+    device.stop()
+    device.start()
+    assert device.state.has_late_mass
+
+
+def test_publish_for_weight_that_has_moved_is_credited_whole_to_the_sum():
+    swarm, owner, member = create_single_stripe_group("abcd")
+    state, sender = swarm.devices[member].state, swarm.devices[owner].state.own_contact
+    stripe, change = state.stripes[0], np.ones(state.schema.size)
+    grid_steps = np.zeros(len(stripe.bounds) - 1)
+    publish = Publish(0, encode_exact(change, stripe.bounds, None), grid_steps, state.holding.get_digest(stripe))
+    share, mixer = PublishShare(publish, 3 * UNITS_PER_WEIGHT), get_router(swarm, member).mixer
+    channel = sender.incarnation, state.own_contact.incarnation
+    mixer._shares.handle_share(
+        Origin(sender, is_direct=True, sender_incarnation=sender.incarnation, is_stale=False),
+        share,
+        lambda location: mixer._writer.write(ShareCredited(channel, share, location, ())),
+        is_leaving=False,
+        is_releasing=False,
+    )
+    assert not state.outboxes
+    np.testing.assert_array_equal(state.holding.sums[0], 3 * change)
+
+
+@pytest.mark.parametrize(
+    ("correction", "is_urgent"),
+    [(Correction(late_weight=0.2), True), (Correction(late_weight=0.01), False), (Correction(weight=0.2), False)],
+)
+def test_late_correction_is_urgent_if_its_weight_can_withhold_a_publish(correction, is_urgent):
+    swarm, _, member = create_single_stripe_group("ab")
+    mixer = get_router(swarm, member).mixer
+    mixer._late_mass.add_pending(0, correction)
+    assert mixer.uploader._is_urgent(0) == is_urgent
+
+
+def test_removed_member_receives_the_part_of_the_sum_for_weight_that_it_took():
+    swarm, owner, member = create_single_stripe_group("abc", upload_mode="plain")
+    state, mixer = swarm.devices[owner].state, get_router(swarm, owner).mixer
+    state.holding.add_to_sum(state.stripes[0], np.ones(state.schema.size), 3.0)
+    removed_id, group = swarm.devices[member].state.ledger.peer_id, mixer.configuration
+    members = tuple(
+        each if peer_id == state.ledger.peer_id else replace(each, weight=each.weight // 4)
+        for peer_id, each in group.by_peer_id.items()
+        if peer_id != removed_id
+    )
+    mixer.publisher.reconfigure(replace(group, members=members))
+    (outbox,) = state.outboxes.values()
+    assert outbox.receiver.peer_id == removed_id
+    assert [share.block.scale for share in outbox.shares] == [1.0, 0.75]
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_gossip_share_is_late_if_a_member_restarts_during_the_exchange(has_restarted):
+    swarm = create_swarm("abcdef", stripe_count=1, group_size=3, upload_mode="plain")
+    submit_update(swarm, "a", 6.0)
+    initiator, responder = wait_for_delivery(swarm, "gossip", is_lost=True)
+    mixer = get_router(swarm, responder).mixer
+    group = mixer.configuration
+    members = tuple(
+        replace(each, contact=replace(each.contact, incarnation=each.contact.incarnation + 1))
+        if has_restarted and each.contact.peer_id not in group.owner_ids
+        else each
+        for each in group.members
+    )
+    mixer.gossip.reconfigure(replace(group, members=members))
+    is_in_time = mixer.gossip.handle_share(swarm.devices[initiator].state.own_contact.incarnation, 0)
+    assert is_in_time != has_restarted
+
+
+def test_owner_sums_its_own_heavy_correction_without_a_turn():
+    swarm, owner, _ = create_single_stripe_group("ab")
+    state, mixer = swarm.devices[owner].state, get_router(swarm, owner).mixer
+    mixer.uploader._turn_end = -np.inf
+    state.holding.add_pending(state.stripes[0], np.ones(state.schema.size), -0.5)
+    mixer.uploader.record_rebase(0)
+    mixer.uploader.advance(mixer.replica.confirm_counted)
+    np.testing.assert_allclose(state.holding.sums.get(0, 0.0), -0.5)
+
+
+def test_refused_upload_of_a_cloned_disk_is_settled_after_a_generation_switch():
+    swarm, owner, member = create_single_stripe_group("abcde", upload_mode="masked", min_aggregation_count=3)
+    senders = set()
+
+    def drop_masked_upload(sender, receiver, message):
+        return senders.add(sender) if isinstance(message, MaskedUpload) else message
+
+    swarm.network.intercept = drop_masked_upload
+    for name in swarm.devices:
+        submit_update(swarm, name, -5.0)
+    wait_until(swarm, lambda: member in senders)
+    swarm.devices[owner].stop()
+    swarm.network.intercept = None
+    backup = swarm.take_backup(member)
+    swarm.publish_generation(member)
+    wait_until(swarm, lambda: swarm.devices[member].state.generation_number == 1)
+    restart_peer(swarm, owner)
+    wait_for_convergence(swarm)
+    # The copy still has the upload in its outbox, so only the original's cursor can show that it is settled.
+    swarm.add_host("copy", [owner])
+    swarm.restore_backup(backup, "copy")
+    assert not backup.version.obligations.outbox.intersection(swarm.oracle.list_in_flight(swarm.oracle.list_live()))
