@@ -1,4 +1,5 @@
 import itertools
+import random
 from dataclasses import replace
 
 import numpy as np
@@ -92,7 +93,10 @@ def test_sum_equals_what_members_debit_even_if_they_exceed_their_declarations():
     ]
     formats, limits = plan_batch([declarations] * 5)
     codec = BatchCodec(bounds, formats)
-    indexes = [codec.round_values(10.0**power * rng.standard_normal(2400), limits[0], rng) for power in range(5)]
+    indexes = [
+        codec.round_values(10.0**power * rng.standard_normal(2400), limits[0], random.Random(power))
+        for power in range(5)
+    ]
     debits = [codec.encode_plain(each) for each in indexes]
     for data in debits:
         assert read_vector(data, bounds).tobytes() == decode_vector(bytes(data), bounds).tobytes()
@@ -108,6 +112,36 @@ def test_every_incomplete_sum_is_uniform():
     for subset in (*subsets, [*uploads[:3], repeated[3]]):
         # The limit is 10 standard deviations, since the keys are not seeded.
         assert np.abs(np.bincount(sum_uploads(codec, subset)[0] + 8, minlength=16) - 4096).max() < 620
+
+
+@pytest.mark.parametrize("high_bit", [0, 2**255])
+@pytest.mark.parametrize(
+    "coordinate",
+    [
+        0,
+        1,
+        *range(2**255 - 20, 2**255 - 17),
+        325606250916557431795983626356110631294008115727848805560023387167927233504,
+        39382357235489614581723060781553021112529911719440698176882885853963445705823,
+    ],
+)
+def test_public_key_with_an_all_zero_secret_is_refused(coordinate, high_bit):
+    private_key, public_key = bytes(range(32)), (coordinate + high_bit).to_bytes(32, "little")
+    with pytest.raises(ValueError, match="shared key"):
+        X25519PrivateKey.from_private_bytes(private_key).exchange(X25519PublicKey.from_public_bytes(public_key))
+    with pytest.raises(ProtocolError, match="all zeros"):
+        compute_shared_secret(private_key, public_key)
+
+
+def test_dither_is_unbiased_reproducible_and_new_for_each_segment_and_upload():
+    declaration = SegmentDeclaration(Rounding.FINE, 8.0, 1.0)
+    formats, limits = plan_batch([(declaration, declaration)] * 3)
+    codec, rng = BatchCodec((0, 4096, 8192), formats), random.Random(0)
+    values = np.tile(invert_rotation(np.ones(4096, np.int32), formats[0].step / 4, 4096), 2).astype(np.float64)
+    segments = [*codec.round_values(values, limits[0], rng), *codec.round_values(values, limits[0], rng)]
+    assert len({each.tobytes() for each in segments}) == 4
+    assert np.mean(segments) == pytest.approx(0.25, abs=0.02)
+    assert np.array_equal(codec.round_values(values, limits[0], random.Random(0)), segments[:2])
 
 
 def test_keystream_depends_on_key_and_nonce():

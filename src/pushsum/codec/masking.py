@@ -6,10 +6,12 @@ on a ring, without its recovery from dropouts.
 """
 
 import hashlib
+import hmac
+import random
 import secrets
 from collections.abc import Sequence
 from functools import lru_cache, partial
-from itertools import pairwise
+from itertools import compress, pairwise
 
 import numpy as np
 
@@ -17,10 +19,13 @@ from pushsum.arrays import Array, Bounds, Buffer, Float64Array
 from pushsum.codec.batch_plan import Rounding, SegmentFormat
 from pushsum.codec.key_agreement import KEY_SIZE_BYTES, compute_public_key, compute_shared_secret
 from pushsum.codec.packing import Reader
+from pushsum.codec.random_bits import draw_secret_words
 from pushsum.codec.rotation import compute_rotated_size, rotate_segment
 from pushsum.codec.vectors import IndexedSegment, encode_indexed
+from pushsum.errors import ProtocolError
 
 _CACHED_SECRET_COUNT = 256
+_TAG_SIZE_BYTES = 32
 
 
 class MaskKeys:
@@ -51,16 +56,17 @@ class BatchCodec:
             for (start, end), each in zip(pairwise(bounds), formats, strict=True)
         ]
 
-    def round_values(self, values: Float64Array, limits: Sequence[int], rng: np.random.Generator) -> list[Array]:
-        """Return the indexes of `values`, clipped to `limits`."""
-        segments = []
+    def round_values(self, values: Float64Array, limits: Sequence[int], rng: random.Random) -> list[Array]:
+        """Return the indexes of `values`, clipped to `limits`. The dither of fine segments is drawn from `rng`."""
+        is_fine = [each.rounding is Rounding.FINE for each in self._formats]
+        segments, words = [], draw_secret_words(rng, sum(compress(self._counts, is_fine)))
         for (start, end), each, limit in zip(pairwise(self._bounds), self._formats, limits, strict=True):
             coordinates = rotate_segment(values[start:end]) if each.is_rotated else values[start:end].copy()
             coordinates.clip(-limit * each.step, limit * each.step, out=coordinates)
             coordinates *= 1 / each.step
             if each.rounding is Rounding.FINE:
-                words = rng.bit_generator.random_raw(len(coordinates) // 4 + 1).view(np.int16)
                 coordinates += words[: len(coordinates)] * np.float32(2**-16)
+                words = words[len(coordinates) :]
             indexes = np.rint(coordinates, out=coordinates).astype(np.int32 if each.is_rotated else np.int64)
             # A limit above 2 ** 53 is not exact as a float.
             segments.append(indexes.clip(-limit, limit, out=indexes))
@@ -117,6 +123,28 @@ def apply_keystream(data: Buffer, key: bytes, nonce: int) -> bytes:
     """Encrypt or decrypt `data`. A key and a nonce must be used for only one plaintext."""
     keystream = hashlib.shake_128(b"pushsum sealed upload" + key + str(nonce).encode()).digest(len(data))
     return (np.frombuffer(data, np.uint8) ^ np.frombuffer(keystream, np.uint8)).tobytes()
+
+
+def encrypt_authenticated(plaintext: Buffer, key: bytes, associated_data: bytes) -> bytes:
+    """Return a tag over `associated_data` and `plaintext`, followed by the ciphertext.
+
+    The tag is also the nonce (the SIV construction), so two copies of a disk never use one keystream for two uploads.
+    """
+    tag = _compute_tag(plaintext, key, associated_data)
+    return tag + apply_keystream(plaintext, key, int.from_bytes(tag))
+
+
+def decrypt_authenticated(data: Buffer, key: bytes, associated_data: bytes) -> bytes:
+    """Invert `encrypt_authenticated`, or raise ProtocolError if any argument has changed."""
+    tag = bytes(data[:_TAG_SIZE_BYTES])
+    plaintext = apply_keystream(data[_TAG_SIZE_BYTES:], key, int.from_bytes(tag))
+    if not hmac.compare_digest(tag, _compute_tag(plaintext, key, associated_data)):
+        raise ProtocolError("a sealed upload failed authentication: it was changed, or the sealing key is wrong")
+    return plaintext
+
+
+def _compute_tag(plaintext: Buffer, key: bytes, associated_data: bytes) -> bytes:
+    return hmac.digest(hmac.digest(key, associated_data, "sha256"), plaintext, "sha256")
 
 
 def _compute_packed_size(count: int, bit_count: int) -> int:

@@ -16,6 +16,7 @@ import numpy as np
 from pushsum.arrays import Float64Array
 from pushsum.codec.batch_plan import MAX_STEP, MIN_STEP, Rounding, SegmentDeclaration, check_plan, round_up_peaks
 from pushsum.codec.masking import BatchCodec, MaskKeys
+from pushsum.codec.random_bits import draw_secret_words
 from pushsum.codec.rotation import rotate_segment
 from pushsum.codec.vectors import STEP_EXACT, STEP_FLOAT32, STEP_OMITTED, encode_rounded
 from pushsum.groups.budget import ByteBudget
@@ -165,8 +166,7 @@ class MaskedSender:
         stripe, batch_id = self._state.stripes[invitation.stripe_index], invitation.batch_id or 0
         pending, codec = self._state.holding.pending[stripe.index], BatchCodec(stripe.bounds, invitation.formats)
         # Whoever knew the dither could tell from a remainder what was rounded.
-        rng = self._create_generator()
-        indexes = codec.round_values(pending if fraction == 1 else fraction * pending, invitation.limits, rng)
+        indexes = codec.round_values(pending if fraction == 1 else fraction * pending, invitation.limits, self._rng)
         block = CodedBlock(stripe.index, scale, codec.encode_plain(indexes, 1 / scale))
         share = MassShare(Purpose.UPDATE, block, correction)
         self._writer.write(UploadCommitted(connection.contact, share, invitation.sealing_key), sync=True)
@@ -206,7 +206,7 @@ class MaskedSender:
         """Commit noise of one step to `receiver`. A remainder alone equals the updates modulo the step."""
         self._counters["exposed_uploads"] += self.is_private(stripe.index)
         if self._is_enabled and self._state.receipts.count and stripe.index in self._state.holding.pending:
-            signs = 2.0 * self._create_generator().integers(2, size=stripe.size) - 1
+            signs = 2.0 * (draw_secret_words(self._rng, stripe.size) & 1) - 1
             steps = np.where(self._precision.find_exact_segments(stripe), STEP_OMITTED, fine_steps)
             noise = signs * fine_steps.repeat(np.diff(stripe.bounds))
             if data := encode_rounded(noise, stripe.bounds, steps, factor=1 / scale):
@@ -218,9 +218,6 @@ class MaskedSender:
             self._measured_update_count, self._tensor_magnitudes = state.receipts.count, measure_pending_tensors(state)
         magnitudes = compute_rms(state.holding.pending[stripe.index], stripe.bounds)
         return compute_tensor_ratios(self._tensor_magnitudes[stripe.tensor_range], magnitudes)
-
-    def _create_generator(self) -> np.random.Generator:
-        return np.random.default_rng(self._rng.getrandbits(128))
 
     def _declare_segments(
         self, stripe: Stripe, purpose: Purpose, fine_steps: Float64Array

@@ -13,7 +13,7 @@ A leaver seals an upload that is in doubt. Its successor gets the key from the o
 
 from dataclasses import replace
 
-from pushsum.codec.masking import apply_keystream
+from pushsum.codec.masking import apply_keystream, decrypt_authenticated, encrypt_authenticated
 from pushsum.ledger import records
 from pushsum.ledger.ledger import Ledger
 from pushsum.ledger.lineage import SHARE_INCREMENT
@@ -23,6 +23,9 @@ from pushsum.ledger.state import PeerState
 
 # The sender of an upload channel is the member's incarnation plus this multiple of (stripe index + 1).
 _STRIPE_OFFSET = 1 << 64
+# Starts a sealed upload, unless pushsum 0.2 sealed it. The two formats use different keystreams, so an upload whose
+# prefix is removed decrypts to random bytes.
+_AUTHENTICATED_PREFIX = b"pushsum sealed 2"
 
 
 def build_upload_channel(member_incarnation: int, owner_incarnation: int, stripe_index: int) -> Channel:
@@ -53,23 +56,39 @@ def commit_upload(state: PeerState, record: records.UploadCommitted) -> None:
     state.outboxes[channel].sealing_key = record.sealing_key
 
 
-def toggle_seal(number: int, share: Share, sealing_key: bytes) -> Share:
-    """Encrypt or decrypt the data of a masked upload."""
-    if isinstance(share, MassShare) and isinstance(block := share.block, CodedBlock):
-        return replace(share, block=replace(block, data=apply_keystream(block.data, sealing_key, number)))
-    return share
+def seal_share(number: int, share: Share, sealing_key: bytes) -> Share:
+    """Return the masked upload `share` with its data encrypted, and its block and `number` authenticated."""
+    if not (isinstance(share, MassShare) and isinstance(block := share.block, CodedBlock)):
+        return share
+    data = encrypt_authenticated(block.data, sealing_key, _encode_associated_data(number, block))
+    return replace(share, block=replace(block, data=_AUTHENTICATED_PREFIX + data))
+
+
+def unseal_share(number: int, share: Share, sealing_key: bytes) -> Share:
+    """Invert `seal_share`, or raise ProtocolError. An upload that pushsum 0.2 sealed is only decrypted."""
+    if not (isinstance(share, MassShare) and isinstance(block := share.block, CodedBlock)):
+        return share
+    if (data := bytes(block.data)).startswith(_AUTHENTICATED_PREFIX):
+        ciphertext = data.removeprefix(_AUTHENTICATED_PREFIX)
+        data = decrypt_authenticated(ciphertext, sealing_key, _encode_associated_data(number, block))
+    else:
+        data = apply_keystream(data, sealing_key, number)
+    return replace(share, block=replace(block, data=data))
 
 
 def seal_outbox(outbox: Outbox) -> Outbox:
     """Return `outbox`, which must not be archived, as a successor may see it."""
     if not outbox.sealing_key:
         return outbox
-    return replace(outbox, shares=_toggle_seals(outbox, outbox.sealing_key), sealing_key=b"")
+    numbered_shares = enumerate(outbox.shares, outbox.first_number)
+    shares = [seal_share(number, share, outbox.sealing_key) for number, share in numbered_shares]
+    return replace(outbox, shares=shares, sealing_key=b"")
 
 
 def unseal_upload(state: PeerState, record: records.UploadUnsealed) -> None:
     outbox = state.outboxes[record.channel]
-    shares = _toggle_seals(outbox, record.sealing_key)
+    numbered_shares = enumerate(outbox.shares, outbox.first_number)
+    shares = [unseal_share(number, share, record.sealing_key) for number, share in numbered_shares]
     for share in shares:
         if isinstance(share, MassShare):
             read_block(share.block, state.stripes)
@@ -93,5 +112,5 @@ def refund_upload(state: PeerState, record: records.UploadRefunded) -> None:
     state.ledger.head.sequence += SHARE_INCREMENT
 
 
-def _toggle_seals(outbox: Outbox, sealing_key: bytes) -> list[Share]:
-    return [toggle_seal(number, share, sealing_key) for number, share in enumerate(outbox.shares, outbox.first_number)]
+def _encode_associated_data(number: int, block: CodedBlock) -> bytes:
+    return f"{number} {block.stripe_index} {float(block.scale).hex()}".encode()

@@ -8,7 +8,7 @@ import numpy as np
 from pushsum.arrays import Buffer, Float64Array
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.ledger.estate import Estate, decode_estate
-from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, toggle_seal
+from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, unseal_share
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Block, Channel, EstateShare, Inbox, Outbox, Share, StagedShare, get_weight
 from pushsum.ledger.state import PeerState, StagedMass
@@ -51,7 +51,7 @@ class DiskTotals:
                         self._add_share(channel, outbox, number, share)
         for ((sender, receiver), number), share in self._list_in_flight():
             if self._sealed.get(((sender, receiver), number)):
-                share = toggle_seal(number, share, derive_sealing_key(self._inbox_keys[receiver], sender))
+                share = unseal_share(number, share, derive_sealing_key(self._inbox_keys[receiver], sender))
             blocks, weight = self._first.list_share_blocks(share), get_weight(share)
             if isinstance(share, StagedShare):
                 blocks, weight = self._staged.get((sender, share.number), ((), 0))

@@ -274,7 +274,7 @@ class PeerDriver:
             settings_version=settings.version,
             address=self.address,
             seeds=tuple(config.seeds),
-            rng=random.Random(),
+            rng=random.SystemRandom(),
             now=now,
             wall_time=time.time(),
             constants=config.constants,

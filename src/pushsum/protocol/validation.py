@@ -6,7 +6,7 @@ stop the peer, or be saved and stop it again at every start. The codecs validate
 
 from collections.abc import Iterable
 
-from pushsum.codec.key_agreement import KEY_SIZE_BYTES
+from pushsum.codec.key_agreement import KEY_SIZE_BYTES, check_public_key
 from pushsum.errors import ProtocolError
 from pushsum.groups.census import GROUP_ID_BIT_COUNT
 from pushsum.groups.configuration import GroupConfiguration, Member
@@ -71,13 +71,14 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
         case messages.GossipMean():
             _check_summary(message.summary)
         case messages.UploadOffer():
-            _check_range("the size of public_key", len(message.public_key), KEY_SIZE_BYTES, KEY_SIZE_BYTES)
+            check_public_key(message.public_key)
             for ratio in message.tensor_ratios:
                 _check_range("a tensor ratio", ratio, 0, MAX_TENSOR_RATIO)
         case messages.UploadInvitation(batch_id=int(batch_id)):
             _check_range("batch_id", batch_id, 0, 2**127)
-            for key in (message.previous_key, message.next_key, message.sealing_key):
-                _check_range("the size of a key", len(key), KEY_SIZE_BYTES, KEY_SIZE_BYTES)
+            check_public_key(message.previous_key)
+            check_public_key(message.next_key)
+            _check_range("the size of sealing_key", len(message.sealing_key), KEY_SIZE_BYTES, KEY_SIZE_BYTES)
         case messages.MaskedUpload():
             _check_range("number", message.number, 0, 2**63)
             _check_correction(message.correction)

@@ -11,7 +11,7 @@ from pushsum.codec.masking import derive_sealing_key
 from pushsum.errors import InvalidInputError, PushsumError
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport, build_ledger_report
 from pushsum.ledger.estate import decode_estate
-from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, toggle_seal
+from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, unseal_share
 from pushsum.ledger.shares import EMPTY_SHARE, Channel, EstateShare, Inbox, Outbox, Share, get_weight
 from pushsum.ledger.state import PeerState, load_shares
 from pushsum.serialization import DecodeError
@@ -99,7 +99,7 @@ class DiskReader:
         if receiver not in self._inbox_keys:
             _logger.warning("warning: sealed upload %s counts as zero, since its key is on no local disk", channel)
             return EMPTY_SHARE
-        return toggle_seal(number, share, derive_sealing_key(self._inbox_keys[receiver], sender))
+        return unseal_share(number, share, derive_sealing_key(self._inbox_keys[receiver], sender))
 
 
 def _format_id(*parts: int) -> str:
