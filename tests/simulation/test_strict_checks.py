@@ -9,6 +9,7 @@ import pytest
 
 from pushsum.groups.mixer import Mixer
 from pushsum.groups.upload import Uploader
+from pushsum.ledger.state import PeerState
 from pushsum.protocol import tuning
 from pushsum.protocol.handover import Handover
 from pushsum.testing.simulator.faults import FaultSchedule
@@ -23,7 +24,15 @@ from pushsum.testing.simulator.swarm_checks import (
     wait_for_convergence,
 )
 from pushsum.testing.simulator.withheld_mass import subtract_withheld_mass
-from tests.protocol.support import add_peer, create_swarm, submit_update, wait_for_delivery
+from tests.protocol.support import (
+    add_peer,
+    create_swarm,
+    find_non_owner,
+    list_owners,
+    submit_update,
+    wait_for_delivery,
+    wait_until,
+)
 
 
 def kill_most_weight():
@@ -55,6 +64,19 @@ def leave_during_faults(offline_names="c"):
     return swarm
 
 
+def stop_owner_between_updates():
+    swarm = create_swarm("abcde", size=400)
+    member, owner = find_non_owner(swarm), swarm.devices[list_owners(swarm)[0]]
+    # Consecutive updates have their markers on different stripes.
+    for _ in range(2):
+        submit_update(swarm, member, 5.0)
+    wait_until(swarm, lambda: owner.get_status().staged_share_count)
+    owner.stop()
+    swarm.run_rounds(5)
+    submit_update(swarm, member, 5.0)
+    swarm.run_rounds(5)
+
+
 def round_for_group_weight(uploader, stripe):
     weight = uploader._configuration.weight / UNITS_PER_WEIGHT
     return uploader._precision.compute_tolerances(stripe) * weight * math.sqrt(6)
@@ -68,6 +90,7 @@ def round_for_group_weight(uploader, stripe):
         ("stale peer rate", return_stale_peer, (tuning, "MAX_STALE_ROUNDS", 1)),
         ("stale share rate", deliver_stale_share, (tuning, "STALE_WEIGHT_FRACTION", math.inf)),
         ("handover during faults", leave_during_faults, (Handover, "_drain", lambda *_: "it waits for c")),
+        ("published update", stop_owner_between_updates, (PeerState, "list_updates_in_doubt", lambda state: [])),
     ],
 )
 def test_planted_bug_is_caught(expected_failure, run_story, replacement, monkeypatch):

@@ -1,4 +1,4 @@
-"""The oracle's checks of what one device serves: Same model, Current and Staleness."""
+"""The oracle's checks of what one device serves: Same model, Current, Staleness and Published updates."""
 
 import math
 
@@ -37,6 +37,7 @@ class EstimateChecker:
         self._max_age_s = compute_max_age_s(settings)
         self._heard_at = -math.inf
         self._has_stale_weight = False
+        self._published_update_ids: set[str] = set()
 
     def record_arrival(self, message: messages.Message) -> None:
         """Note a message when it reaches the host, which may be long before a paused peer reads it."""
@@ -59,6 +60,7 @@ class EstimateChecker:
         if is_current:
             self._oracle.check_markers(self._history.name, state.holding.estimate)
             self._oracle.check_stability(self._history.name, state.holding.estimate)
+            self._check_publications(node)
             if (is_silent or not node.sockets) and not self._oracle.is_last_peer(self._history):
                 details = f"is current with {len(node.sockets)} connections, {silence_s:.4g} s after it could last mix"
                 self._report("current", details)
@@ -67,6 +69,13 @@ class EstimateChecker:
         # Ages are counted in whole rounds.
         if (age_s := self._oracle.scheduler.now - read_at) > self._staleness_limit_s + self._period_s:
             self._report("stale update", f"accepted an update whose base was read {age_s:.4g} s ago")
+
+    def _check_publications(self, node: Node) -> None:
+        """Check each update once, when `has_mixed` becomes true. A later group's estimate may not have it yet."""
+        for update_id, receipt in self._history.current.receipts.items():
+            if update_id not in self._published_update_ids and node.core.has_mixed(receipt.update_index, node.now):
+                self._published_update_ids.add(update_id)
+                self._oracle.check_publication(self._history, receipt, node.core.state.holding.estimate)
 
     def _check_limit_is_visible(self, node: Node, promise: str, details: str) -> None:
         status = node.core.get_status(node.now)

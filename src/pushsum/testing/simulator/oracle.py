@@ -184,6 +184,17 @@ class Oracle:
             if sizes[index] > (limit := self._marker_limits[index]):
                 self._report_marker("same model", name, estimate, index, limit)
 
+    def check_publication(self, history: History, receipt: Receipt, estimate: Array) -> None:
+        """Check that `estimate` has the markers of `receipt`'s update, which its peer reports as published."""
+        client, indexes = history.client, self._marker_indexes
+        # A generation discards earlier updates, and a copied disk writes off those that it shares with its original.
+        if client.started_copy_count or receipt.generation != history.current.held.generation_number:
+            return
+        delta = client.updates.get(receipt.update_id)
+        if delta is not None and not estimate[indexes[delta[indexes] != 0]].all():
+            details = f"{history.name} reports {receipt.update_id} as published, but its marker is 0"
+            self.report_violation(PromiseViolationError("published update", details))
+
     def is_last_peer(self, history: History) -> bool:
         return history.current.known_ids - {history.current.peer_id} <= self.left_ids
 
