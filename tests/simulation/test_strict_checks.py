@@ -163,10 +163,13 @@ def test_only_a_remainder_of_a_peer_with_over_twice_the_weight_is_exempt(connect
 
 
 @pytest.mark.parametrize(
-    ("receiver", "share_weight", "is_exempt"), [("a", 4.1, True), ("a", 4.0, False), ("b", 4.1, False)]
+    ("receiver", "share_weight", "is_exempt"),
+    [("a", 4.1, True), ("a", 4.0, False), ("b", 4.1, False), ("a", 5.1, False)],
 )
 def test_only_a_share_to_its_sender_for_over_twice_the_weight_is_exempt(receiver, share_weight, is_exempt):
-    swarm = create_swarm("ab")
+    swarm = create_swarm("abcde")
+    for name in "cde":
+        swarm.destroy_disk(name)
     oracle, sender = swarm.oracle, swarm.devices["a"]
     share_id = (sender.history.current.peer_id, swarm.devices[receiver].history.current.peer_id), 1000
     oracle.shares[share_id] = CommittedShare(Amount(0, np.ones(swarm.schema.size), 0, share_weight), 0.0, None)

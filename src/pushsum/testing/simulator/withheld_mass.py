@@ -12,7 +12,7 @@ import numpy as np
 
 from pushsum.arrays import Array, Float64Array
 from pushsum.testing.simulator.device import Device
-from pushsum.testing.simulator.history import UNITS_PER_WEIGHT, Amount, Generation, ShareId
+from pushsum.testing.simulator.history import MASS_TOLERANCE, UNITS_PER_WEIGHT, Amount, Generation, ShareId
 from pushsum.testing.simulator.stability import compute_tensor_norms
 from pushsum.testing.simulator.swarm import Swarm
 
@@ -33,15 +33,17 @@ def list_withheld_shares(swarm: Swarm, devices: Sequence[Device], *, may_wait: b
     """Return the shares of mass that a peer addressed to itself, for over twice the weight of `devices`.
 
     With `may_wait`, which ends with the departure timeout, any weight above that of `devices` is enough.
+    The sender chooses a share's scale, so one above all the weight that has ever joined is not exempt.
     """
     oracle, histories = swarm.oracle, [device.history for device in devices]
     max_weight = (1 if may_wait else _MAX_MAGNIFICATION) * oracle.compute_total(histories).weight / UNITS_PER_WEIGHT
+    joined_weight = math.fsum(history.client.weight for history in oracle.histories) * (1 + MASS_TOLERANCE)
     return [
         (channel, number)
         for channel, number in oracle.list_in_flight(histories)
         if channel[0] == channel[1]
         and (amount := oracle.shares[channel, number].amount).weight == 0
-        and abs(amount.scale) > max_weight
+        and max_weight < abs(amount.scale) <= joined_weight
     ]
 
 
