@@ -13,15 +13,15 @@ PUBLIC_NAMES, PHONE_NAMES = ["a", "b"], ["x", "y", "z"]
 DEPARTURE_TIMEOUT_ROUNDS = 20
 
 
-def create_fleet(**settings):
+def create_fleet(other_tensors=(), **settings):
     """Return two public peers of weight 1 and three phones of weight 5,000, which hold rounding remainders."""
-    workload = FixedWorkload({"w": MODEL})
+    workload = FixedWorkload(dict(other_tensors, w=MODEL))
     swarm = create_swarm("", workload=workload, departure_timeout_s=10.0 * DEPARTURE_TIMEOUT_ROUNDS, **settings)
     for name in PUBLIC_NAMES + PHONE_NAMES:
         add_peer(swarm, name, None, weight=1.0 if name in PUBLIC_NAMES else 5000.0, is_dial_only=name in PHONE_NAMES)
     swarm.run_rounds(4)
     for seed, name in enumerate(swarm.devices, 1):
-        swarm.submit_update(name, {"w": np.random.default_rng(seed).normal(0, 0.1, SIZE)})
+        swarm.submit_update(name, dict(other_tensors, w=np.random.default_rng(seed).normal(0, 0.1, SIZE)))
     wait_for_convergence(swarm)
     return swarm
 
@@ -146,3 +146,12 @@ def test_step_weight_counts_after_a_restart(round_count):
         restart_peer(swarm, "a")
         swarm.run_rounds(round_count)
     assert scales == pytest.approx([2 * 0.01 / 1.01] * 2)
+
+
+def test_an_update_of_one_tensor_releases_no_remainder_of_another_after_the_departure_timeout():
+    swarm = create_fleet({"bias": np.ones(8, np.float32)})
+    expected, phone = read_values(swarm), resume_without_weight(swarm)
+    swarm.submit_update("x", {"bias": np.full(8, 1e-2), "w": np.zeros(SIZE)})
+    assert_stays_at(swarm, expected)
+    connected_weight = sum(swarm.devices[name].get_status().weight for name in "abx")
+    assert phone.get_estimate().tensors["bias"] == pytest.approx(2 + 5000 * 1e-2 / connected_weight, rel=1e-2)

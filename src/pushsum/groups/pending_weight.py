@@ -12,6 +12,9 @@ Withheld mass is a share that the peer commits to itself. `share_router.py` cred
 
 import math
 
+import numpy as np
+
+from pushsum.arrays import Array, Float64Array
 from pushsum.groups.configuration import GroupConfiguration
 from pushsum.groups.heavy_shares import MAX_MAGNIFICATION
 from pushsum.groups.precision import UNIT_REMAINDER_STEP, Precision
@@ -81,37 +84,39 @@ class PendingWeight:
         # With this margin, the departure of a light member does not cause the step to be withheld.
         units = math.ceil(fraction * tuning.MIN_REMAINING_WEIGHT_FRACTION * group_weight)
         if self.units > group_weight:
-            self._reduce_weight(units, list(self._state.stripes))
+            self._reduce_weight(units)
         self.record_mass(units)
         return units / joined_weight
 
     def advance(self) -> None:
-        group_weight, state = self._group_weight, self._state
+        group_weight = self._group_weight
         if 0 < group_weight < self.units and self._clock.now - self._insufficient_since > self._departure_timeout_s:
-            is_heavy = self.units > MAX_MAGNIFICATION * group_weight
-            stripes = [
-                stripe
-                for stripe in state.stripes
-                if is_heavy and (state.is_last_update_step or self._is_remainder(stripe, self.units))
-            ]
-            self._reduce_weight(group_weight, stripes)
+            if self.units > MAX_MAGNIFICATION * group_weight:
+                self._reduce_weight(group_weight, keeps_updates=not self._state.is_last_update_step)
+            self.units = group_weight
 
     def withhold_waiting_mass(self) -> None:
         """Make the mass that waits for weight a share, so that it goes on waiting at this peer's successor."""
         if self._group_weight < self.units:
-            self._reduce_weight(max(1, self._group_weight), list(self._state.stripes))
+            self._reduce_weight(max(1, self._group_weight))
 
-    def _reduce_weight(self, units: int, withheld_stripes: list[Stripe]) -> None:
+    def _reduce_weight(self, units: int, *, keeps_updates: bool = False) -> None:
+        """Withhold the pending mass, unless it is a remainder for `units` too.
+
+        With `keeps_updates`, a tensor whose pending mass is more than a remainder stays pending.
+        """
         state, weight = self._state, to_float(self.units)
-        for stripe in withheld_stripes:
-            if not self._is_remainder(stripe, units):
-                block = RawBlock(stripe.index, weight, state.holding.pending[stripe.index] / weight)
+        for index, mass in sorted(state.holding.pending.items()):
+            stripe = state.stripes[index]
+            is_withheld = self._find_remainders(stripe, mass, self.units) | (not keeps_updates)
+            withheld = mass * np.repeat(is_withheld, np.diff(stripe.bounds))
+            if not self._find_remainders(stripe, withheld, units).all():
+                block = RawBlock(index, weight, withheld / weight)
                 self._transfers.commit(state.own_contact, MassShare(Purpose.WITHHELD, block))
-                self._publication.record_withholding(stripe.index)
+                self._publication.record_withholding(index)
         self.units = units
 
-    def _is_remainder(self, stripe: Stripe, units: int) -> bool:
-        """Return whether the pending mass of `stripe` is no more than fine rounding leaves for a weight of `units`."""
-        pending = self._state.holding.pending.get(stripe.index)
+    def _find_remainders(self, stripe: Stripe, mass: Float64Array, units: int) -> Array:
+        """Return, for each segment of `stripe`, whether `mass` is no more than fine rounding leaves for `units`."""
         steps = self._precision.compute_tolerances(stripe) * (UNIT_REMAINDER_STEP * to_float(units))
-        return pending is None or bool((compute_rms(pending, stripe.bounds) <= steps).all())
+        return compute_rms(mass, stripe.bounds) <= steps
