@@ -155,3 +155,14 @@ def test_an_update_of_one_tensor_releases_no_remainder_of_another_after_the_depa
     assert_stays_at(swarm, expected)
     connected_weight = sum(swarm.devices[name].get_status().weight for name in "abx")
     assert phone.get_estimate().tensors["bias"] == pytest.approx(2 + 5000 * 1e-2 / connected_weight, rel=1e-2)
+
+
+def test_a_heavy_step_on_a_peer_that_holds_all_weight_counts_once():
+    swarm = create_swarm("abc")
+    for name in "bc":
+        complete_handover(swarm, name, is_permanent=False)
+        swarm.run_rounds(4)
+    device = swarm.devices["a"]
+    delta = device.history.client.updates["step"] = np.ones(swarm.schema.size)
+    receipt = device.call(lambda core, now: core.submit_update(delta, "step", now, as_step=True, step_weight=100.0))
+    assert receipt.scale == pytest.approx(3)

@@ -52,7 +52,9 @@ class StepScaler:
         """
         state, absent_weight = self._state, self._estimate_absent_weight((), get_min_size(max_group_size))
         relative_weight = step_weight * (state.joined_weight + absent_weight) / (step_weight + absent_weight)
-        return relative_weight / state.joined_weight * max(1.0, state.holding.weight / state.joined_weight)
+        scale = relative_weight / state.joined_weight * max(1.0, state.holding.weight / state.joined_weight)
+        # The weight that this peer holds may be that of the absent peers, which must not count twice.
+        return min(scale, max(state.holding.weight, state.joined_weight + absent_weight) / state.joined_weight)
 
     def _estimate_absent_weight(self, members: tuple[Member, ...], max_count: int) -> int:
         """Return the joined weight of up to `max_count` typical peers of the swarm, other than staying `members`."""
