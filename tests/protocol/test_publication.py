@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from pushsum.testing.simulator.fault_search import run_seed
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
 from tests.protocol.support import (
     FixedWorkload,
@@ -106,3 +107,8 @@ def test_a_heavy_member_that_waits_for_a_former_owner_does_not_block_its_group()
     wait_until(swarm, lambda: is_published(first, receipt), max_rounds=3)
     submit_update(swarm, second.name, 1.0)
     complete_handover(swarm, second.name, is_permanent=True)
+
+
+@pytest.mark.parametrize("seed", [810188, 810298], ids=["rebase after the publish", "request before the upload"])
+def test_an_update_that_is_not_in_the_estimate_is_not_reported_as_published(seed):
+    assert not run_seed(seed).failures

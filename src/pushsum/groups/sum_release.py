@@ -75,14 +75,20 @@ class SumRelease:
             request = ReleaseRequest(owner_id, self._epoch, moved)
             if holder_id == own_id and self._has_released(own_id, request, group):
                 releases += [(owner_id, index) for index in indexes]
-            elif (connection := self._connections.find(holder_id)) and not self._may_be_refunded_by(holder_id):
+            elif (connection := self._connections.find(holder_id)) and not self._has_open_upload(holder_id, moved):
                 self._connections.send(connection, request)
         return releases
 
-    def _may_be_refunded_by(self, peer_id: int) -> bool:
+    def _has_open_upload(self, peer_id: int, indexes: tuple[int, ...]) -> bool:
+        """Return whether `peer_id` may yet return an update. A request can overtake a share that awaits delivery."""
         return any(
-            is_upload_channel(channel) and outbox.receiver.peer_id == peer_id and outbox.count_open_shares()
+            (is_upload_channel(channel) and outbox.count_open_shares())
+            or any(
+                isinstance(share, MassShare) and share.purpose.has_update and share.block.stripe_index in indexes
+                for share in outbox.list_shares_after(outbox.acknowledged_number)
+            )
             for channel, outbox in self._state.outboxes.items()
+            if outbox.receiver.peer_id == peer_id
         )
 
     def _has_released(self, member_id: int, request: ReleaseRequest, group: GroupConfiguration) -> bool:

@@ -242,7 +242,10 @@ class PeerCore:
     def has_mixed(self, update_index: int, now: float) -> bool:
         """Return whether the estimate is current and has all of that update; 0 stands for no update."""
         router = self._set_time(now)
-        return router.is_current and router.mixer is not None and router.mixer.publication.is_published(update_index)
+        if not router.is_current or (mixer := router.mixer) is None:
+            return False
+        # A rebase on an owner that missed a publish makes published updates pending mass again.
+        return update_index <= 0 or (mixer.publication.is_published(update_index) and mixer.uploader.is_merge_published)
 
     def request_partner_estimate(self, now: float) -> None:
         self._set_time(now).adoption.request()
