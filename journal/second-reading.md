@@ -1,65 +1,32 @@
-# Second reading of changed checks
+# A second reading of the changed checks
 
-A check that is changed needs a reader who did not write the change. A language model that wrote none of these read them at
-ddbb0a9; it is not a human review.
+A model that wrote none of these changes read them. No human has reviewed them.
 
-## Tests
-
-| Change | Verdict | Repair |
-|---|---|---|
-| 687bdf0: the state file's limit, from 76 to 152 bytes a parameter | As strict. The state grew from 8 to 16 bytes by design, and the limit is still 9.5 states. Measured: 72.1 at 0f59222 and 144.1 now. | |
-| 687bdf0: recovery memory, from 16 to 24 bytes a parameter | As strict: still the state plus 8. Measured: 12.5 and 21.1, whether the log has 4 or 12 updates. Holding the 48-byte log would fail. | |
-| 6589910: the signal test accepts "Cannot reach seed" | Justified, since the second peer outlives its seed. Too wide: it accepted that text from either peer, at any level, any number of times. | One warning, from the second peer. |
-| ecc4fb0: the audit of a dial-only peer | Stricter. The running peer must now be read, and the old assertions apply once it has stopped. | |
-| 855481a: overlapped steps | As strict. The offset of half a step is still asserted, and the simulator checks at three speeds that nothing is lost. Smoothing no longer exists. | |
-| 855481a: a pending step is not repeated | As strict: after 25 steps, exactly the first update is saved. | |
-| 855481a: a step from a tiny weight | Justified: an estimate is no longer divided by the held weight. A suspended phone, with no weight, is now tested on the real protocol. | |
-| 855481a: training after the only partner disappears | Justified. Offline progress now belongs in the checkpoint, and the test finds it there, less at most one update. | |
-| 855481a: a stale peer is rebased once | Weaker. It no longer checked that later steps count in full and cause no second rebase. | Both are asserted again, and hold. |
-
-## The simulator's oracle
-
-We ran seeds 0 to 999 with each exemption removed. Nine of them fail with all exemptions in place.
-
-| Exemption | Seeds that need it | Verdict | Repair |
-|---|---|---|---|
-| 36caaa7: a liability is matched only to the disk that ran its incarnation | 2 | Sound. The old rule held a backup that never started against the leaver's chain. | |
-| ffd3e76: a copy that resumed a leaver's very last state need not roll back | 0 | Sound and narrow: the same incarnation and change count, so nothing was spent twice. Conservation is still checked. | |
-| 07834ca: after the departure timeout, Same model accepts a side's own average | 0, and 1 after the next repair | Justified: that average is the side's target. It started late for the side that is checked second (seed 685). | The time counts from the split. |
-| Same model ends at the first rollback | 1, which was seed 685 | Not on our list, but far too wide: it ended the check in 303 seeds. | Only updates from before a rollback are exempt. |
-| Convergence gets the departure timeout more while a peer defers mass | 31 | **Too wide.** One missing unit of weight and the peer's own flag were enough. | The connected peers must hold under half of the joined weight, or less than one of them joined with. |
-
-The last repair fails six more seeds: 606, 611, 713, 783, 811 and 895. In each, one group waits for weight although the connected
-peers together have enough. Three use `mixing="pairs"`, which does not promise Same model and so has no reason to wait. The other three have
-groups of at most 3. With the default timeout, such a wait lasts an hour.
-
-### Rounds with a saturated link
-
-A later change stops counting a round toward a deadline if some link was at least half full in it. That is looser. It is justified
-where a swarm's only public peer is slow, and it is bounded by something that the protocol cannot influence: the time of 12 float64
-broadcasts. Over seeds 0 to 599 that bound has a median of 1.8 rounds, exceeds 60 in 27 seeds, and reaches 384. Only seed 421 needed
-it, for 80 rounds, or 5.3 broadcasts. A protocol that wastes bytes earns the extra rounds too, so this check says nothing about bytes.
-
-## The independent harness
-
-| Correction | Verdict |
+| Commits | Verdict |
 |---|---|
-| One NAT case no longer destroys its first public peer | Justified: a join needs a public peer. The case always asked for that, and the argument was dropped on the way. The two other cases that named it now omit it, so they still fault every peer. |
-| Progress compares peers stripe by stripe | Weaker, and justified. In the failed run both peers had 0.333 in one stripe and 0.5 in another, and no promise makes stripes equal while a member is absent with its part. The floor and the 20% agreement still apply to every stripe. |
+| ce2ae0b, acf7d2f, ab12b30, 125bfa6, 9c962d9, 9657c5e, db80968, cdb4611, f8b3c66, cf97976, 98e1982 | Stricter than before. |
+| 654c3ff, c7c8392, ea0676c, a6373a4, 7215d94, 91a9caa, a1247e8, a1873b9, cdb74af | As strict, for the changed behavior. |
+| c49011f, 38da576, 06d7232 | Narrow exemptions, computed from values. |
+| b5691df | Too loose, and now tightened. It trusted a share's scale, which the sender chooses: a planted bug that multiplied it by 1,024 withheld an update with all weight connected, and passed. |
+| 0cfb05b, 661c45d | Looser: size limits rose by 0.15 to 0.23 bits a value, as a stated trade for CPU time. |
+| a553840 | Looser: the diverged step of two tests rose from 2 to 3, in the commit that raised the product's limit. |
+| d284fb3 | Looser than 9c962d9. The bound depends on what the product has served, so -1.2 times the target's coefficient can pass. |
+| 3b4b3b4 | The deadline depends on the oracle's weights too. One passing round extends it for as long as a peer outweighs the others. |
+| 41c28c2 | Accepts a magnified update after 30 rounds, and not only after the departure timeout. |
+| 52bb346 | Wider than needed: it applies whenever the peer holds less than its own weight, even if its group lacks none. The oracle also trusts `receipt.scale`. |
+| 2498a46 | A swarm that does not settle skips the mass kill without a failure (seeds 810061 and 810223 of 300). |
 
-## The warm-up of the full-size scenarios
+## Comparing `has_mixed` with values
 
-70e66e7 raised it from 20 to 100 s. That is an easier workload, but a legitimate one: the benchmark starts its clock at the
-updates, and no limit changed. The results did not state the warm-up; they now do. With
-`pushsum simulate --peers 128 --tracking-rounds 0 --warmup-rounds N`, on seeds 0 to 2, it is worth 2 to 3%:
+The `published update` check requires a non-zero marker when `has_mixed` first becomes true. It exempts updates of a replaced
+generation, clients with a copied disk, and runs in which a share has expired. In those, `has_mixed` is still true for a lost update.
+It found three bugs, all fixed:
 
-| Warm-up rounds | Mean MB sent | Rounds |
-|---|---|---|
-| 2 | 12.76 to 12.91 | 3 |
-| 10 | 12.51 to 12.54 | 3 |
+- A rebase on a new owner undid a publish (seed 810188).
+- A release request overtook the upload that it was about (seed 810298).
+- An owner returned an upload, and its next report still counted as that upload's publish.
 
-We did not measure it on 1,000 real peers, which take longer to join.
+Reading found two more, also fixed. At the departure timeout, an update of one tensor released the remainders of the others on
+its stripe, for an error of 0.17. A lone peer that held its partners' weight counted a heavy step 2.9 times.
 
-Two later changes had a second reader too, and both stand. The independent harness subtracts what was lost before an update existed,
-with the same limit, so it can hide no loss of that update. A scenario's departures wait for its earlier joins, which keeps the
-schedule's own order and removes no fault.
+One guess was not confirmed: a light peer's step with a scale of 15,002 was not magnified in 11 runs that killed the heavy peers.
