@@ -190,6 +190,9 @@ class Oracle:
         # A generation discards earlier updates, and a copied disk writes off those that it shares with its original.
         if client.started_copy_count or receipt.generation != history.current.held.generation_number:
             return
+        # An expired share is lost.
+        if self.scheduler.now >= RETENTION_S and self.record_counts["OutboxExpired"]:
+            return
         delta = client.updates.get(receipt.update_id)
         if delta is not None and not estimate[indexes[delta[indexes] != 0]].all():
             details = f"{history.name} reports {receipt.update_id} as published, but its marker is 0"
