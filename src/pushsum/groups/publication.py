@@ -125,7 +125,12 @@ class PublicationTracker:
                 each._replace(number=0) if each.number == UNSUMMED else each for each in progress.uploads
             )
         else:
-            progress.uploads, progress.uploaded_count = deque(), self._get_saved(index).published_count
+            self.discard_uploads(index)
+
+    def discard_uploads(self, index: int) -> None:
+        """Note that the stripe's unpublished updates may be pending mass again."""
+        progress = self._stripes[index]
+        progress.uploads, progress.uploaded_count = deque(), self._get_saved(index).published_count
 
     def record_report(self, index: int, included_number: float, *, is_published: bool) -> None:
         """Note that the owner's sum had the shares up to `included_number`, and was published or else withheld."""
