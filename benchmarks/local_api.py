@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from pushsum import Peer, PeerInterface
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.cluster import Cluster
 from pushsum.identity.authority import create_swarm, enroll_device
 from pushsum.settings import SwarmSettings

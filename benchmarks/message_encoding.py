@@ -7,9 +7,9 @@ import json
 import time
 import timeit
 
-from pushsum.protocol.messages import MESSAGE_SERIALIZER
 from pushsum.testing.simulator.convergence import ConvergenceConfig, create_swarm
 from pushsum.testing.simulator.traffic import list_payloads
+from pushsum.wire.messages import MESSAGE_SERIALIZER
 
 PEER_COUNT, PARAMETER_COUNT, ROUND_COUNT, REPEAT_COUNT = 64, 1024, 6, 7
 

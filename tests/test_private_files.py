@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from pushsum import Peer
+from pushsum.base.private_files import sync_path, write_private_file
 from pushsum.identity.authority import create_swarm, enroll_device
-from pushsum.private_files import sync_path, write_private_file
 from pushsum.settings import SwarmSettings
 
 

@@ -10,14 +10,14 @@ import numpy as np
 import pytest
 from numpy.typing import NDArray
 
-from pushsum.arrays import Array, Buffer
+from pushsum.base.arrays import Array, Buffer
 from pushsum.codec.updates import LoggedUpdate
 from pushsum.ledger.lineage import Lineage, LineageEntry
 from pushsum.ledger.records import Location, Record
 from pushsum.ledger.shares import Block, Contact, Purpose, Share
-from pushsum.protocol.messages import MAX_HEADER_SIZE_BYTES, MESSAGE_SERIALIZER, Goodbye, Message, UnknownMessage
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.tensors.schema import TensorSchema
+from pushsum.wire.messages import MAX_HEADER_SIZE_BYTES, MESSAGE_SERIALIZER, Goodbye, Message, UnknownMessage
 from tests.fuzzing import fuzz_parser, limit_memory
 
 # In the order of their tags. Append new members; any other change is a new format.

@@ -2,9 +2,9 @@ import tomllib
 
 import pytest
 
+from pushsum.base.toml_files import MAX_FILE_SIZE_BYTES, format_settings, parse_settings, parse_toml, read_toml
 from pushsum.errors import InvalidInputError
 from pushsum.settings import SwarmSettings
-from pushsum.toml_files import MAX_FILE_SIZE_BYTES, format_settings, parse_settings, parse_toml, read_toml
 from tests.fuzzing import fuzz_parser, limit_memory
 
 

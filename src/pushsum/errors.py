@@ -1,6 +1,6 @@
 """Exceptions, grouped by whose fault they are: the caller's, a remote peer's or the disk's."""
 
-from pushsum.escaping import escape_controls
+from pushsum.base.escaping import escape_controls
 
 
 class PushsumError(Exception):

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 
 
 @dataclass(frozen=True, slots=True)

@@ -29,7 +29,7 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 
 T = TypeVar("T")
 # id(buffer) -> (index, buffer). A publish is in every member's outbox, and must be written once.

@@ -7,9 +7,9 @@ import pytest
 from click.testing import CliRunner
 
 from pushsum import Peer, PushsumError
+from pushsum.base.escaping import escape_controls
 from pushsum.cli.main import main
 from pushsum.cli.output import format_fields
-from pushsum.escaping import escape_controls
 
 NAME = "a\x1b]0;title\x07\x9b2J\r\u202e"
 ESCAPED_NAME = r"a\x1b]0;title\x07\x9b2J\r\u202e"

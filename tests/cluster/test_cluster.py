@@ -9,11 +9,11 @@ import numpy as np
 import psutil
 import pytest
 
+from pushsum.base.threads import map_in_threads
 from pushsum.cluster import Cluster, managed_peer
 from pushsum.errors import InvalidInputError, PeerStateError, PeerUnavailableError
 from pushsum.peer.holdings import read_ledger_report
 from pushsum.storage.store import STATE_NAME
-from pushsum.threads import map_in_threads
 
 TIMEOUT_S = 120
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from pushsum.fleet.metrics_messages import MetricShare
 from pushsum.fleet.metrics_recorder import MAX_NAME_COUNT, MAX_NAME_LENGTH
 from pushsum.settings import SwarmSettings
+from pushsum.wire.metrics_messages import MetricShare
 from tests.protocol.support import add_peer, create_swarm, get_router, restart_peer
 
 

@@ -9,8 +9,8 @@ import pytest
 import tomli_w
 from cryptography import x509
 
+from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, parse_document
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.fleet.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, parse_document
 from pushsum.identity import authority as authority_module
 from pushsum.identity.authority import create_swarm, enroll_device, open_authority
 from pushsum.identity.credentials import get_remote_identity, load_credentials, read_credentials

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from pushsum import sign_generation, sign_settings
+from pushsum.base.documents import DocumentKind, parse_document
 from pushsum.errors import CredentialsError, ProtocolError, StorageError
-from pushsum.fleet.documents import DocumentKind, parse_document
 from pushsum.identity.authority import open_authority
 from pushsum.identity.credentials import load_credentials
 from pushsum.identity.document_store import DocumentStore

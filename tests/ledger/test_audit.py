@@ -4,7 +4,7 @@ import pytest
 
 from pushsum.ledger import records
 from pushsum.ledger.audit import build_ledger_report, compute_audit, compute_running_audit
-from pushsum.ledger.estate import Estate, encode_estate
+from pushsum.ledger.handover_records import Estate, encode_estate
 from pushsum.results import AuditReport
 from tests.ledger.support import UNIT, apply_records, commit_share, create_peer, create_weight_share, credit_share
 

@@ -3,7 +3,7 @@ from dataclasses import replace
 import pytest
 
 from pushsum.errors import ProtocolError
-from pushsum.ledger.estate import Estate, decode_estate, encode_estate
+from pushsum.ledger.handover_records import Estate, decode_estate, encode_estate
 from pushsum.ledger.ledger import Incarnation, Liability, ResumedMass
 from pushsum.ledger.shares import ArchivedShares, EstateShare, Inbox, Outbox
 from tests.fuzzing import fuzz_parser

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from pushsum.ledger.holding import compute_digest
+from pushsum.ledger.local_mass import compute_digest
 from tests.ledger.support import UNIT, create_peer, get_mass, get_stripe_values
 
 

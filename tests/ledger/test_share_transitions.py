@@ -7,7 +7,7 @@ import pytest
 from pushsum.errors import ProtocolError
 from pushsum.ledger import records
 from pushsum.ledger.audit import build_ledger_report, compute_audit
-from pushsum.ledger.estate import Estate, encode_estate
+from pushsum.ledger.handover_records import Estate, encode_estate
 from pushsum.ledger.ledger import Account, Incarnation, Liability
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.records import Location

@@ -7,17 +7,17 @@ from unittest.mock import Mock
 
 import pytest
 
+from pushsum.base import tuning
 from pushsum.ledger.records import Location, OutboxExpired
 from pushsum.ledger.shares import Inbox, PublishShare, Purpose
-from pushsum.protocol import tuning
-from pushsum.protocol.clock import Clock
-from pushsum.protocol.connections import Connection
-from pushsum.protocol.effects import Effects
-from pushsum.protocol.messages import Acknowledgment, Delivery, LocateReply, LocateRequest
-from pushsum.protocol.share_receiver import ShareReceiver
-from pushsum.protocol.transfers import Transfers
-from pushsum.protocol.writer import StateWriter
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.effects import Effects
+from pushsum.overlay.writer import StateWriter
 from pushsum.settings import SwarmSettings
+from pushsum.transfer.share_receiver import ShareReceiver
+from pushsum.transfer.transfers import Transfers
+from pushsum.wire.messages import Acknowledgment, Delivery, LocateReply, LocateRequest
 from tests.ledger.support import (
     UNIT,
     commit_share,

@@ -1,4 +1,4 @@
-"""One channel of `protocol/transfers.py`, with its disks and an unreliable network.
+"""One channel of `transfer/transfers.py`, with its disks and an unreliable network.
 
 A message that was sent stays in the network, so it can arrive at any time, in any order, repeatedly or never.
 The mixing model relies on the result: a channel credits each share once, in order.

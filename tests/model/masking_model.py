@@ -1,4 +1,4 @@
-"""Masked uploads of one stripe: `groups/masked_batches.py` and `protocol/upload_settlement.py`.
+"""Masked uploads of one stripe: `mixing/owner/masked_batches.py` and `transfer/upload_settlement.py`.
 
 Each member has one update, which it uploads again after every refund. Any owner may invite any two or more members at
 any time, which covers every change of owner and every stale offer. An upload stays in the network until its connection

@@ -8,11 +8,11 @@ import socket
 
 import pytest
 
+from pushsum.base.hosts import Scope
 from pushsum.network import punching, sockets, transport
 from pushsum.network.addresses import open_listener, parse_address
 from pushsum.network.events import Connected, Disconnected, FrameReceived
 from pushsum.peer.unix_socket import connect_unix_socket, open_unix_listener
-from pushsum.protocol.hosts import Scope
 from tests.network.support import run_async
 from tests.network.test_punching import open_punchers
 

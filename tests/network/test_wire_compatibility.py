@@ -14,12 +14,12 @@ import numpy as np
 import pytest
 from numpy.typing import NDArray
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.ledger.audit import LedgerReport
-from pushsum.ledger.estate import Estate
-from pushsum.protocol.messages import Message
-from pushsum.protocol.versions import PROTOCOL_VERSION
+from pushsum.ledger.handover_records import Estate
+from pushsum.wire.messages import Message
+from pushsum.wire.versions import PROTOCOL_VERSION
 
 SNAPSHOT_PATH = Path(__file__).with_name(f"protocol_{PROTOCOL_VERSION}.json")
 # Messages carry these in serialized form.

@@ -6,7 +6,7 @@ import typing
 from pathlib import Path
 
 from pushsum.ledger.shares import Block, Share
-from pushsum.protocol.messages import Message
+from pushsum.wire.messages import Message
 
 DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "wire-format.md"
 # The generated cells of a row: name, tag and fields.

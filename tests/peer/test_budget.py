@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from pushsum import Budget, BudgetError, InvalidInputError, PeerTimeoutError, StorageError, Trainer, read_holdings
+from pushsum.node.handover import Throttle
 from pushsum.peer.budget_tracker import BUDGET_FILE_NAME, BudgetTracker
 from pushsum.peer.run_budget import BudgetSchedule
-from pushsum.protocol.handover import Throttle
 from pushsum.settings import SwarmSettings
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import STATE_NAME, Store

@@ -18,13 +18,13 @@ from pushsum.identity.credentials import load_credentials
 from pushsum.network.addresses import format_address, parse_address
 from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
 from pushsum.network.transport import Transport
+from pushsum.node.core import PeerCore
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.driver import MAX_INLINE_PARAMETER_COUNT, PeerDriver
 from pushsum.peer.unix_socket import connect_unix_socket
-from pushsum.protocol.core import PeerCore
-from pushsum.protocol.messages import MESSAGE_SERIALIZER, AuditRequest, EstimateReply, Ping
 from pushsum.storage.files import LocalFile
 from pushsum.storage.store import Store
+from pushsum.wire.messages import MESSAGE_SERIALIZER, AuditRequest, EstimateReply, Ping
 from tests.peer.support import TIMEOUT_S, create_model, is_near, wait_for_average, wait_until
 
 LARGE_SIZE = 2 * MAX_INLINE_PARAMETER_COUNT

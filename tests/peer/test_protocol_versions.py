@@ -8,12 +8,12 @@ import pytest
 
 from pushsum import PeerTimeoutError, describe_health
 from pushsum.cluster.ports import PortAllocator
-from pushsum.protocol.versions import PROTOCOL_VERSION
+from pushsum.wire.versions import PROTOCOL_VERSION
 from tests.peer.support import wait_for_average, wait_until
 
 NEXT_VERSION_PATCH = """
 from pushsum.network import framing
-from pushsum.protocol import versions
+from pushsum.wire import versions
 
 versions.PROTOCOL_VERSION += 1
 framing.PREAMBLE = framing.MAGIC + bytes([versions.PROTOCOL_VERSION])
@@ -22,7 +22,8 @@ framing.PREAMBLE = framing.MAGIC + bytes([versions.PROTOCOL_VERSION])
 EXTENDED_MESSAGES_PATCH = """
 import dataclasses, typing
 from pushsum.peer import batch
-from pushsum.protocol import connections, messages
+from pushsum.overlay import connections
+from pushsum.wire import messages
 from pushsum.serialization import Serializer
 
 added_fields = [("added_data", bytes, b"added"), ("added_count", int, 7)]

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from pushsum.protocol.messages import Delivery, MaskedUpload
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import SnapshotPolicy
 from pushsum.testing.simulator.marked_workload import MarkedWorkload
@@ -12,6 +11,7 @@ from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.testing.simulator.traffic import list_payloads
 from pushsum.testing.workloads import Workload
+from pushsum.wire.messages import Delivery, MaskedUpload
 
 
 class FixedWorkload(Workload):

@@ -3,9 +3,9 @@ from dataclasses import replace
 import pytest
 
 from pushsum.errors import ProtocolError
-from pushsum.groups.configuration import Capability, GroupConfiguration, Member
-from pushsum.groups.configuration_updates import ConfigurationDelta, ConfigurationSender
 from pushsum.ledger.shares import Contact
+from pushsum.wire.configuration import Capability, GroupConfiguration, Member
+from pushsum.wire.configuration_updates import ConfigurationDelta, ConfigurationSender
 
 
 def create_configuration(version, weights, owner_ids=(1, 2)):

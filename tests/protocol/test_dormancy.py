@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from pushsum.protocol.handover import Throttle
+from pushsum.node.handover import Throttle
 from tests.protocol.support import (
     FixedWorkload,
     assert_converges_to,

@@ -2,9 +2,9 @@
 
 import pytest
 
-from pushsum.protocol.messages import Acknowledgment, Delivery
 from pushsum.testing.simulator.network import MessageFaults
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
+from pushsum.wire.messages import Acknowledgment, Delivery
 from tests.protocol.support import (
     assert_converges_to,
     create_swarm,

@@ -2,7 +2,8 @@
 
 from dataclasses import replace
 
-from pushsum.protocol.messages import (
+from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from pushsum.wire.messages import (
     CoordinatorReport,
     GossipMean,
     GossipOffer,
@@ -11,7 +12,6 @@ from pushsum.protocol.messages import (
     Resignation,
     Shuffle,
 )
-from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
@@ -122,7 +122,7 @@ def test_a_new_owner_does_not_gossip_before_the_previous_owner_can_forward_its_s
 
 
 def test_two_connected_peers_that_are_both_unreachable_form_a_group(monkeypatch):
-    monkeypatch.setattr("pushsum.protocol.router.Router.is_reachable", False)
+    monkeypatch.setattr("pushsum.node.protocol_node.Router.is_reachable", False)
     swarm = create_swarm("ab")
     submit_update(swarm, "a", 2.0)
     assert_converges_to(swarm, 2.0)

@@ -7,11 +7,11 @@ import random
 import numpy as np
 import pytest
 
-from pushsum.ledger.estate import decode_estate, encode_estate
+from pushsum.ledger.handover_records import decode_estate, encode_estate
 from pushsum.ledger.shares import EstateShare
-from pushsum.protocol.messages import MESSAGE_SERIALIZER, Delivery
 from pushsum.storage.store import read_state
 from pushsum.testing.simulator.oracle import Oracle
+from pushsum.wire.messages import MESSAGE_SERIALIZER, Delivery
 from tests.fuzzing import BOUNDARY_INTEGERS, limit_memory, mutate_bytes
 from tests.protocol.support import add_peer, create_swarm, sum_counter
 

@@ -4,13 +4,13 @@ from dataclasses import replace
 
 import pytest
 
+from pushsum.base import tuning
 from pushsum.errors import StaleUpdateError
-from pushsum.fleet.generations import decode_generation, encode_model
+from pushsum.ledger.generations import decode_generation, encode_model
 from pushsum.ledger.shares import EstateShare, WeightShare
-from pushsum.protocol import tuning
-from pushsum.protocol.messages import Delivery, PieceReply
 from pushsum.testing.simulator.convergence import ConvergenceConfig, simulate_convergence
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
+from pushsum.wire.messages import Delivery, PieceReply
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,

@@ -4,7 +4,8 @@ import pytest
 
 from pushsum.errors import UpdateConflictError
 from pushsum.ledger import receipts
-from pushsum.protocol import handover, router
+from pushsum.node import handover
+from pushsum.node import protocol_node as router
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update
 

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from pushsum.ledger.audit import build_ledger_report, compute_audit
-from pushsum.protocol.messages import Acknowledgment
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, measure_errors, wait_for_convergence
 from pushsum.testing.workloads import Workload
+from pushsum.wire.messages import Acknowledgment
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,

@@ -10,10 +10,10 @@ from pushsum.ledger.records import ShareCredited
 from pushsum.ledger.shares import Correction, Publish, PublishShare
 from pushsum.ledger.state import HeaviestPeer
 from pushsum.ledger.weights import UNITS_PER_WEIGHT
-from pushsum.protocol.messages import GossipOffer, MaskedUpload, MeanSummary
-from pushsum.protocol.share_receiver import Origin
 from pushsum.testing.simulator.faults import FaultSchedule
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from pushsum.transfer.share_receiver import Origin
+from pushsum.wire.messages import GossipOffer, MaskedUpload, MeanSummary
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,

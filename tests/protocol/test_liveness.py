@@ -2,9 +2,9 @@
 
 import pytest
 
-from pushsum.protocol import tuning
-from pushsum.protocol.messages import GossipOffer, Ping
+from pushsum.base import tuning
 from pushsum.testing.simulator.swarm_checks import complete_handover
+from pushsum.wire.messages import GossipOffer, Ping
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_router, submit_update, wait_until
 
 

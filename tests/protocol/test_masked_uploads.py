@@ -6,9 +6,9 @@ from pushsum.errors import InvalidInputError
 from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.shares import MassShare, Purpose, RawBlock
 from pushsum.ledger.totals import DiskTotals
-from pushsum.protocol.messages import Delivery, MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from pushsum.wire.messages import Delivery, MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,

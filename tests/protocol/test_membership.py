@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from pushsum.protocol.tuning import VIEW_SIZE
+from pushsum.base.tuning import VIEW_SIZE
 from pushsum.testing.simulator.convergence import ConvergenceConfig, create_swarm
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from tests.protocol import support

@@ -7,9 +7,9 @@ import itertools
 
 import pytest
 
-from pushsum.protocol.messages import CoordinatorReport, Delivery, GossipOffer, Message, OwnerReport
 from pushsum.testing.simulator.marked_workload import find_marker_indexes
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from pushsum.wire.messages import CoordinatorReport, Delivery, GossipOffer, Message, OwnerReport
 from tests.protocol.support import (
     add_peer,
     create_swarm,

@@ -5,13 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from pushsum.base import tuning
 from pushsum.ledger.shares import Contact, WeightShare
-from pushsum.protocol import tuning
-from pushsum.protocol.effects import Dial, Punch
-from pushsum.protocol.messages import Addresses, DialBackRequest, Hello, Introduction, IntroductionRequest, Shuffle
-from pushsum.protocol.target_filter import MAX_UNVERIFIED_COUNT
+from pushsum.overlay.effects import Dial, Punch
+from pushsum.overlay.target_filter import MAX_UNVERIFIED_COUNT
 from pushsum.testing.simulator.node import Node
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from pushsum.wire.messages import Addresses, DialBackRequest, Hello, Introduction, IntroductionRequest, Shuffle
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,

@@ -1,6 +1,6 @@
 """An overloaded peer costs time, and causes no further load."""
 
-from pushsum.protocol.messages import Acknowledgment
+from pushsum.wire.messages import Acknowledgment
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,

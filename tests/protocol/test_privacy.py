@@ -10,12 +10,12 @@ import pytest
 from pushsum.codec.masking import BatchCodec
 from pushsum.codec.vectors import decode_vector
 from pushsum.errors import ProtocolError
-from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.handover_records import decode_estate
 from pushsum.ledger.shares import CodedBlock, EstateShare, RawBlock, WeightShare, read_block
-from pushsum.protocol import messages
-from pushsum.protocol.core import PeerCore
+from pushsum.node.core import PeerCore
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.training import corpus, next_word
+from pushsum.wire import messages
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_router
 
 COMMON_WORD_COUNT, PLANTED_WORD_COUNT, PEER_COUNT, ROUND_COUNT = 96, 160, 20, 10

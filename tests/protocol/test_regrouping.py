@@ -1,7 +1,7 @@
 """Merges and splits end, and send no payload that a pending split would make useless."""
 
-from pushsum.protocol.messages import MemberReport, SyncRequest
 from pushsum.testing.simulator.swarm_checks import complete_handover
+from pushsum.wire.messages import MemberReport, SyncRequest
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_router, submit_update, wait_until
 
 

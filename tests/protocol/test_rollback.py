@@ -6,8 +6,8 @@ from hypothesis import strategies as st
 
 from pushsum.ledger.ledger import LINEAGE_LENGTH, PeerObservation, build_lineage
 from pushsum.ledger.lineage import SHARE_INCREMENT, Lineage, LineageEntry, find_fork
-from pushsum.protocol.messages import ForkCheckReply, Hello
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
+from pushsum.wire.messages import ForkCheckReply, Hello
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
 
 

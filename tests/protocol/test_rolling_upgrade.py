@@ -5,12 +5,12 @@ from dataclasses import replace
 import pytest
 
 from pushsum.ledger.state import SavedClock
-from pushsum.protocol.clock import Clock
-from pushsum.protocol.incompatible_peers import ISOLATED_RECHECK_ROUNDS, RECHECK_ROUNDS, IncompatiblePeers
-from pushsum.protocol.messages import Hello
-from pushsum.protocol.versions import PROTOCOL_VERSION, IncompatibleProtocolError
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.incompatible_peers import ISOLATED_RECHECK_ROUNDS, RECHECK_ROUNDS, IncompatiblePeers
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.swarm_checks import complete_handover
+from pushsum.wire.messages import Hello
+from pushsum.wire.versions import PROTOCOL_VERSION, IncompatibleProtocolError
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,

@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from pushsum.ledger.state import SavedClock
-from pushsum.protocol.clock import Clock
+from pushsum.overlay.clock import Clock
 from pushsum.settings import SwarmSettings
 from tests.protocol.support import assert_converges_to, create_swarm, submit_update
 

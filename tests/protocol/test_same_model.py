@@ -5,8 +5,8 @@ import pytest
 
 from pushsum.ledger.shares import WeightShare
 from pushsum.ledger.weights import to_float
-from pushsum.protocol.messages import CoordinatorReport, Delivery, GossipOffer
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from pushsum.wire.messages import CoordinatorReport, Delivery, GossipOffer
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,

@@ -2,8 +2,8 @@
 
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import Contact, WeightShare
-from pushsum.protocol.messages import Delivery, LocateReply
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
+from pushsum.wire.messages import Delivery, LocateReply
 from tests.protocol.support import assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
 
 

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from pushsum.ledger.shares import CodedBlock, MassShare, Purpose, RawBlock
-from pushsum.protocol.messages import MESSAGE_SERIALIZER, Delivery, Hello, Shuffle
 from pushsum.storage.store import read_state
 from pushsum.testing.simulator.oracle import Oracle
+from pushsum.wire.messages import MESSAGE_SERIALIZER, Delivery, Hello, Shuffle
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, sum_counter
 
 EXTREME_VALUES = {int: [-1, 0, 10**400, -(10**400)], float: [-1.0, 0.0, 1e308, -1e308]}

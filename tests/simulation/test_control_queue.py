@@ -6,10 +6,10 @@ from unittest.mock import Mock
 import pytest
 
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S
-from pushsum.protocol.effects import Dial
-from pushsum.protocol.messages import MESSAGE_SERIALIZER, LocateRequest
+from pushsum.overlay.effects import Dial
 from pushsum.testing.simulator.network import Host, LinkModel, Network, format_address
 from pushsum.testing.simulator.scheduler import Scheduler
+from pushsum.wire.messages import MESSAGE_SERIALIZER, LocateRequest
 
 MESSAGE = LocateRequest({1: 2})
 # One message a second.

@@ -6,8 +6,7 @@ import random
 import numpy as np
 import pytest
 
-from pushsum.protocol.effects import Dial
-from pushsum.protocol.messages import EstimateReply
+from pushsum.overlay.effects import Dial
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.convergence import (
     ConvergenceConfig,
@@ -18,6 +17,7 @@ from pushsum.testing.simulator.convergence import (
 from pushsum.testing.simulator.network import Host, LinkModel, Network
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.workloads import create_workload
+from pushsum.wire.messages import EstimateReply
 
 
 class RecordingProcess:

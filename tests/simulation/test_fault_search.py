@@ -10,8 +10,8 @@ import pytest
 from click.testing import CliRunner
 
 from pushsum.cli.main import main
-from pushsum.protocol.fork_detector import ForkDetector
 from pushsum.testing.simulator.fault_search import FAULT_NAMES, run_seed
+from pushsum.transfer.fork_detector import ForkDetector
 
 
 @pytest.mark.parametrize("first_seed", [0, 20])

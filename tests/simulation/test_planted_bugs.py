@@ -5,23 +5,24 @@ import dataclasses
 import numpy as np
 import pytest
 
-from pushsum.groups.gossip import Gossip
-from pushsum.groups.mixer import Mixer
-from pushsum.groups.pending_weight import PendingWeight
-from pushsum.groups.publish import Publisher
-from pushsum.groups.upload import Uploader
 from pushsum.ledger import generation_transitions, records
-from pushsum.ledger.holding import Holding
+from pushsum.ledger.local_mass import Holding
 from pushsum.ledger.shares import get_weight
-from pushsum.protocol import handshake, updates
-from pushsum.protocol.fork_detector import ForkDetector
-from pushsum.protocol.share_receiver import ShareReceiver
-from pushsum.protocol.transfers import Transfers
-from pushsum.protocol.writer import StateWriter
+from pushsum.mixing.member.pending_weight import PendingWeight
+from pushsum.mixing.member.upload import Uploader
+from pushsum.mixing.mixer import Mixer
+from pushsum.mixing.owner.gossip import Gossip
+from pushsum.mixing.owner.publish import Publisher
+from pushsum.node import updates
+from pushsum.overlay import handshake
+from pushsum.overlay.writer import StateWriter
 from pushsum.storage.store import Store
 from pushsum.testing.simulator import swarm_checks
 from pushsum.testing.simulator.fault_search import run_seed
 from pushsum.testing.simulator.history import PromiseViolationError
+from pushsum.transfer.fork_detector import ForkDetector
+from pushsum.transfer.share_receiver import ShareReceiver
+from pushsum.transfer.transfers import Transfers
 from tests.protocol import test_same_model as same_model_stories
 
 CRASHES = ("crash", "power_loss", "update")

@@ -7,11 +7,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from pushsum.groups.mixer import Mixer
-from pushsum.groups.upload import Uploader
+from pushsum.base import tuning
 from pushsum.ledger.state import PeerState
-from pushsum.protocol import tuning
-from pushsum.protocol.handover import Handover
+from pushsum.mixing.member.upload import Uploader
+from pushsum.mixing.mixer import Mixer
+from pushsum.node.handover import Handover
 from pushsum.testing.simulator.faults import FaultSchedule
 from pushsum.testing.simulator.history import UNITS_PER_WEIGHT, Amount, CommittedShare, PromiseViolationError
 from pushsum.testing.simulator.marked_workload import MarkedWorkload, find_marker_indexes

@@ -2,7 +2,7 @@
 
 import random
 
-from pushsum.protocol.core import FINAL_PHASES, PeerCore
+from pushsum.node.core import FINAL_PHASES, PeerCore
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import Store
 from pushsum.testing.simulator.nat import NatTraversal

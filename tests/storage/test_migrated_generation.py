@@ -5,7 +5,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from pushsum.fleet.generations import decode_generation, encode_model
+from pushsum.ledger.generations import decode_generation, encode_model
 from pushsum.ledger.totals import DiskTotals
 from pushsum.ledger.weights import to_float
 from pushsum.storage.store import read_blob, read_state

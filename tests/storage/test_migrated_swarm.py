@@ -14,7 +14,7 @@ from pushsum import Peer, read_holdings
 from pushsum.cli import audit
 from pushsum.cluster.ports import PortAllocator
 from pushsum.errors import PeerStateError, StaleUpdateError
-from pushsum.protocol.core import PeerCore
+from pushsum.node.core import PeerCore
 from pushsum.storage.frames import FrameFile
 from pushsum.storage.store import STATE_NAME, Store, read_state
 from pushsum.testing.simulator.disk import SimulatedDisk

@@ -17,7 +17,7 @@ from pushsum.errors import CorruptDataError, DirectoryInUseError, StorageError
 from pushsum.ledger.records import Started, UpdateSaved
 from pushsum.ledger.state import create_state
 from pushsum.ledger.transitions import apply_record
-from pushsum.protocol.effects import Effects
+from pushsum.overlay.effects import Effects
 from pushsum.results import Receipt
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.frames import FrameFile

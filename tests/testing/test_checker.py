@@ -11,7 +11,6 @@ import pytest
 
 from pushsum.errors import InvalidInputError
 from pushsum.ledger.audit import compute_audit
-from pushsum.protocol.messages import MaskedUpload, UploadOutcome
 from pushsum.testing.oracle import accounting, history
 from pushsum.testing.oracle.checker import check_summaries
 from pushsum.testing.oracle.disks import DiskReader, decode_report
@@ -21,6 +20,7 @@ from pushsum.testing.oracle.summary import MAX_SUMMARY_SIZE_BYTES, read_summary,
 from pushsum.testing.scenarios.definition import Checks, Scenario
 from pushsum.testing.scenarios.runner import run_scenario
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from pushsum.wire.messages import MaskedUpload, UploadOutcome
 from tests.protocol.support import create_swarm, find_non_owner, submit_update
 from tests.protocol.test_masked_uploads import create_masked_swarm, update_until
 

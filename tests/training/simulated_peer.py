@@ -3,7 +3,7 @@
 import numpy as np
 
 from pushsum import PeerTimeoutError, PeerUnavailableError, PushsumError, Trainer, TrainerSettings
-from pushsum.protocol.core import PeerCore
+from pushsum.node.core import PeerCore
 from pushsum.training.interruption import Waiter
 
 

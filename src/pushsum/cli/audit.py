@@ -4,6 +4,7 @@ from pathlib import Path
 
 import click
 
+from pushsum.base.threads import map_in_threads
 from pushsum.cli.options import PATH_TYPE, check_seed_options, credentials_option, seeds_option
 from pushsum.cli.output import convert_to_json, json_option, print_result
 from pushsum.identity.credentials import load_credentials
@@ -12,7 +13,6 @@ from pushsum.network.audit_client import audit_swarm
 from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S
 from pushsum.peer.config import check_timeout
 from pushsum.peer.holdings import check_distinct_directories, count_replay_threads, read_ledger_report
-from pushsum.threads import map_in_threads
 
 # 1 is any other error and 2 is a usage error.
 MISMATCH_EXIT_CODE = 3

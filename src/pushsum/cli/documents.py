@@ -5,9 +5,9 @@ from pathlib import Path
 
 import click
 
+from pushsum.base.documents import SignedDocument
 from pushsum.cli.options import PATH_TYPE
 from pushsum.errors import InvalidInputError
-from pushsum.fleet.documents import SignedDocument
 from pushsum.peer.client import Client
 
 socket_option = click.option("--socket", "socket_path", type=PATH_TYPE, help="Also install it on this running peer.")

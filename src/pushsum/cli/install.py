@@ -4,11 +4,11 @@ from pathlib import Path
 
 import click
 
+from pushsum.base.private_files import read_small_file
+from pushsum.base.toml_files import MAX_FILE_SIZE_BYTES
 from pushsum.cli.options import PATH_TYPE
 from pushsum.cli.output import json_option, print_result
 from pushsum.identity.installation import install_certificate
-from pushsum.private_files import read_small_file
-from pushsum.toml_files import MAX_FILE_SIZE_BYTES
 
 
 @click.command()

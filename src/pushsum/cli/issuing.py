@@ -5,13 +5,13 @@ from pathlib import Path
 
 import click
 
+from pushsum.base.private_files import read_small_file, write_private_file
 from pushsum.cli.options import PATH_TYPE, device_names_argument, swarm_directory_argument
 from pushsum.cli.output import json_option, print_result
 from pushsum.cli.public_files import check_replaceable
 from pushsum.errors import InvalidInputError
 from pushsum.identity.authority import DEFAULT_VALIDITY_DAYS, Authority, Enrollment, create_directory, open_authority
 from pushsum.identity.certificate_requests import MAX_REQUEST_SIZE_BYTES
-from pushsum.private_files import read_small_file, write_private_file
 
 
 def create_issuing_command(help_text: str, *, is_renewal: bool) -> click.Command:

@@ -4,8 +4,8 @@ import json
 import logging
 from datetime import UTC, datetime
 
+from pushsum.base.escaping import escape_controls, escape_library_logs
 from pushsum.cli.output import convert_to_json
-from pushsum.escaping import escape_controls, escape_library_logs
 
 # Any other attribute of a record came from `extra`.
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}

@@ -9,9 +9,9 @@ from collections.abc import Iterator
 
 import click
 
+from pushsum.base.escaping import escape_controls
 from pushsum.cli.output import exit_with_error
 from pushsum.errors import PushsumError
-from pushsum.escaping import escape_controls
 
 # Summaries are listed here because reading them from the commands would import every one for `--help`.
 COMMAND_SUMMARIES = {

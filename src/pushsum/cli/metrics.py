@@ -10,11 +10,11 @@ from rich.table import Column, Table
 from rich.text import Text
 
 import pushsum
+from pushsum.base.escaping import escape_controls
 from pushsum.cli.options import PATH_TYPE, check_peer_source, credentials_option, seeds_option
 from pushsum.cli.output import is_json_mode, json_option, print_result
 from pushsum.cli.watching import check_interval, watch_results
 from pushsum.errors import InvalidInputError
-from pushsum.escaping import escape_controls
 from pushsum.fleet.metrics_recorder import OMITTED_NAMES_WARNING
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, NO_WINDOW_NOTICE, SPLIT_WARNING, FleetMetrics
 from pushsum.peer.client import Client

@@ -12,7 +12,7 @@ from typing import Any, NoReturn
 
 import click
 
-from pushsum.escaping import escape_controls
+from pushsum.base.escaping import escape_controls
 
 _JSON_MODE_KEY = "pushsum.is_json"
 _MAX_LISTED_NUMBER_COUNT = 5

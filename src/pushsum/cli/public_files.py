@@ -3,9 +3,9 @@
 import os
 from pathlib import Path
 
+from pushsum.base.private_files import read_small_file
+from pushsum.base.toml_files import MAX_FILE_SIZE_BYTES
 from pushsum.errors import InvalidInputError
-from pushsum.private_files import read_small_file
-from pushsum.toml_files import MAX_FILE_SIZE_BYTES
 
 
 def check_replaceable(path: Path, pem_label: str) -> None:

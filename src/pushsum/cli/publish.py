@@ -5,15 +5,15 @@ from pathlib import Path
 
 import click
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
+from pushsum.base.private_files import write_private_file
 from pushsum.cli.documents import deliver_document, number_option, socket_option
 from pushsum.cli.options import PATH_TYPE, swarm_directory_argument
 from pushsum.cli.output import json_option, print_result
 from pushsum.errors import InvalidInputError
-from pushsum.fleet.generations import encode_generation_file, encode_model
 from pushsum.identity.authority import open_authority
+from pushsum.ledger.generations import encode_generation_file, encode_model
 from pushsum.peer.client import Client
-from pushsum.private_files import write_private_file
 from pushsum.tensors.checkpoints import extract_model, match_names, read_checkpoint
 from pushsum.tensors.safetensors_io import read_safetensors
 from pushsum.tensors.schema import format_names

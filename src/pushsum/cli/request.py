@@ -5,12 +5,12 @@ from pathlib import Path
 
 import click
 
+from pushsum.base.private_files import write_private_file
 from pushsum.cli.options import PATH_TYPE
 from pushsum.cli.output import json_option, print_result
 from pushsum.cli.public_files import check_replaceable
 from pushsum.errors import InvalidInputError
 from pushsum.identity.certificate_requests import create_certificate_request
-from pushsum.private_files import write_private_file
 
 
 @click.command()

@@ -11,13 +11,13 @@ from click.core import ParameterSource
 from rich.console import Console
 from rich.progress import track
 
+from pushsum.base.threads import count_usable_cores
+from pushsum.base.toml_files import parse_settings
 from pushsum.cli.options import parse_assignments
 from pushsum.cli.output import format_fields, json_option, print_result
 from pushsum.testing.simulator.convergence import ConvergenceConfig, simulate_convergence
 from pushsum.testing.simulator.fault_search import FAULT_NAMES, run_seed, run_seeds
 from pushsum.testing.workloads import WORKLOAD_NAMES
-from pushsum.threads import count_usable_cores
-from pushsum.toml_files import parse_settings
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _SEARCH_PARAMETERS = {"search_seed_count", "first_seed", "job_count", "fault_names", "is_traced"}

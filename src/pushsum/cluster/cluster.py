@@ -14,7 +14,8 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
+from pushsum.base.threads import map_in_threads
 from pushsum.cluster.host import PeerHost
 from pushsum.cluster.launcher import HostProcess, Launcher
 from pushsum.cluster.managed_peer import ManagedPeer
@@ -33,7 +34,6 @@ from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.run_budget import Budget
 from pushsum.results import AuditReport
 from pushsum.tensors.schema import convert_to_arrays
-from pushsum.threads import map_in_threads
 
 T = TypeVar("T")
 _SEED_COUNT = 4

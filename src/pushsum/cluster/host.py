@@ -15,9 +15,9 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
+from pushsum.base.escaping import escape_library_logs
 from pushsum.cluster.partition import BlockedPeers, format_peer_name
 from pushsum.errors import PeerUnavailableError, PushsumError
-from pushsum.escaping import escape_library_logs
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.process import serve_driver

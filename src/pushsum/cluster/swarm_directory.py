@@ -4,11 +4,11 @@ import dataclasses
 from pathlib import Path
 from typing import Any
 
+from pushsum.base.toml_files import parse_settings, read_toml
 from pushsum.errors import InvalidInputError
 from pushsum.fleet.signed_settings import parse_settings_file
 from pushsum.identity.authority import SETTINGS_FILE_NAME, create_swarm, open_authority
 from pushsum.settings import SwarmSettings
-from pushsum.toml_files import parse_settings, read_toml
 
 
 def open_swarm(directory: Path, values: dict[str, Any], *, may_create: bool) -> SwarmSettings:

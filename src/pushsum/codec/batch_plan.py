@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from pushsum.arrays import Array, Bounds, Float64Array
+from pushsum.base.arrays import Array, Bounds, Float64Array
 from pushsum.errors import ProtocolError
 
 MIN_STEP, MAX_STEP, MAX_PEAK = 1e-290, 1e78, 1e80

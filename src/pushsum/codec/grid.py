@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from pushsum.arrays import Array, Bounds, Float32Array, Float64Array
+from pushsum.base.arrays import Array, Bounds, Float32Array, Float64Array
 from pushsum.codec.packing import Reader
 from pushsum.errors import ProtocolError
 from pushsum.tensors.stripes import clip_segments

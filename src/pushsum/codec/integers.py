@@ -10,7 +10,7 @@ import zlib
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 from pushsum.codec.packing import MAX_RADIX, Reader, compress_bytes, pack_digits, unpack_digits
 from pushsum.errors import ProtocolError
 

@@ -17,7 +17,7 @@ from functools import cache
 import numpy as np
 import xxhash
 
-from pushsum.arrays import Array, Bounds, Buffer, Float32Array, Float64Array
+from pushsum.base.arrays import Array, Bounds, Buffer, Float32Array, Float64Array
 from pushsum.codec import grid, lattice_pass
 from pushsum.codec.grid import BLOCK_SIZE, Grid
 from pushsum.codec.lattice_pass import RAW, CodedPass, Moduli, PassPlan

@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from pushsum.arrays import Array, Float32Array
+from pushsum.base.arrays import Array, Float32Array
 from pushsum.codec import parity_code, repair_table
 from pushsum.codec.grid import BLOCK_SIZE, count_blocks
 from pushsum.codec.packing import MAX_RADIX, Reader, compress_bytes, compute_packed_size, pack_digits, unpack_digits

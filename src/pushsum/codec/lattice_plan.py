@@ -8,7 +8,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 from pushsum.codec import repair_table
 from pushsum.codec.grid import BLOCK_SIZE, count_blocks
 from pushsum.codec.lattice_pass import MAX_MODULUS, RAW, Moduli, PassPlan, collapse_moduli

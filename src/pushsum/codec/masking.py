@@ -15,7 +15,7 @@ from itertools import compress, pairwise
 
 import numpy as np
 
-from pushsum.arrays import Array, Bounds, Buffer, Float64Array
+from pushsum.base.arrays import Array, Bounds, Buffer, Float64Array
 from pushsum.codec.batch_plan import Rounding, SegmentFormat
 from pushsum.codec.key_agreement import KEY_SIZE_BYTES, compute_public_key, compute_shared_secret
 from pushsum.codec.packing import Reader

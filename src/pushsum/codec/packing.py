@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from pushsum.arrays import Array, Buffer
+from pushsum.base.arrays import Array, Buffer
 from pushsum.errors import ProtocolError
 
 MAX_RADIX = 1 << 16

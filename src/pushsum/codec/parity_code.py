@@ -11,7 +11,7 @@ from itertools import accumulate, pairwise
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 
 # Added to the base width. No two pairs of these have the same difference, which avoids the lightest codewords.
 _WIDTH_OFFSETS = (0, 37, 311)

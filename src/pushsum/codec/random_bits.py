@@ -5,7 +5,7 @@ import random
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 
 
 def generate_random_words(label: str, count: int) -> Array:

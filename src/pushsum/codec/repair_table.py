@@ -12,7 +12,7 @@ from math import gcd
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 from pushsum.codec.random_bits import generate_random_words
 
 PART_COUNT = 3

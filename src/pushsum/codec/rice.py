@@ -10,7 +10,7 @@ from functools import cache
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 from pushsum.codec.packing import Reader
 from pushsum.errors import ProtocolError
 from pushsum.tensors.arithmetic import compute_max_magnitude

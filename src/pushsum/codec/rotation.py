@@ -9,7 +9,7 @@ from functools import cache, lru_cache
 
 import numpy as np
 
-from pushsum.arrays import Array, Float64Array
+from pushsum.base.arrays import Array, Float64Array
 from pushsum.codec.random_bits import generate_random_words
 
 _MAX_ORDER = 4096

@@ -12,7 +12,7 @@ from itertools import pairwise
 import numpy as np
 import xxhash
 
-from pushsum.arrays import Array, Bounds, Float32Array, Float64Array
+from pushsum.base.arrays import Array, Bounds, Float32Array, Float64Array
 from pushsum.codec.random_bits import generate_random_words
 from pushsum.errors import ProtocolError
 from pushsum.tensors.arithmetic import FLOAT32_MAX

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from pushsum.arrays import Array, Buffer
+from pushsum.base.arrays import Array, Buffer
 from pushsum.codec.vectors import decode_vector, encode_exact, is_coarsely_rounded
 from pushsum.tensors.sparse import SparseVector
 from pushsum.tensors.stripes import Stripe

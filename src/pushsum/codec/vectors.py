@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from pushsum.arrays import Array, Bounds, Buffer, Float64Array
+from pushsum.base.arrays import Array, Bounds, Buffer, Float64Array
 from pushsum.codec.grid import MAX_FRAME_SIZE, split_frames
 from pushsum.codec.integers import MAX_INTEGER, decode_integers, encode_integers
 from pushsum.codec.packing import Reader, compress_bytes, pack_digits, unpack_digits

@@ -9,9 +9,9 @@ import contextlib
 import logging
 from collections.abc import Callable, Iterable
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
+from pushsum.base.documents import DOCUMENT_ID, MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument, parse_document
 from pushsum.errors import InvalidInputError, ProtocolError, StorageError
-from pushsum.fleet.documents import DOCUMENT_ID, MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument, parse_document
 
 # No protocol message starts with these bytes: they would declare a header of 4 GiB.
 _PREFIX = b"\xff\xff\xff\xffDOC"

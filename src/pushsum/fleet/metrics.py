@@ -13,14 +13,14 @@ from collections.abc import Callable
 
 from pushsum.errors import ProtocolError
 from pushsum.fleet.metrics_history import MetricsHistory, list_metrics_neighbors
-from pushsum.fleet.metrics_messages import MetricNames, MetricShare, MetricsMessage, MetricsReply, MetricsRequest
 from pushsum.fleet.metrics_recorder import MetricRecorder, is_valid_name
 from pushsum.fleet.metrics_results import FleetMetrics, MetricValue
 from pushsum.fleet.metrics_window import WindowMass, hash_name
-from pushsum.protocol.clock import Clock
-from pushsum.protocol.connections import Connection, Connections
-from pushsum.protocol.membership import Membership
-from pushsum.protocol.messages import MESSAGE_SERIALIZER
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.membership import Membership
+from pushsum.wire.messages import MESSAGE_SERIALIZER
+from pushsum.wire.metrics_messages import MetricNames, MetricShare, MetricsMessage, MetricsReply, MetricsRequest
 
 # A shorter window would cost over 2 kB a round.
 MIN_WINDOW_ROUNDS = 6

@@ -3,16 +3,16 @@
 import math
 import random
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.errors import ProtocolError
-from pushsum.fleet.metrics_messages import MetricsReply, MetricsRequest
 from pushsum.fleet.metrics_recorder import MAX_NAME_COUNT, is_valid_name
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, MetricsWindow
-from pushsum.protocol.clock import Clock
-from pushsum.protocol.connections import Connection, Connections
-from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES
-from pushsum.protocol.versions import Feature
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
 from pushsum.serialization import DecodeError, Serializer
+from pushsum.wire.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES
+from pushsum.wire.metrics_messages import MetricsReply, MetricsRequest
+from pushsum.wire.versions import Feature
 
 _NEIGHBOR_COUNT = 3
 # A read waits this long for them. A later reply serves the next read.

@@ -14,18 +14,18 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from pushsum.arrays import Buffer
+from pushsum.base import tuning
+from pushsum.base.arrays import Buffer
 from pushsum.errors import ProtocolError
-from pushsum.fleet.generations import Generation
 from pushsum.ledger import records
 from pushsum.ledger.generation_transitions import convert_share
+from pushsum.ledger.generations import Generation
 from pushsum.ledger.state import Download, load_pieces, load_shares
-from pushsum.protocol import tuning
-from pushsum.protocol.clock import Clock
-from pushsum.protocol.connections import Connection, Connections
-from pushsum.protocol.membership import Membership
-from pushsum.protocol.messages import PieceInventory, PieceReply, PieceRequest
-from pushsum.protocol.writer import StateWriter
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.membership import Membership
+from pushsum.overlay.writer import StateWriter
+from pushsum.wire.messages import PieceInventory, PieceReply, PieceRequest
 
 _DOWNLOAD, _UPLOAD = "piece download", "piece upload"
 _logger = logging.getLogger(__name__)

@@ -6,10 +6,10 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
+from pushsum.base.documents import SignedDocument
+from pushsum.base.toml_files import parse_settings
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.fleet.documents import SignedDocument
 from pushsum.settings import SwarmSettings
-from pushsum.toml_files import parse_settings
 
 APP_TABLE_NAME = "app"
 MAX_APP_TABLE_SIZE_BYTES = 64 * 1024

@@ -20,9 +20,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
-from pushsum.arrays import Tensors
-from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.fleet.documents import (
+from pushsum.base.arrays import Tensors
+from pushsum.base.documents import (
     CONTENT_OID,
     DOCUMENT_ID,
     MAX_DOCUMENT_NUMBER,
@@ -31,7 +30,9 @@ from pushsum.fleet.documents import (
     SignedDocument,
     parse_document,
 )
-from pushsum.fleet.generations import encode_generation_file, encode_model
+from pushsum.base.private_files import create_private_directory, read_small_file, write_private_file
+from pushsum.base.toml_files import MAX_FILE_SIZE_BYTES, format_settings, read_toml
+from pushsum.errors import CredentialsError, InvalidInputError
 from pushsum.fleet.signed_settings import SignedSettings, decode_settings, encode_settings, parse_settings_file
 from pushsum.identity.certificate_requests import (
     build_name,
@@ -47,9 +48,8 @@ from pushsum.identity.credentials import (
     format_credentials,
     read_credentials,
 )
-from pushsum.private_files import create_private_directory, read_small_file, write_private_file
+from pushsum.ledger.generations import encode_generation_file, encode_model
 from pushsum.settings import SwarmSettings
-from pushsum.toml_files import MAX_FILE_SIZE_BYTES, format_settings, read_toml
 
 SETTINGS_FILE_NAME = "swarm.toml"
 DEFAULT_VALIDITY_DAYS = 365

@@ -10,9 +10,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID, SignatureAlgorithmOID
 
+from pushsum.base.private_files import write_private_file
 from pushsum.errors import CredentialsError, InvalidInputError
 from pushsum.identity.key_files import describe_pem_blocks, read_private_key
-from pushsum.private_files import write_private_file
 
 MAX_REQUEST_SIZE_BYTES = 64 * 1024
 _DER_SEQUENCE_TAG = b"\x30"

@@ -18,12 +18,12 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
+from pushsum.base.documents import DocumentKind, SignedDocument, parse_document
+from pushsum.base.private_files import create_temporary_copy, read_small_file
+from pushsum.base.toml_files import MAX_FILE_SIZE_BYTES, check_keys, format_settings, parse_settings, parse_toml
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.fleet.documents import DocumentKind, SignedDocument, parse_document
 from pushsum.fleet.signed_settings import decode_settings
-from pushsum.private_files import create_temporary_copy, read_small_file
 from pushsum.settings import SwarmSettings
-from pushsum.toml_files import MAX_FILE_SIZE_BYTES, check_keys, format_settings, parse_settings, parse_toml
 
 FORMAT_VERSION = 1
 AUTHORITY_FILE_NAME = "authority.pem"

@@ -3,13 +3,13 @@
 import os
 from pathlib import Path
 
+from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument, parse_document
+from pushsum.base.private_files import read_small_file, write_private_file
 from pushsum.errors import CredentialsError, InvalidInputError, StorageError
 from pushsum.fleet.document_gossip import DocumentGossip
-from pushsum.fleet.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument, parse_document
-from pushsum.fleet.generations import decode_generation
 from pushsum.fleet.signed_settings import SignedSettings, decode_settings
 from pushsum.identity.credentials import Credentials, Identity, check_validity_period
-from pushsum.private_files import read_small_file, write_private_file
+from pushsum.ledger.generations import decode_generation
 
 
 class DocumentStore(DocumentGossip):

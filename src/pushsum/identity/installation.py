@@ -8,6 +8,7 @@ import os
 import ssl
 from pathlib import Path
 
+from pushsum.base.private_files import create_private_directory, create_temporary_copy, write_private_file
 from pushsum.errors import CredentialsError, InvalidInputError
 from pushsum.identity.credentials import (
     Credentials,
@@ -19,7 +20,6 @@ from pushsum.identity.credentials import (
     verify_credentials,
 )
 from pushsum.identity.key_files import read_private_key
-from pushsum.private_files import create_private_directory, create_temporary_copy, write_private_file
 
 
 def install_certificate(

@@ -9,9 +9,9 @@ from typing import Any
 
 from asn1crypto import csr, keys, pkcs12, x509
 
+from pushsum.base.private_files import read_small_file
 from pushsum.errors import CredentialsError
 from pushsum.identity.credentials import format_pem
-from pushsum.private_files import read_small_file
 
 _MAX_KEY_SIZE_BYTES = 64 * 1024
 _PEM_KEY_PATTERN = re.compile(rb"-----BEGIN (?:EC )?PRIVATE KEY-----([\w+/=\s]+)-----END")

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
-from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.handover_records import decode_estate
 from pushsum.ledger.shares import (
     Channel,
     ChannelSummary,

@@ -9,13 +9,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.codec.vectors import decode_vector
 from pushsum.errors import CorruptDataError
 from pushsum.ledger import records
-from pushsum.ledger.estate import Estate, decode_estate, encode_estate
-from pushsum.ledger.holding import Holding
+from pushsum.ledger.handover_records import Estate, decode_estate, encode_estate
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation
+from pushsum.ledger.local_mass import Holding
 from pushsum.ledger.shares import EMPTY_SHARE, EstateShare, Share, StagedShare, WeightShare
 from pushsum.ledger.state import Download, PeerState
 

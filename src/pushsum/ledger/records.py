@@ -3,9 +3,9 @@
 import enum
 from dataclasses import dataclass, field
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.codec.updates import LoggedUpdate
-from pushsum.fleet.generations import Generation
+from pushsum.ledger.generations import Generation
 from pushsum.ledger.ledger import PeerObservation, ResumedMass
 from pushsum.ledger.shares import ArchivedShares, Block, Channel, Contact, MassShare, Publish, Share
 from pushsum.ledger.state import CountedMember, HeaviestPeer, SavedClock, SavedContacts, StripePublication

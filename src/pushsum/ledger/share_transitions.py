@@ -12,11 +12,11 @@ from dataclasses import replace
 
 import numpy as np
 
-from pushsum.arrays import Buffer, Float64Array
+from pushsum.base.arrays import Buffer, Float64Array
 from pushsum.codec.vectors import MAX_MAGNITUDE, decode_vector, encode_exact, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger import records
-from pushsum.ledger.estate import Estate, decode_estate
+from pushsum.ledger.handover_records import Estate, decode_estate
 from pushsum.ledger.ledger import Liability
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.records import Location

@@ -9,7 +9,7 @@ import enum
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from pushsum.arrays import Array, Buffer, Float64Array
+from pushsum.base.arrays import Array, Buffer, Float64Array
 from pushsum.codec.vectors import check_magnitude, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger.weights import MAX_UNITS, to_float
@@ -74,7 +74,7 @@ class Purpose(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class Correction:
-    """The weight for which some mass replaces one mean by another. `groups/late_mass.py` explains when that is late."""
+    """The weight for which some mass replaces one mean by another. `mixing/late_mass.py` explains when that is late."""
 
     weight: float = 0.0
     late_weight: float = 0.0

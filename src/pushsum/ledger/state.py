@@ -7,11 +7,11 @@ from functools import cached_property
 
 import numpy as np
 
-from pushsum.arrays import Array, Buffer, Float64Array
+from pushsum.base.arrays import Array, Buffer, Float64Array
 from pushsum.errors import CorruptDataError
-from pushsum.fleet.generations import Generation
-from pushsum.ledger.holding import Holding
+from pushsum.ledger.generations import Generation
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Ledger
+from pushsum.ledger.local_mass import Holding
 from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.shares import (
     BLOCKS_SERIALIZER,
@@ -92,7 +92,7 @@ class StagedMass:
 
 @dataclass(frozen=True, slots=True)
 class StripePublication:
-    """Where one stripe of the peer's updates is. See `groups/publication.py`."""
+    """Where one stripe of the peer's updates is. See `mixing/member/publication.py`."""
 
     # The updates up to this index are published, except those in `in_doubt`.
     published_count: int = 0
@@ -134,7 +134,7 @@ class PeerState:
     checkpoint: bytes | None = None
     contacts: SavedContacts = field(default_factory=SavedContacts)
     clock: SavedClock = field(default_factory=SavedClock)
-    # Whether an update may count more than once in the peer's mass. See `groups/late_mass.py`.
+    # Whether an update may count more than once in the peer's mass. See `mixing/late_mass.py`.
     has_late_mass: bool = False
     heaviest_peer: HeaviestPeer = field(default_factory=HeaviestPeer)
     # None in generation 0. The archive has all its pieces.

@@ -5,9 +5,9 @@ from functools import partial
 
 import numpy as np
 
-from pushsum.arrays import Buffer, Float64Array
+from pushsum.base.arrays import Buffer, Float64Array
 from pushsum.codec.masking import derive_sealing_key
-from pushsum.ledger.estate import Estate, decode_estate
+from pushsum.ledger.handover_records import Estate, decode_estate
 from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, unseal_share
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Block, Channel, EstateShare, Inbox, Outbox, Share, StagedShare, get_weight

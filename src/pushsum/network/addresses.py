@@ -8,8 +8,8 @@ import struct
 from collections.abc import Iterable
 from typing import Any
 
+from pushsum.base.forking import release_on_fork
 from pushsum.errors import InvalidInputError
-from pushsum.forking import release_on_fork
 from pushsum.network.sockets import Listener, allow_fragmentation
 
 _MAX_PORT = 65535

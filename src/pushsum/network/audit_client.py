@@ -17,9 +17,9 @@ from pushsum.identity.credentials import Credentials
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, ContactReport, LedgerReport, compute_running_audit
 from pushsum.network.addresses import parse_address
 from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S, RequestClient, run_requests
-from pushsum.protocol.messages import AuditReply, AuditRequest
 from pushsum.results import AuditReport
 from pushsum.serialization import DecodeError
+from pushsum.wire.messages import AuditReply, AuditRequest
 
 _MAX_CONCURRENT_REQUEST_COUNT = 64
 _MAX_ROUTE_COUNT = 3

@@ -14,10 +14,10 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
+from pushsum.base.documents import DocumentKind
 from pushsum.errors import ProtocolError
 from pushsum.fleet.document_gossip import MAX_DOCUMENT_FRAME_SIZE_BYTES, is_document_frame
-from pushsum.fleet.documents import DocumentKind
 from pushsum.identity.credentials import Identity, get_remote_identity
 from pushsum.network.addresses import format_address, may_resolve_to, normalize_host
 from pushsum.network.dialing import DialError, connect_socket
@@ -27,7 +27,7 @@ from pushsum.network.link import Link
 from pushsum.network.multiplexer import Channel, Multiplexer, is_tunnel_frame
 from pushsum.network.pipe import Pipe
 from pushsum.network.tunnel import TunnelPipe
-from pushsum.protocol.versions import IncompatibleProtocolError
+from pushsum.wire.versions import IncompatibleProtocolError
 
 _RECORD_SIZE_BYTES = 16 * 1024
 # The tunnel payload that can be ahead of a carrier's own frame, both in its pipe and unsent in the kernel.

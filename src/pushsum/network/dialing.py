@@ -7,7 +7,7 @@ import os
 import socket
 from collections.abc import Iterable
 
-from pushsum.descriptors import Headroom, is_within_limit
+from pushsum.base.descriptors import Headroom, is_within_limit
 from pushsum.network.addresses import (
     Candidate,
     configure_socket,

@@ -8,9 +8,9 @@ from collections import deque
 
 import numpy as np
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.errors import ProtocolError
-from pushsum.protocol.versions import PROTOCOL_VERSION, check_version
+from pushsum.wire.versions import PROTOCOL_VERSION, check_version
 
 MAGIC = b"pushsum"
 PREAMBLE = MAGIC + bytes([PROTOCOL_VERSION])

@@ -8,7 +8,7 @@ import socket
 from collections import deque
 from typing import Protocol
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.network.addresses import enable_reset_on_close
 from pushsum.network.link import Link
 

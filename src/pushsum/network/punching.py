@@ -11,7 +11,8 @@ import struct
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from pushsum.descriptors import Headroom, is_within_limit
+from pushsum.base.descriptors import Headroom, is_within_limit
+from pushsum.base.hosts import Scope, get_scope, parse_host
 from pushsum.network.addresses import (
     Candidate,
     configure_socket,
@@ -21,7 +22,6 @@ from pushsum.network.addresses import (
 )
 from pushsum.network.dialing import NO_ROUTE_ERRNOS, connect_candidate, find_nat64_candidates
 from pushsum.network.sockets import Listener, StreamSocket, share_port
-from pushsum.protocol.hosts import Scope, get_scope, parse_host
 
 GREETING = struct.Struct("<7s?Q")
 GREETING_MAGIC = b"pushpun"

@@ -6,13 +6,13 @@ import itertools
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from pushsum.base import tuning
 from pushsum.errors import PeerUnavailableError
 from pushsum.identity.credentials import Credentials
 from pushsum.network.events import Disconnected, FrameProgressed, FrameReceived, NetworkEvent
 from pushsum.network.transport import Transport
-from pushsum.protocol import tuning
-from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, MESSAGE_SERIALIZER, Message, Progress
 from pushsum.serialization import DecodeError
+from pushsum.wire.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, MESSAGE_SERIALIZER, Message, Progress
 
 T = TypeVar("T")
 DEFAULT_REQUEST_TIMEOUT_S = 10.0

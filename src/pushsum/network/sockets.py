@@ -7,7 +7,7 @@ import socket
 import sys
 from typing import Any
 
-from pushsum.protocol.hosts import Scope, get_scope
+from pushsum.base.hosts import Scope, get_scope
 
 _IS_APPLE = sys.platform in ("darwin", "ios")
 _IS_LINUX = sys.platform in ("linux", "android")

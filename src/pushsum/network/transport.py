@@ -8,8 +8,8 @@ import math
 import socket
 from collections.abc import Callable, Container, Iterable, Sequence
 
-from pushsum.arrays import Buffer
-from pushsum.descriptors import Headroom, can_accept_connection
+from pushsum.base.arrays import Buffer
+from pushsum.base.descriptors import Headroom, can_accept_connection
 from pushsum.errors import InvalidInputError
 from pushsum.identity.credentials import Credentials
 from pushsum.identity.document_store import DocumentStore

@@ -6,13 +6,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-from pushsum.arrays import Buffer, Tensors
+from pushsum.base.arrays import Buffer, Tensors
+from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES
 from pushsum.errors import InvalidInputError
-from pushsum.fleet.documents import MAX_DOCUMENT_SIZE_BYTES
-from pushsum.fleet.generations import MAX_GENERATION_FILE_SIZE_BYTES
 from pushsum.fleet.metrics_results import FleetMetrics, MetricsWindow, MetricValue
 from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER
+from pushsum.ledger.generations import MAX_GENERATION_FILE_SIZE_BYTES
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.safetensors_io import decode_safetensors, encode_safetensors, get_max_encoded_size

@@ -5,8 +5,8 @@ from functools import partial
 from http import HTTPStatus
 from typing import Any
 
+from pushsum.base.documents import DocumentKind
 from pushsum.errors import InvalidInputError
-from pushsum.fleet.documents import DocumentKind
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes
 from pushsum.peer.operations import OPERATIONS, REQUIRED, Encoding, Operation, Parameter

@@ -11,16 +11,16 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.errors import PushsumError, StorageError
 from pushsum.network.connection import VersionRefused
 from pushsum.network.events import Connected, Disconnected, FrameReceived, NetworkEvent
+from pushsum.node.core import PeerCore
+from pushsum.overlay.effects import Opening
 from pushsum.peer.budget_tracker import BudgetTracker
-from pushsum.protocol.core import PeerCore
-from pushsum.protocol.effects import Opening
-from pushsum.protocol.messages import MESSAGE_SERIALIZER
 from pushsum.serialization import DecodeError
 from pushsum.storage.store import Store
+from pushsum.wire.messages import MESSAGE_SERIALIZER
 
 # Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
 MAX_INLINE_PARAMETER_COUNT = 100_000

@@ -13,11 +13,11 @@ from typing import TypeVar
 
 from pushsum.errors import PeerUnavailableError, PushsumError, StorageError
 from pushsum.network.transport import Transport
+from pushsum.node.core import FINAL_PHASES, PeerCore
+from pushsum.overlay.effects import Dial, Punch, Relay, Tunnel
 from pushsum.peer.batch import BatchOutput, BatchProcessor, Call, Pending
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
-from pushsum.protocol.core import FINAL_PHASES, PeerCore
-from pushsum.protocol.effects import Dial, Punch, Relay, Tunnel
 
 T = TypeVar("T")
 _CLOSED_REASON = "the peer is closed"

@@ -13,10 +13,10 @@ import zlib
 from collections.abc import Callable
 from pathlib import Path
 
+from pushsum.base.private_files import sync_path
 from pushsum.errors import StorageError
 from pushsum.peer.run_budget import Budget, BudgetSchedule, BudgetUsage
 from pushsum.peer.system_clock import read_clock
-from pushsum.private_files import sync_path
 from pushsum.settings import SwarmSettings
 from pushsum.storage.files import LocalFile
 from pushsum.storage.store import Store

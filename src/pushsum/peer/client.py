@@ -14,7 +14,7 @@ import h11
 import numpy as np
 
 from pushsum import errors
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.errors import PeerUnavailableError
 from pushsum.peer.api_formats import Arguments
 from pushsum.peer.config import check_path, check_timeout

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.ledger.weights import MAX_JOINED_WEIGHT, MIN_JOINED_WEIGHT
 from pushsum.network.addresses import parse_address

@@ -3,18 +3,18 @@
 import asyncio
 import contextlib
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
+from pushsum.base.documents import DocumentKind, parse_document
 from pushsum.errors import InvalidInputError, PushsumError
-from pushsum.fleet.documents import DocumentKind, parse_document
-from pushsum.fleet.generations import Generation, decode_generation, decode_generation_file
 from pushsum.identity.document_store import DocumentStore
+from pushsum.ledger.generations import Generation, decode_generation, decode_generation_file
 from pushsum.network.transport import Transport
+from pushsum.node.core import PeerCore
 from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, PENDING, Pending
 from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.worker import Worker
-from pushsum.protocol.core import PeerCore
-from pushsum.protocol.messages import get_max_message_size
 from pushsum.tensors.schema import TensorSchema
+from pushsum.wire.messages import get_max_message_size
 
 _PROGRESS_PERIOD_ROUNDS = 0.1
 # Handshakes and control messages do not shrink with the model.

@@ -10,7 +10,9 @@ from collections.abc import Callable, Container
 from pathlib import Path
 from typing import Self, TypeVar
 
-from pushsum.arrays import Buffer, Tensors
+from pushsum.base.arrays import Buffer, Tensors
+from pushsum.base.documents import DocumentKind
+from pushsum.base.forking import release_on_fork
 from pushsum.errors import (
     InvalidInputError,
     PeerStateError,
@@ -19,15 +21,14 @@ from pushsum.errors import (
     StaleUpdateError,
     UpdateConflictError,
 )
-from pushsum.fleet.documents import DocumentKind
 from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.fleet.signed_settings import SignedSettings
-from pushsum.forking import release_on_fork
 from pushsum.identity.credentials import Identity, load_credentials
 from pushsum.identity.document_store import DocumentStore
 from pushsum.ledger.audit import LedgerReport
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
+from pushsum.node.core import FINAL_PHASES, PeerCore
 from pushsum.peer import model_check, startup
 from pushsum.peer.api_formats import Arguments
 from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, PENDING, BatchProcessor, Pending
@@ -39,12 +40,11 @@ from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.operations import Operation
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
-from pushsum.protocol.core import FINAL_PHASES, PeerCore
-from pushsum.protocol.messages import get_max_message_size
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import Store
 from pushsum.tensors.schema import TensorSchema
+from pushsum.wire.messages import get_max_message_size
 
 T = TypeVar("T")
 _FIRST_CONTACT_TIMEOUT_S = 2.0

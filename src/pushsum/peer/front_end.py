@@ -3,7 +3,7 @@
 from abc import abstractmethod
 from typing import Self, SupportsFloat, TypeVar
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics
 from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.ledger.audit import LedgerReport

@@ -7,6 +7,7 @@ import os
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
+from pushsum.base.threads import count_usable_cores, map_in_threads
 from pushsum.errors import InvalidInputError
 from pushsum.ledger.audit import LedgerReport, build_ledger_report
 from pushsum.ledger.state import PeerState
@@ -15,7 +16,6 @@ from pushsum.ledger.weights import to_float
 from pushsum.results import Holdings
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import STATE_NAME, read_blob, read_state
-from pushsum.threads import count_usable_cores, map_in_threads
 
 DirectoryPath = str | os.PathLike[str]
 # A smaller file holds a small model, whose replay is many short NumPy calls. Threads would contend for the GIL and run

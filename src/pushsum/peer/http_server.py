@@ -14,8 +14,8 @@ from urllib.parse import parse_qsl
 import h11
 
 from pushsum import errors
-from pushsum.arrays import Buffer, allocate_array
-from pushsum.descriptors import Headroom, can_accept_connection
+from pushsum.base.arrays import Buffer, allocate_array
+from pushsum.base.descriptors import Headroom, can_accept_connection
 from pushsum.peer.byte_semaphore import ByteSemaphore
 
 # Further connections wait in the kernel's backlog.

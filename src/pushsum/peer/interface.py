@@ -2,7 +2,7 @@
 
 from typing import TYPE_CHECKING, Protocol, SupportsFloat
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 

@@ -1,10 +1,10 @@
 """Compares the application's model with the swarm's generation, while the peer opens and afterwards."""
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.errors import GenerationMismatchError, InvalidInputError
 from pushsum.ledger.state import PeerState
+from pushsum.node.core import PeerCore
 from pushsum.peer.config import PeerConfig
-from pushsum.protocol.core import PeerCore
 from pushsum.tensors.schema import TensorSchema, convert_to_arrays
 
 

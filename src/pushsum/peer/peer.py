@@ -9,10 +9,11 @@ from collections.abc import Callable, Coroutine, Mapping, Sequence
 from concurrent.futures import Future, wait
 from typing import Any, TypeVar
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
+from pushsum.base.escaping import escape_library_logs
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError
-from pushsum.escaping import escape_library_logs
 from pushsum.network.shaping import Shaping
+from pushsum.node.core import PeerCore
 from pushsum.peer.api_formats import Arguments
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig, check_type
 from pushsum.peer.driver import PeerDriver
@@ -21,7 +22,6 @@ from pushsum.peer.interface import DEFAULT_TIMEOUT_S
 from pushsum.peer.model_check import check_schema
 from pushsum.peer.operations import LEAVE, SUSPEND, Operation
 from pushsum.peer.run_budget import Budget
-from pushsum.protocol.core import PeerCore
 from pushsum.results import Estimate
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import TensorSchema

@@ -10,17 +10,17 @@ import numpy as np
 from pushsum.codec.vectors import decode_vector
 from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError, ProtocolError
 from pushsum.fleet.metrics_history import decode_metrics
-from pushsum.fleet.metrics_messages import MetricsReply, MetricsRequest
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, check_window_count
 from pushsum.identity.credentials import load_credentials
 from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S, RequestClient, run_requests
 from pushsum.peer.config import check_path, check_seeds, check_timeout
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
 from pushsum.peer.system_clock import read_clock
-from pushsum.protocol.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, ExportReply, ExportRequest
 from pushsum.results import Estimate
 from pushsum.tensors.schema import MAX_PARAMETER_COUNT
 from pushsum.tensors.stripes import MAX_STRIPE_COUNT, split_stripes
+from pushsum.wire.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, ExportReply, ExportRequest
+from pushsum.wire.metrics_messages import MetricsReply, MetricsRequest
 
 T = TypeVar("T")
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.05, 1.0

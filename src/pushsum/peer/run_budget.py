@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from pushsum.errors import InvalidInputError
-from pushsum.protocol.handover import Throttle
+from pushsum.node.handover import Throttle
 from pushsum.results import Status
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import TensorSchema

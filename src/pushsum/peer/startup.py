@@ -7,6 +7,7 @@ import os
 import socket
 from pathlib import Path
 
+from pushsum.base.private_files import sync_path
 from pushsum.errors import InvalidInputError, PeerStateError
 from pushsum.identity.credentials import AUTHORITY_FILE_NAME, Credentials
 from pushsum.ledger.state import PeerState, create_state
@@ -15,7 +16,6 @@ from pushsum.network.addresses import format_address, open_listener, parse_addre
 from pushsum.network.sockets import Listener
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.model_check import check_saved_schema
-from pushsum.private_files import sync_path
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import MARKER_NAME, STATE_NAME, Store
 from pushsum.tensors.schema import TensorSchema

@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
+from pushsum.base.forking import release_on_fork
 from pushsum.errors import InvalidInputError
-from pushsum.forking import release_on_fork
 from pushsum.network.sockets import StreamSocket
 
 # sockaddr_un holds 104 bytes on macOS and 108 on Linux, with the terminator.

@@ -10,11 +10,11 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Literal, Protocol
 
-from pushsum.arrays import Buffer
-from pushsum.descriptors import SpareDescriptors
+from pushsum.base.arrays import Buffer
+from pushsum.base.descriptors import SpareDescriptors
+from pushsum.base.forking import release_on_fork
+from pushsum.base.private_files import create_private_directory, sync_descriptor, sync_path
 from pushsum.errors import DirectoryInUseError
-from pushsum.forking import release_on_fork
-from pushsum.private_files import create_private_directory, sync_descriptor, sync_path
 
 # "create" makes an empty file, replacing any file of that name.
 OpenMode = Literal["read", "write", "create"]

@@ -18,7 +18,7 @@ from dataclasses import dataclass
 import numpy as np
 import xxhash
 
-from pushsum.arrays import Buffer, allocate_array
+from pushsum.base.arrays import Buffer, allocate_array
 from pushsum.errors import CorruptDataError, StorageError
 from pushsum.storage.files import File
 

@@ -12,12 +12,12 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.errors import CorruptDataError, StorageError
 from pushsum.ledger.records import Record
 from pushsum.ledger.state import STATE_SERIALIZER, PeerState
 from pushsum.ledger.transitions import apply_record, estimate_replay_cost
-from pushsum.protocol.effects import Effects
+from pushsum.overlay.effects import Effects
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.storage.files import FileSystem, OpenMode
 from pushsum.storage.frames import FILE_HEADER_SIZE, FORMAT_VERSION, MAX_FRAME_OVERHEAD, Frame, FrameFile

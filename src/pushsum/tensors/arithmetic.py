@@ -9,7 +9,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from pushsum.arrays import Array, Bounds, Float32Array, Float64Array
+from pushsum.base.arrays import Array, Bounds, Float32Array, Float64Array
 
 _CHUNK_SIZE = 32_768
 FLOAT32_MAX = float(np.finfo(np.float32).max)

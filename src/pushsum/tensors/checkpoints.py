@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.tensors.safetensors_io import read_safetensors
 from pushsum.tensors.schema import TensorSchema, format_names

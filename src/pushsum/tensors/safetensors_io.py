@@ -17,9 +17,9 @@ from typing import Any
 
 import numpy as np
 
-from pushsum.arrays import Array, Buffer, Tensors
+from pushsum.base.arrays import Array, Buffer, Tensors
+from pushsum.base.private_files import write_private_file
 from pushsum.errors import InvalidInputError
-from pushsum.private_files import write_private_file
 from pushsum.tensors.schema import (
     DTYPE_CODES,
     MAX_PARAMETER_COUNT,

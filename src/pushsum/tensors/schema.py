@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from pushsum.arrays import Array, Bounds, Buffer, Tensors, allocate_array
+from pushsum.base.arrays import Array, Bounds, Buffer, Tensors, allocate_array
 from pushsum.errors import InvalidInputError
 
 # Leaves headroom for float64 sums of weighted squares, and keeps every value representable in float32.

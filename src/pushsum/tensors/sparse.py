@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 
 _BLOCK_SIZE = 32
 # Above this fraction of non-zero blocks, omitting the rest is not worth a copy.

@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from itertools import pairwise
 
-from pushsum.arrays import Array, Bounds
+from pushsum.base.arrays import Array, Bounds
 
 MAX_STRIPE_COUNT = 32
 # Below this size, a stripe's messages cost more than its values.

@@ -7,13 +7,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from pushsum.base.threads import count_usable_cores
 from pushsum.testing.oracle.checker import check_summaries
 from pushsum.testing.oracle.history import Measured
 from pushsum.testing.reports.timeline import Timeline
 from pushsum.testing.scenarios.definition import TRAINING_WORKLOAD_NAME, Checks, Fault, Load, Scenario
 from pushsum.testing.scenarios.runner import run_scenario
 from pushsum.testing.scenarios.training_load import PARAMETERS_PER_WORD, TrainingWorkload
-from pushsum.threads import count_usable_cores
 from pushsum.training import next_word
 from pushsum.training.corpus import Dataset
 

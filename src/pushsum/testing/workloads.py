@@ -10,7 +10,7 @@ from functools import cached_property
 
 import numpy as np
 
-from pushsum.arrays import Float32Array, Tensors
+from pushsum.base.arrays import Float32Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.tensors.schema import MAX_PARAMETER_COUNT
 

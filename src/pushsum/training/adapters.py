@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from pushsum.arrays import Array, Tensors
+from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.roles import TensorRole, create_initial_state, infer_roles
 from pushsum.training.selection import TensorSelection

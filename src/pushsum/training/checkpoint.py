@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from pushsum.arrays import Bounds, Tensors
+from pushsum.base.arrays import Bounds, Tensors
 from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import InvalidInputError, ProtocolError
 from pushsum.training.divergence import StepRecord

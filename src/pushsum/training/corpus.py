@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 from pushsum.errors import InvalidInputError
 from pushsum.training.next_word import create_examples
 

@@ -6,7 +6,7 @@ from typing import Any
 import jax
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 from pushsum.errors import InvalidInputError
 from pushsum.training.adapters import ModelAdapter, clip_values, create_unsupported_error, widen_values
 from pushsum.training.jax_roles import infer_leaf_roles

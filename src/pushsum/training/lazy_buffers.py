@@ -5,7 +5,7 @@ Filling a buffer once, as with a table of positions, is not progress: each peer 
 
 import numpy as np
 
-from pushsum.arrays import Array, Tensors
+from pushsum.base.arrays import Array, Tensors
 from pushsum.training.adapters import ModelAdapter
 from pushsum.training.roles import TensorRole, infer_roles
 

@@ -7,7 +7,7 @@ never mistaken for progress, and progress is never lost to that rounding.
 
 import numpy as np
 
-from pushsum.arrays import Array, Tensors
+from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.adapters import ModelAdapter
 from pushsum.training.lazy_buffers import LazyBuffers

@@ -5,7 +5,7 @@ A swarm's tensors are fixed, so training any other tensor would make the peers' 
 
 import logging
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.adapters import ModelAdapter, list_shared_names
 from pushsum.training.roles import TensorRole

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from pushsum.arrays import Array, Tensors
+from pushsum.base.arrays import Array, Tensors
 
 CONTEXT_LENGTH = 2
 

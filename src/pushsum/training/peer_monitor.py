@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.errors import PeerTimeoutError
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.model_check import check_schema

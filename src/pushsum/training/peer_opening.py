@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Iterator
 from typing import Any
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.errors import GenerationMismatchError, InvalidInputError, PeerTimeoutError, PeerUnavailableError
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.peer import Peer

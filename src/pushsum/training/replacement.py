@@ -11,7 +11,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.errors import PeerStateError
 from pushsum.training.adapters import ModelAdapter
 from pushsum.training.local_model import LocalModel

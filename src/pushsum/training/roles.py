@@ -7,7 +7,7 @@ from collections.abc import Collection
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 
 _OPTIMIZER_KEYS = {"opt_state", "opt_states", "optimizer", "optimizer_state", "optimizer_state_dict"}
 _OPTIMIZER_KEYS |= {"exp_avg", "exp_avg_sq", "max_exp_avg_sq", "momentum_buffer"}

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from pushsum.arrays import Array, Tensors
+from pushsum.base.arrays import Array, Tensors
 
 # The largest step, over the tensor's RMS. An update's remainder is part of the next update, and a checkpoint's is lost
 # in a crash.

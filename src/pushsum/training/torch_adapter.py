@@ -5,7 +5,7 @@ from collections.abc import Collection
 import numpy as np
 import torch
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 from pushsum.errors import InvalidInputError
 from pushsum.tensors.schema import MAX_MAGNITUDE
 from pushsum.training.adapters import ModelAdapter, create_unsupported_error, list_shared_names

@@ -11,7 +11,7 @@ import torch
 import xxhash
 from torch.utils.dlpack import from_dlpack
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 from pushsum.tensors.schema import resolve_dtype
 from pushsum.training.adapters import clip_values, widen_values
 

@@ -13,7 +13,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, MutableMapping, Sequence
 from typing import Any, Generic, Self, SupportsFloat, TypeVar
 
-from pushsum.arrays import Array, Tensors
+from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import (
     BudgetError,
     CredentialsError,

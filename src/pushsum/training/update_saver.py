@@ -13,7 +13,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 
-from pushsum.arrays import Tensors
+from pushsum.base.arrays import Tensors
 from pushsum.errors import BudgetError, InvalidInputError, PeerUnavailableError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
 from pushsum.results import Estimate, Receipt

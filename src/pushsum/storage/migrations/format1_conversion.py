@@ -10,13 +10,13 @@ from functools import partial
 
 import numpy as np
 
-from pushsum.arrays import Buffer
-from pushsum.ledger.holding import Holding
+from pushsum.base.arrays import Buffer
+from pushsum.base.tuning import VIEW_SIZE
 from pushsum.ledger.ledger import Account, Incarnation, Ledger
+from pushsum.ledger.local_mass import Holding
 from pushsum.ledger.shares import BLOCKS_SERIALIZER, EMPTY_SHARE, Inbox, Outbox, RawBlock, StagedShare
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, HeaviestPeer, PeerState, SavedClock, SavedContacts, StagedMass
 from pushsum.ledger.weights import to_float
-from pushsum.protocol.tuning import VIEW_SIZE
 from pushsum.storage.migrations import format1_state as format1
 from pushsum.tensors.arithmetic import compute_max_magnitude
 from pushsum.tensors.stripes import choose_stripe_count

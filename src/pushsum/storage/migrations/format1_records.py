@@ -7,7 +7,7 @@ from types import GenericAlias
 
 import numpy as np
 
-from pushsum.arrays import Array, Buffer, Float64Array
+from pushsum.base.arrays import Array, Buffer, Float64Array
 from pushsum.codec import grid, lattice
 from pushsum.codec.integers import decode_integers
 from pushsum.codec.packing import Reader

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from pushsum.arrays import Array, Float32Array, Float64Array
+from pushsum.base.arrays import Array, Float32Array, Float64Array
 from pushsum.codec.lattice import Decoding
 from pushsum.ledger.ledger import Account, PeerObservation, ResumedMass
 from pushsum.ledger.receipts import Receipts

@@ -4,12 +4,12 @@ import math
 from dataclasses import dataclass, field
 from typing import Any
 
+from pushsum.base.toml_files import parse_settings
 from pushsum.errors import InvalidInputError
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S
 from pushsum.testing.nat_lab.presets import list_kinds
 from pushsum.testing.scenarios.definition import MAX_PEER_COUNT, PeerGroup
 from pushsum.testing.workloads import create_workload
-from pushsum.toml_files import parse_settings
 
 # The error that counts as converged.
 ERROR_THRESHOLD = 1e-3

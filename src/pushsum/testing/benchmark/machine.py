@@ -10,8 +10,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 
+from pushsum.base.threads import count_usable_cores, map_in_threads
 from pushsum.storage.files import LocalDirectory
-from pushsum.threads import count_usable_cores, map_in_threads
 
 _SYNC_WRITER_COUNT = 64
 _SYNC_DURATION_S = 3.0

@@ -9,7 +9,7 @@ from fractions import Fraction
 
 import numpy as np
 
-from pushsum.arrays import Bounds, Float64Array
+from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.results import Receipt
 from pushsum.testing.oracle import history
 from pushsum.testing.oracle.history import Amount, Channels, Disk, Model

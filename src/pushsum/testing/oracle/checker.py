@@ -11,7 +11,7 @@ from typing import TypeVar, get_args
 
 import numpy as np
 
-from pushsum.arrays import Float64Array
+from pushsum.base.arrays import Float64Array
 from pushsum.errors import InvalidInputError
 from pushsum.ledger.audit import compute_audit
 from pushsum.testing.oracle import accounting, limits, stability, tracking

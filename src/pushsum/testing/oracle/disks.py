@@ -6,11 +6,11 @@ from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
-from pushsum.arrays import Float64Array
+from pushsum.base.arrays import Float64Array
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.errors import InvalidInputError, PushsumError
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport, build_ledger_report
-from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.handover_records import decode_estate
 from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, unseal_share
 from pushsum.ledger.shares import EMPTY_SHARE, Channel, EstateShare, Inbox, Outbox, Share, get_weight
 from pushsum.ledger.state import PeerState, load_shares

@@ -14,7 +14,7 @@ from typing import Annotated, Any, Literal
 import numpy as np
 import pydantic
 
-from pushsum.arrays import Bounds, Float64Array
+from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.errors import InvalidInputError
 from pushsum.results import Receipt
 from pushsum.testing.scenarios.definition import Action, Scenario, describe_validation_error

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from pushsum.arrays import Bounds, Float64Array
+from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.testing.oracle.history import Joined, UpdateSent
 from pushsum.testing.oracle.projection import compute_norms
 

@@ -7,7 +7,7 @@ to a relative standard deviation of about `1 / sqrt(2 * size)`.
 
 import numpy as np
 
-from pushsum.arrays import Bounds, Float64Array, Tensors
+from pushsum.base.arrays import Bounds, Float64Array, Tensors
 
 
 class Projection:

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from pushsum.arrays import Bounds, Float64Array
+from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.testing.oracle import accounting, history
 from pushsum.testing.oracle.history import Amount, Model, Vector
 from pushsum.testing.oracle.projection import compute_norms

@@ -15,7 +15,7 @@ from typing import Literal
 import numpy as np
 import pydantic
 
-from pushsum.arrays import Bounds, Float64Array
+from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.errors import InvalidInputError
 from pushsum.testing.oracle import accounting, history, magnification, tracking
 from pushsum.testing.oracle.accounting import Balance, DiskTotals

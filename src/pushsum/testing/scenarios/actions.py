@@ -11,7 +11,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
-from pushsum.arrays import Float64Array
+from pushsum.base.arrays import Float64Array
+from pushsum.base.threads import count_usable_cores, map_in_threads
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError, PushsumError
 from pushsum.identity.authority import sign_generation
 from pushsum.testing.oracle import history
@@ -19,7 +20,6 @@ from pushsum.testing.oracle.disks import DiskReader
 from pushsum.testing.scenarios.context import RunContext
 from pushsum.testing.scenarios.schedule import Event, PeerState
 from pushsum.testing.scenarios.session import PeerSession
-from pushsum.threads import count_usable_cores, map_in_threads
 
 T = TypeVar("T")
 # These pause peers or change the network, so no other action may run beside them.

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 import psutil
 
-from pushsum.arrays import Float64Array
+from pushsum.base.arrays import Float64Array
 from pushsum.cluster import Cluster
 from pushsum.testing.nat_lab.lab import NatLab
 from pushsum.testing.oracle import accounting, history

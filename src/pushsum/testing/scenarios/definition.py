@@ -8,12 +8,12 @@ from typing import Annotated, Any, Literal, Self
 import pydantic
 from pydantic import Field, NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt, model_validator
 
+from pushsum.base.toml_files import check_keys, read_toml
 from pushsum.errors import InvalidInputError
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import MAX_PARAMETER_COUNT
 from pushsum.testing.nat_lab.presets import PRESETS
 from pushsum.testing.workloads import WORKLOAD_NAMES
-from pushsum.toml_files import check_keys, read_toml
 
 MAX_PEER_COUNT = 100_000
 TRAINING_WORKLOAD_NAME = "training"

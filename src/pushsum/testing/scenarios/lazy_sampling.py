@@ -7,10 +7,10 @@ next sweep starts with it.
 import contextlib
 from collections.abc import Iterable
 
+from pushsum.base.threads import map_in_threads
 from pushsum.errors import PeerUnavailableError
 from pushsum.testing.scenarios.context import RunContext
 from pushsum.testing.scenarios.session import PeerSession
-from pushsum.threads import map_in_threads
 
 # More threads are slower with a small model, because they contend for the GIL.
 _THREAD_COUNT = 3

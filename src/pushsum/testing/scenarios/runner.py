@@ -13,6 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from pushsum.base.threads import map_in_threads
 from pushsum.cluster import Cluster
 from pushsum.errors import InvalidInputError
 from pushsum.testing.nat_lab.lab import NatLab
@@ -31,7 +32,6 @@ from pushsum.testing.scenarios.schedule import Event, assign_device_options, bui
 from pushsum.testing.scenarios.session import InProcessSession, PeerSession
 from pushsum.testing.scenarios.training_load import TrainingSession, TrainingWorkload
 from pushsum.testing.workloads import Workload, create_workload
-from pushsum.threads import map_in_threads
 
 _logger = logging.getLogger(__name__)
 _ACTION_THREAD_COUNT = 256

@@ -5,7 +5,7 @@ import threading
 from collections import Counter
 from typing import Any
 
-from pushsum.arrays import Float64Array, Tensors
+from pushsum.base.arrays import Float64Array, Tensors
 from pushsum.errors import PeerUnavailableError, PushsumError, StaleUpdateError
 from pushsum.peer.client import Client
 from pushsum.results import Estimate, Receipt, Status

@@ -6,7 +6,7 @@ from typing import Any, cast
 
 import numpy as np
 
-from pushsum.arrays import Array, Float64Array, Tensors
+from pushsum.base.arrays import Array, Float64Array, Tensors
 from pushsum.errors import PeerUnavailableError
 from pushsum.peer.interface import PeerInterface
 from pushsum.results import Estimate, Receipt

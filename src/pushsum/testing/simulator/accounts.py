@@ -8,10 +8,10 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.codec.vectors import decode_vector
 from pushsum.ledger import records
-from pushsum.ledger.estate import decode_estate
+from pushsum.ledger.handover_records import decode_estate
 from pushsum.ledger.masked_uploads import build_upload_channel, reverse_channel
 from pushsum.ledger.shares import Channel, EstateShare, MassShare, RawBlock, Share, WeightShare
 from pushsum.ledger.state import PeerState

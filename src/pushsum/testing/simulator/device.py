@@ -7,13 +7,12 @@ import os
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from pushsum.arrays import Array, Buffer
+from pushsum.base.arrays import Array, Buffer
 from pushsum.errors import CorruptDataError, PeerStateError, StaleUpdateError, StorageError
 from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.state import PeerState
-from pushsum.protocol.core import FINAL_PHASES, PeerCore
-from pushsum.protocol.effects import Effects
-from pushsum.protocol.messages import Acknowledgment, Message
+from pushsum.node.core import FINAL_PHASES, PeerCore
+from pushsum.overlay.effects import Effects
 from pushsum.results import Estimate, Receipt, Status
 from pushsum.storage.store import STATE_NAME, SnapshotPolicy, Store, read_state
 from pushsum.testing.simulator.disk import SimulatedDisk
@@ -21,6 +20,7 @@ from pushsum.testing.simulator.estimate_checks import EstimateChecker, compute_m
 from pushsum.testing.simulator.history import History, require
 from pushsum.testing.simulator.node import Node, NodeConfig, World
 from pushsum.testing.simulator.oracle import Oracle
+from pushsum.wire.messages import Acknowledgment, Message
 
 T = TypeVar("T")
 CRASH_KINDS = ("kill", "power_loss", "io_error", "full_disk")

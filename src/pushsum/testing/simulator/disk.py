@@ -10,7 +10,7 @@ import random
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from pushsum.arrays import Buffer
+from pushsum.base.arrays import Buffer
 from pushsum.errors import DirectoryInUseError
 from pushsum.storage.files import File, OpenMode
 

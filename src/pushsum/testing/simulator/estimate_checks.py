@@ -3,11 +3,11 @@
 import math
 
 from pushsum.ledger import records
-from pushsum.protocol import messages
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.history import History, PromiseViolationError
 from pushsum.testing.simulator.node import Node
 from pushsum.testing.simulator.oracle import Oracle
+from pushsum.wire import messages
 
 # A peer that gets none of these cannot have mixed.
 _MIXING_MESSAGES = (

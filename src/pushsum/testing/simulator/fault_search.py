@@ -32,7 +32,7 @@ from pushsum.testing.simulator.topology import assign_address_families, block_ra
 _ROUTE_FAULT_NAMES = ("address_families", "blocked_pairs")
 FAULT_NAMES = (*FAULTS, *_ROUTE_FAULT_NAMES, *SETTLED_FAULTS)
 _ROUTE_FAULT_PROBABILITY = 0.1
-_PROTOCOL_LOGGER = logging.getLogger("pushsum.protocol")
+_PROTOCOL_LOGGER = logging.getLogger("pushsum")
 _FAULT_WEIGHTS = {
     "update": 6,
     "crash": 5,

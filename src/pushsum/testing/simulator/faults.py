@@ -4,13 +4,13 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from pushsum.protocol.handover import Throttle
-from pushsum.protocol.messages import CoordinatorReport, Message
+from pushsum.node.handover import Throttle
 from pushsum.testing.simulator.device import CRASH_KINDS, Device
 from pushsum.testing.simulator.handover_monitor import HandoverMonitor
 from pushsum.testing.simulator.network import MessageFaults
 from pushsum.testing.simulator.swarm import Backup, Swarm
 from pushsum.testing.simulator.traffic import TRAFFIC_KINDS, list_payloads
+from pushsum.wire.messages import CoordinatorReport, Message
 
 _DAY_S = 86400.0
 

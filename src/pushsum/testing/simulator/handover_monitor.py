@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import astuple
 
-from pushsum.protocol.handover import Throttle
+from pushsum.node.handover import Throttle
 from pushsum.testing.simulator.device import Device
 from pushsum.testing.simulator.history import PromiseViolationError
 from pushsum.testing.simulator.network import format_address

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from typing import NamedTuple
 
-from pushsum.arrays import Array, Float64Array
+from pushsum.base.arrays import Array, Float64Array
 from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel
 from pushsum.ledger.shares import Channel
 from pushsum.results import Receipt

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from pushsum.arrays import Array, Tensors
+from pushsum.base.arrays import Array, Tensors
 from pushsum.tensors.schema import TensorSchema
 from pushsum.testing.workloads import Workload
 

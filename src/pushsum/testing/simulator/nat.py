@@ -3,7 +3,7 @@
 import itertools
 import random
 
-from pushsum.protocol.effects import Punch, Relay, Tunnel
+from pushsum.overlay.effects import Punch, Relay, Tunnel
 from pushsum.testing.simulator.network import PUNCH_PORT, Network, Socket
 
 

@@ -15,10 +15,10 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S
-from pushsum.protocol.effects import Dial
-from pushsum.protocol.messages import MESSAGE_SERIALIZER, Message
+from pushsum.overlay.effects import Dial
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.traffic import list_payloads
+from pushsum.wire.messages import MESSAGE_SERIALIZER, Message
 
 # TCP and TLS 1.3 take one round trip each.
 _HANDSHAKE_ROUND_TRIP_COUNT = 2

@@ -6,18 +6,18 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
-from pushsum.fleet.generations import Generation
+from pushsum.ledger.generations import Generation
 from pushsum.ledger.state import PeerState
-from pushsum.protocol.core import PeerCore
-from pushsum.protocol.effects import Archive, Dial, Effects
-from pushsum.protocol.handover import Throttle
-from pushsum.protocol.messages import Message
+from pushsum.node.core import PeerCore
+from pushsum.node.handover import Throttle
+from pushsum.overlay.effects import Archive, Dial, Effects
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.history import require
 from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.testing.simulator.network import Host, Network, Socket, format_address
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.traffic import count_bytes_sent
+from pushsum.wire.messages import Message
 
 T = TypeVar("T")
 # More timer batches than this within one round are a busy loop.

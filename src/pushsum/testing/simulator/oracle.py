@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 import xxhash
 
-from pushsum.arrays import Array, Float64Array
+from pushsum.base.arrays import Array, Float64Array
 from pushsum.ledger import records
 from pushsum.ledger.shares import Channel
 from pushsum.ledger.state import PeerState, SavedClock

@@ -4,7 +4,7 @@ import random
 
 import numpy as np
 
-from pushsum.arrays import Float64Array
+from pushsum.base.arrays import Float64Array
 from pushsum.testing.simulator.device import Device
 from pushsum.testing.simulator.estimate_checks import compute_max_age_s
 from pushsum.testing.simulator.history import UNITS_PER_WEIGHT, require

@@ -9,7 +9,7 @@ where the sum is over the updates saved since the swarm settled. No term depends
 
 import numpy as np
 
-from pushsum.arrays import Array, Float64Array
+from pushsum.base.arrays import Array, Float64Array
 from pushsum.tensors.schema import TensorSchema
 
 TARGET_ERROR = 1e-3

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from pushsum.arrays import Buffer, Tensors
-from pushsum.fleet.generations import decode_generation, encode_model
+from pushsum.base.arrays import Buffer, Tensors
+from pushsum.ledger.generations import decode_generation, encode_model
 from pushsum.ledger.state import create_state
 from pushsum.results import Receipt
 from pushsum.settings import SwarmSettings

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from pushsum.arrays import Array
+from pushsum.base.arrays import Array
 from pushsum.ledger.audit import build_ledger_report, compute_audit
 from pushsum.results import AuditReport
 from pushsum.testing.simulator.device import Device

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from pushsum.ledger.shares import CodedBlock, MassShare, PublishShare, Purpose, Share, WeightShare
-from pushsum.protocol import messages
+from pushsum.wire import messages
 
 TRAFFIC_KINDS = ("upload", "gossip", "publish", "sync", "handover", "relay", "control")
 

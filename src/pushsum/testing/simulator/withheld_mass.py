@@ -10,7 +10,7 @@ from itertools import combinations, pairwise
 
 import numpy as np
 
-from pushsum.arrays import Array, Float64Array
+from pushsum.base.arrays import Array, Float64Array
 from pushsum.testing.simulator.device import Device
 from pushsum.testing.simulator.history import MASS_TOLERANCE, UNITS_PER_WEIGHT, Amount, Generation, ShareId
 from pushsum.testing.simulator.stability import compute_tensor_norms

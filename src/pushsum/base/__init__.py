@@ -1,0 +1,1 @@
+"""Utilities and constants that every other package may import."""

@@ -1,1 +1,0 @@
-"""Mixing in persistent groups: configuration, upload, gossip and publish. No I/O."""

@@ -1,0 +1,1 @@
+"""The policy that decides which mass moves where."""

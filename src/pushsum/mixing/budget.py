@@ -1,0 +1,29 @@
+"""A token bucket for the bytes of uploads and gossip. A payload may overdraw it, and the next one then waits."""
+
+import math
+
+from pushsum.overlay.clock import Clock
+from pushsum.settings import SwarmSettings
+
+_BURST_ROUNDS = 4
+_FLOAT32_FACTOR = 8
+# Headers and exact tensors dominate the payloads of a small model.
+_MIN_BYTES_PER_ROUND = 65_536
+
+
+class ByteBudget:
+    def __init__(self, clock: Clock, settings: SwarmSettings, parameter_count: int) -> None:
+        self._clock = clock
+        factor = _FLOAT32_FACTOR if settings.share_encoding == "float32" else 1
+        budget = factor * settings.budget_bytes_per_parameter * parameter_count
+        self._bytes_per_s = max(budget, _MIN_BYTES_PER_ROUND) / clock.period_s
+        # The time at which the bucket is no longer overdrawn.
+        self._available_at = -math.inf
+
+    @property
+    def has_room(self) -> bool:
+        return self._clock.is_due(self._available_at)
+
+    def spend(self, byte_count: float) -> None:
+        full_since = self._clock.now - _BURST_ROUNDS * self._clock.period_s
+        self._available_at = max(self._available_at, full_since) + byte_count / self._bytes_per_s

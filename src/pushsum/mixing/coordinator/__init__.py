@@ -1,0 +1,1 @@
+"""Forming groups, and moving weight inside them."""

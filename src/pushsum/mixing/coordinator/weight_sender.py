@@ -1,0 +1,66 @@
+"""Moving weight inside a group. Between identical estimates it needs no payload, so a sender waits for that."""
+
+from collections.abc import Callable
+
+import xxhash
+
+from pushsum.ledger.shares import WeightShare
+from pushsum.ledger.state import PeerState
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connections
+from pushsum.transfer.transfers import Transfers
+from pushsum.wire.configuration import Member
+
+# A slow member may be behind at every moment. It then gets the stripes that differ.
+_MAX_WAIT_ROUNDS = 1.5
+
+
+class WeightSender:
+    def __init__(
+        self,
+        state: PeerState,
+        clock: Clock,
+        connections: Connections,
+        transfers: Transfers,
+        is_ready: Callable[[], bool],
+    ) -> None:
+        """`is_ready` says whether the mass that belongs with this peer's weight is all in its estimate."""
+        self._is_ready = is_ready
+        self._state = state
+        self._clock = clock
+        self._connections = connections
+        self._transfers = transfers
+        # Receiver's peer id -> when this peer first and last wanted to send.
+        self._waits: dict[int, tuple[float, float]] = {}
+
+    def compute_digest(self) -> int:
+        """Return a hash of the whole estimate."""
+        return xxhash.xxh3_64_intdigest(repr(self._list_digests()).encode())
+
+    def is_in_transit(self, receiver: Member) -> bool:
+        """Return whether `receiver` has yet to acknowledge weight from this peer."""
+        ledger = self._state.ledger
+        account = ledger.accounts.get((ledger.head.incarnation, receiver.contact.incarnation))
+        return account is not None and account.unacknowledged != 0
+
+    def send_weight(self, receiver: Member, weight: int, receiver_digest: int) -> bool:
+        """Commit a share of `weight`, or return False if it is better to wait."""
+        clock, contact = self._clock, receiver.contact
+        connection = self._connections.find(contact.peer_id)
+        if connection is None or connection.contact.incarnation != contact.incarnation or not self._is_ready():
+            return False
+        if receiver_digest != self.compute_digest():
+            self._waits = {key: wait for key, wait in self._waits.items() if wait[1] > clock.now - clock.period_s}
+            started_at, _ = self._waits.get(contact.peer_id, (clock.now, clock.now))
+            self._waits[contact.peer_id] = started_at, clock.now
+            if not receiver.is_synced or not clock.is_due(started_at + _MAX_WAIT_ROUNDS * clock.period_s):
+                return False
+        if not self._connections.confirm_alive(connection):
+            return False
+        self._waits.pop(contact.peer_id, None)
+        self._transfers.commit(contact, WeightShare(weight, self._list_digests(), {}))
+        clock.schedule(clock.now)
+        return True
+
+    def _list_digests(self) -> tuple[int, ...]:
+        return tuple(map(self._state.holding.get_digest, self._state.stripes))

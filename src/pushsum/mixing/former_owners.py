@@ -1,0 +1,35 @@
+"""The owners that this peer has recently left. Until each has been heard from, it may hold shares for this peer."""
+
+from collections.abc import Iterable
+
+from pushsum.base import tuning
+from pushsum.ledger.shares import Contact
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connections
+
+
+class FormerOwners:
+    def __init__(self, clock: Clock, connections: Connections, own_id: int) -> None:
+        self._clock = clock
+        self._connections = connections
+        self._own_id = own_id
+        self._left_at: dict[Contact, float] = {}
+
+    def add_owners(self, contacts: Iterable[Contact]) -> None:
+        self._drop_expired()
+        self._left_at.update((contact, self._clock.now) for contact in contacts if contact.peer_id != self._own_id)
+
+    def confirm_settled(self) -> bool:
+        """Return whether all have had the time to drop this peer and to deliver, and otherwise contact them."""
+        self._drop_expired()
+        for contact, left_at in list(self._left_at.items()):
+            if (connection := self._connections.connect(contact)) is None:
+                continue
+            settled_at = max(left_at, connection.opened_at) + tuning.DROP_TIMEOUTS * self._connections.min_timeout_s
+            if self._clock.is_due(settled_at) and self._connections.confirm_alive(connection):
+                del self._left_at[contact]
+        return not self._left_at
+
+    def _drop_expired(self) -> None:
+        cutoff = self._clock.now - tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
+        self._left_at = {contact: time for contact, time in self._left_at.items() if time > cutoff}

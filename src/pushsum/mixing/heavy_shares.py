@@ -1,0 +1,73 @@
+"""Mass that was meant for over twice the weight of the group that it has reached.
+
+That group would magnify the updates in it. So it is divided among groups that have recently been seen, in proportion
+to their weight. Until those have half of the weight that it was meant for, it waits.
+"""
+
+import math
+import random
+from dataclasses import dataclass
+
+from pushsum.base import tuning
+from pushsum.ledger.shares import Contact
+from pushsum.ledger.weights import to_float
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connections
+from pushsum.wire.configuration import GroupConfiguration, GroupSummary
+
+MAX_MAGNIFICATION = 2
+_EXPIRY_SHUFFLE_COUNT = 4
+
+
+@dataclass(frozen=True, slots=True)
+class _ObservedGroup:
+    summary: GroupSummary
+    observed_at: float
+    # Whether one of its own members sent the summary. Only those are passed on, so that an old one expires.
+    is_direct: bool
+
+
+class HeavyShares:
+    def __init__(self, clock: Clock, connections: Connections, rng: random.Random) -> None:
+        self._clock = clock
+        self._connections = connections
+        self._rng = rng
+        # By the coordinator's peer id, oldest first.
+        self._groups: dict[int, _ObservedGroup] = {}
+        self._last_deferred_at = -math.inf
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether a share was deferred at its last delivery, which is repeated once a round."""
+        return self._clock.now - self._last_deferred_at <= 2 * self._clock.period_s
+
+    def observe_group(self, summary: GroupSummary, *, is_direct: bool) -> None:
+        self._groups.pop(summary.coordinator.peer_id, None)
+        self._groups[summary.coordinator.peer_id] = _ObservedGroup(summary, self._clock.now, is_direct)
+        if len(self._groups) > tuning.VIEW_SIZE:
+            del self._groups[next(iter(self._groups))]
+
+    def sample_group(self) -> GroupSummary | None:
+        """Return a random group, by weight. Peers behind NAT learn of a group with no public member only this way."""
+        summaries = [each.summary for each in self._list_recent() if each.is_direct]
+        return self._rng.choices(summaries, [to_float(each.weight) for each in summaries])[0] if summaries else None
+
+    def divide_share(self, weight: float, own: GroupConfiguration) -> dict[Contact, float]:
+        """Return the fraction for each other group's coordinator, or nothing if their weight is not enough."""
+        others = [
+            each.summary for each in self._list_recent() if each.summary.coordinator.peer_id not in own.by_peer_id
+        ]
+        total, weights = to_float(max(0, own.weight)), {}
+        for summary in sorted(others, key=lambda each: -each.weight):
+            if total < weight and self._connections.connect(summary.coordinator) is not None:
+                weights[summary.coordinator] = to_float(summary.weight)
+                total += to_float(summary.weight)
+        is_enough = weight <= MAX_MAGNIFICATION * total
+        return {contact: each / total for contact, each in weights.items()} if is_enough else {}
+
+    def record_deferral(self) -> None:
+        self._last_deferred_at = self._clock.now
+
+    def _list_recent(self) -> list[_ObservedGroup]:
+        cutoff = self._clock.now - _EXPIRY_SHUFFLE_COUNT * max(self._clock.period_s, tuning.MIN_SHUFFLE_PERIOD_S)
+        return [each for each in self._groups.values() if each.observed_at >= cutoff and each.summary.weight > 0]

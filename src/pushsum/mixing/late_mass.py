@@ -1,0 +1,249 @@
+"""Accounts for mass that arrives out of order, so that an owner can withhold a mean that may magnify an update.
+
+Most mass that moves is a correction, `weight * (new - old)`. It makes a weighted average only while its receiver still
+holds `old`. If the receiver has exchanged mass with another group since, the correction is late: an update may have
+come by both paths, and count twice. Late mass is credited and gossiped like any other. Only the publish waits:
+
+- The swarm has `weight * update` of each update in all, so a mean over more weight than any peer has is safe, unless a
+  large negative correction is outstanding. A lighter group waits until it has averaged with such weight, or until the
+  heaviest peer is taken to be gone.
+- Any group waits while much of its mean is stale mass that gossip has yet to spread.
+
+Every wait ends after `MAX_WITHHOLDING_ROUNDS`, since connected peers must keep averaging.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+from pushsum.base import tuning
+from pushsum.ledger.records import LateMassNoted
+from pushsum.ledger.shares import Correction
+from pushsum.ledger.state import HeaviestPeer
+from pushsum.ledger.weights import to_float
+from pushsum.mixing.former_owners import FormerOwners
+from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connections
+from pushsum.overlay.writer import StateWriter
+from pushsum.wire.configuration import GroupConfiguration
+from pushsum.wire.messages import MeanSummary
+
+
+@dataclass(slots=True)
+class _StripeAccount:
+    # The corrections in the peer's own pending mass.
+    pending: Correction
+    # The late weight in the sum, and the stale weight by which it is expected to exceed other groups' sums.
+    late_weight: float
+    unspread_weight: float
+    # The weight for which the sum is kept.
+    sum_weight: float
+    # When mass of the sum last crossed the group's boundary.
+    exchanged_at: float = -math.inf
+    # The weight of the corrections that have been in time since.
+    corrected_weight: float = 0.0
+    # Whether a correction has moved this peer's own mean since the last publish that reached it.
+    is_corrected: bool = False
+    has_late_share: bool = False
+    withheld_count: int = 0
+
+    def record_exchange(self, time: float) -> None:
+        self.exchanged_at, self.corrected_weight = time, 0.0
+
+
+class LateMass:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        configuration: GroupConfiguration,
+        *,
+        may_withhold: bool,
+    ) -> None:
+        self._may_withhold = may_withhold
+        self._writer = writer
+        self._state = state = writer.state
+        self._clock = clock
+        self._max_wait_s = tuning.MAX_WITHHOLDING_ROUNDS * clock.period_s
+        self._configuration = configuration
+        weight = abs(to_float(state.holding.weight))
+        sum_weight = abs(to_float(sum(each.weight for each in state.counted))) or weight
+        late_weight = sum_weight * state.has_late_mass
+        self._accounts = [
+            _StripeAccount(
+                Correction(weight, weight * state.has_late_mass) * (index in state.holding.pending),
+                late_weight,
+                0.0,
+                sum_weight,
+            )
+            for index in range(state.stripe_count)
+        ]
+        # By incarnation, since when each member has been counted with at least its present weight.
+        self._counted_at = {state.ledger.head.incarnation: clock.now}
+        self._heaviest = state.heaviest_peer
+        self._former_owners = FormerOwners(clock, connections, state.ledger.peer_id)
+        self._former_owners.add_owners(each.contact for each in state.counted if each.is_sender)
+        # In a large swarm few exchanges reach the heaviest peer, but its updates are a small part of the average.
+        self._is_diluting = False
+        self.is_estimate_unverified = state.has_late_mass
+
+    def find_heaviest(self) -> HeaviestPeer:
+        """A peer counts for at most its group's weight, so that some group is heavy enough while it is connected."""
+        group = self._configuration
+        weight = min(group.weight, max(each.joined_weight for each in group.members))
+        self.observe_heaviest(HeaviestPeer(to_float(max(0, weight)), self._clock.swarm_time))
+        return self._heaviest
+
+    @property
+    def is_group_at_risk(self) -> bool:
+        """Whether one peer's update can be over half of the group's mean, so that counting it twice magnifies it."""
+        return self._may_withhold and 2 * self.find_heaviest().weight > to_float(self._configuration.weight)
+
+    def observe_heaviest(self, peer: HeaviestPeer) -> None:
+        cutoff = self._clock.swarm_time - self._max_wait_s
+        self._heaviest = max(peer, self._heaviest, key=lambda each: (each.seen_at > cutoff, each.weight, each.seen_at))
+
+    def reconfigure(self, new: GroupConfiguration, moved_stripes: list[int]) -> None:
+        old, self._configuration = self._configuration, new
+        self._former_owners.add_owners(old.by_peer_id[old.owner_ids[index]].contact for index in moved_stripes)
+        old_weights = {each.contact.incarnation: each.weight for each in old.members}
+        self._counted_at = {
+            key: self._counted_at[key] if each.weight <= old_weights.get(key, -math.inf) else self._clock.now
+            for each in new.members
+            for key in [each.contact.incarnation]
+        }
+        for index in moved_stripes - self._state.holding.sums.keys():
+            self._accounts[index].record_exchange(-math.inf)
+        for index in new.stripes_by_owner.get(self._state.ledger.peer_id, ()):
+            self._accounts[index].sum_weight = abs(to_float(new.weight))
+
+    def start_round(self) -> None:
+        for index in range(len(self._accounts)) - self._state.holding.sums.keys():
+            self.clear_sum(index)
+        is_held = any(
+            each.late_weight + each.pending.late_weight + each.pending.weight * each.is_corrected
+            for each in self._accounts
+        )
+        self._writer.write(LateMassNoted(is_held, self.find_heaviest()))
+
+    def add_pending(self, index: int, correction: Correction) -> None:
+        account = self._accounts[index]
+        account.pending += correction
+        account.is_corrected |= correction.weight + correction.late_weight > 0
+        self._save_flag(correction.weight + correction.late_weight)
+
+    def add_share(self, index: int, correction: Correction) -> None:
+        """Account for a share that was credited to the pending mass."""
+        is_in_time = correction.base_digest == self._get_digest(index) and not self._accounts[index].is_corrected
+        correction = correction if is_in_time else correction.mark_late()
+        self._accounts[index].has_late_share |= correction.late_weight > 0
+        self.add_pending(index, correction)
+
+    def confirm_uploadable(self, index: int) -> bool:
+        """A former owner may hold mass that cancels a late share. No group is heavy enough to hide a dominant one."""
+        if not (self._may_withhold and self._accounts[index].has_late_share and self.has_heavy_correction(index)):
+            return True
+        weight = max(to_float(self._configuration.weight), self.find_heaviest().weight)
+        return 2 * to_float(self._state.joined_weight) <= weight or self._former_owners.confirm_settled()
+
+    def has_heavy_correction(self, index: int) -> bool:
+        """Return whether the stripe's pending corrections weigh enough to matter to the group's mean."""
+        pending = self._accounts[index].pending
+        weight = pending.weight / tuning.STALE_WEIGHT_FRACTION + pending.late_weight / tuning.MAX_LATE_FRACTION
+        return weight > max(0.0, to_float(self._configuration.weight))
+
+    def take_pending(self, index: int, fraction: float) -> Correction:
+        """Return what an upload of `fraction` of the pending mass carries."""
+        account = self._accounts[index]
+        correction, account.pending = account.pending * fraction, account.pending * (1 - fraction)
+        account.has_late_share = False
+        return correction if fraction == 1 else correction.mark_late(is_stale=True)
+
+    def record_install(self, index: int, counted_weight: int) -> None:
+        """A correction that is still pending no longer starts from the estimate."""
+        account = self._accounts[index]
+        account.pending += Correction(abs(to_float(counted_weight - self._state.holding.weight)))
+        account.pending, account.is_corrected = account.pending.mark_late(), False
+        self._save_flag(account.pending.late_weight)
+
+    def add_to_sum(self, index: int, correction: Correction, sender_incarnation: int | None) -> None:
+        account = self._accounts[index]
+        if not correction.weight + correction.late_weight:
+            return
+        # The members whose part of the sum no exchange has touched.
+        weights = {
+            each.contact.incarnation: each.weight
+            for each in self._configuration.members
+            if self._counted_at[each.contact.incarnation] > account.exchanged_at
+        }
+        room = max(0.0, to_float(sum(weights.values())) - account.corrected_weight) * (sender_incarnation in weights)
+        late_weight = correction.late_weight + max(0.0, correction.weight - room)
+        account.corrected_weight += correction.weight
+        # Corrections that go back and forth would otherwise add up without bound.
+        max_weight = max(account.sum_weight, to_float(self._configuration.weight))
+        account.late_weight = min(account.late_weight + late_weight, MAX_MAGNIFICATION * max_weight)
+        account.unspread_weight = min(account.unspread_weight + correction.stale_weight, max_weight)
+        self._save_flag(account.late_weight)
+
+    def take_from_sum(self, index: int, fractions: Sequence[float] = (1.0,)) -> list[Correction]:
+        """Return what each of those fractions of the sum carries."""
+        account, remainder = self._accounts[index], abs(1 - sum(fractions))
+        whole = Correction(account.sum_weight, account.late_weight, account.unspread_weight)
+        account.sum_weight *= remainder
+        account.late_weight *= remainder
+        account.unspread_weight *= remainder
+        account.record_exchange(self._clock.now)
+        return [replace(whole * abs(fraction), base_digest=self._get_digest(index)) for fraction in fractions]
+
+    def summarize_mean(self, index: int) -> MeanSummary:
+        account, weight = self._accounts[index], to_float(self._configuration.weight)
+        return MeanSummary(weight, account.late_weight, account.unspread_weight, self.find_heaviest())
+
+    def start_exchange(self, index: int) -> None:
+        self._accounts[index].record_exchange(self._clock.now)
+
+    def record_average(self, index: int, own: MeanSummary, partner: MeanSummary, *, was_equal: bool) -> None:
+        """Note that the two means, as they were summarized, have become equal."""
+        account, weight = self._accounts[index], own.weight + partner.weight
+        fraction, heaviest_weight = own.weight / weight, self.find_heaviest().weight
+        # Different groups' deviations from the swarm's average are independent, so they add in squares.
+        deviation = 0.0 if was_equal else fraction
+        unspread_weight = deviation * math.hypot(own.unspread_weight, partner.unspread_weight)
+        if weight >= heaviest_weight:
+            late_weight = 0.0
+        elif self._is_diluting:
+            late_weight = deviation * math.hypot(own.late_weight, partner.late_weight)
+        else:
+            late_weight = fraction * (own.late_weight + partner.late_weight)
+        account.late_weight = max(0.0, account.late_weight - own.late_weight) + late_weight
+        account.unspread_weight = max(0.0, account.unspread_weight - own.unspread_weight) + unspread_weight
+        self._save_flag(account.late_weight)
+
+    def confirm_publishable(self, index: int, swarm_weight: float, *, has_partners: bool) -> bool:
+        """Return whether the stripe's mean is safe to publish, and forget late mass that can no longer magnify."""
+        account, weight = self._accounts[index], to_float(self._configuration.weight)
+        heaviest_weight = self.find_heaviest().weight
+        self._is_diluting = has_partners and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
+        if account.withheld_count >= tuning.MAX_WITHHOLDING_ROUNDS:
+            account.late_weight = account.unspread_weight = 0.0
+        account.unspread_weight *= has_partners
+        account.late_weight *= weight < heaviest_weight
+        max_late_fraction = tuning.MAX_UNSPREAD_FRACTION if self._is_diluting else tuning.MAX_LATE_FRACTION
+        is_spread = account.unspread_weight <= tuning.MAX_UNSPREAD_FRACTION * weight
+        is_safe = (is_spread and account.late_weight <= max_late_fraction * weight) or not self._may_withhold
+        account.withheld_count = 0 if is_safe else account.withheld_count + 1
+        return is_safe
+
+    def clear_sum(self, index: int) -> None:
+        """Note that the mean equals the published estimate."""
+        if not self.is_estimate_unverified:
+            self._accounts[index].late_weight = self._accounts[index].unspread_weight = 0.0
+
+    def _get_digest(self, index: int) -> int:
+        return self._state.holding.get_digest(self._state.stripes[index])
+
+    def _save_flag(self, late_weight: float) -> None:
+        if late_weight and not self._state.has_late_mass:
+            self._writer.write(LateMassNoted(True, self._heaviest))

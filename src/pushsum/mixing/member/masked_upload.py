@@ -1,0 +1,239 @@
+"""A member's side of masked uploads. `masked_batches.py` shows the exchange.
+
+A stripe is private from an update until that update has gone up at the fine step, or without masks. The mass of other
+stripes is differences between estimates, parts of sums and fine remainders, and goes up without masks.
+"""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Callable
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from pushsum.base.arrays import Float64Array
+from pushsum.codec.batch_plan import MAX_STEP, MIN_STEP, Rounding, SegmentDeclaration, check_plan, round_up_peaks
+from pushsum.codec.masking import BatchCodec, MaskKeys
+from pushsum.codec.random_bits import draw_secret_words
+from pushsum.codec.rotation import rotate_segment
+from pushsum.codec.vectors import STEP_EXACT, STEP_FLOAT32, STEP_OMITTED, encode_rounded
+from pushsum.ledger.masked_uploads import build_upload_channel
+from pushsum.ledger.records import StripeDeclassified, UploadCommitted
+from pushsum.ledger.shares import Channel, CodedBlock, Contact, Correction, MassShare, Purpose
+from pushsum.ledger.state import PeerState
+from pushsum.mixing.budget import ByteBudget
+from pushsum.mixing.member.masked_deferral import compute_tensor_ratios, measure_pending_tensors
+from pushsum.mixing.member.slowness import SlownessDetector
+from pushsum.mixing.precision import MIN_COARSE_SIZE, Precision
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.writer import StateWriter
+from pushsum.settings import SwarmSettings
+from pushsum.tensors.arithmetic import compute_max_magnitude, compute_rms
+from pushsum.tensors.stripes import Stripe
+from pushsum.transfer.transfers import Transfers
+from pushsum.wire.messages import Acknowledgment, MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
+
+# A coarse upload is clipped at about this multiple of its RMS, which minimizes the error of five levels.
+_COARSE_PEAK_RATIO = 2.2
+# The step over the peak, by the coding that an upload without masks would use.
+_UNROTATED_STEP_RATIOS = {STEP_EXACT: 2.0**-56, STEP_FLOAT32: 2.0**-24}
+
+
+def is_worth_waiting(state: PeerState, settings: SwarmSettings) -> bool:
+    """Return whether more offers may come. In a large swarm, a small group is about to merge."""
+    max_group_size = 1 if settings.mixing == "pairs" else min(settings.group_size, len(state.ledger.observations) + 1)
+    return max_group_size >= settings.min_aggregation_count or settings.small_batch_policy == "hold"
+
+
+class _SentOffer(NamedTuple):
+    # None if this peer owns the stripe.
+    connection: Connection | None
+    # The offer is replaced when any of these changes: the update count, `purpose`, `due_round` and `may_defer`.
+    version: tuple[int, Purpose, int | None, bool]
+    sent_at: float
+
+
+class MaskedSender:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        transfers: Transfers,
+        precision: Precision,
+        budget: ByteBudget,
+        slowness: SlownessDetector,
+        settings: SwarmSettings,
+        counters: Counter[str],
+        rng: random.Random,
+        on_own_offer: Callable[[UploadOffer], None],
+    ) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._transfers = transfers
+        self._precision = precision
+        self._budget = budget
+        self._slowness = slowness
+        self._settings = settings
+        self._is_enabled = settings.upload_mode == "masked"
+        self._may_expose = settings.small_batch_policy == "upload"
+        self._counters = counters
+        self._on_own_offer = on_own_offer
+        self._rng = rng
+        self._keys = MaskKeys()
+        # Measured once for each update, so that all stripes are compared with the same values.
+        self._measured_update_count, self._tensor_magnitudes = -1, np.zeros(0)
+        # By stripe index.
+        self._offers: dict[int, _SentOffer] = {}
+
+    def is_private(self, index: int) -> bool:
+        return self._is_enabled and bool(self._state.holding.private_stripe_bits >> index & 1)
+
+    def list_private_stripes(self) -> list[int]:
+        return [index for index in self._state.holding.pending if self.is_private(index)]
+
+    def needs_invitation(self, index: int, member_count: int) -> bool:
+        """Masks need two members other than the owner, so a smaller group can only wait to grow."""
+        return self.is_private(index) and (member_count > 2 or is_worth_waiting(self._state, self._settings))
+
+    def is_in_doubt(self, index: int, owner: Contact) -> bool:
+        """Return whether the outcome of the stripe's last masked upload to `owner` is unknown."""
+        return self.get_channel(index, owner) in self._state.outboxes
+
+    def get_channel(self, index: int, owner: Contact) -> Channel:
+        return build_upload_channel(self._state.ledger.head.incarnation, owner.incarnation, index)
+
+    def offer_stripe(
+        self,
+        stripe: Stripe,
+        owner: Contact,
+        purpose: Purpose,
+        due_round: int | None,
+        may_defer: bool,
+        compute_fine_steps: Callable[[Stripe], Float64Array],
+    ) -> None:
+        """Offer the stripe, unless the same offer is recent. An owner may drop one without notice."""
+        clock, is_own = self._clock, owner.peer_id == self._state.ledger.peer_id
+        connection, previous = self._connections.find(owner.peer_id), self._offers.get(stripe.index)
+        if not is_own and (connection is None or connection.contact.incarnation != owner.incarnation):
+            return
+        sent = _SentOffer(connection, (self._state.receipts.count, purpose, due_round, may_defer), clock.now)
+        interval_s = max(clock.period_s, self._connections.timeout_s)
+        if previous is not None and previous[:2] == sent[:2] and not clock.is_due(previous.sent_at + interval_s):
+            return
+        self._offers[stripe.index] = sent
+        declarations = () if is_own else self._declare_segments(stripe, purpose, compute_fine_steps(stripe))
+        ratios, key = self._compute_tensor_ratios(stripe) if may_defer else (), self._keys.public_key
+        is_urgent, is_slow = due_round is not None, self._slowness.is_slow
+        offer = UploadOffer(stripe.index, purpose, declarations, key, is_urgent, is_slow, ratios, due_round)
+        if connection is None:
+            self._on_own_offer(offer)
+        else:
+            self._connections.send(connection, offer)
+
+    def take_offer(self, connection: Connection | None, invitation: UploadInvitation) -> bool:
+        """End the offer that `invitation` answers, and return whether the invitation may be accepted."""
+        index = invitation.stripe_index
+        if invitation.batch_id is not None:
+            check_plan(invitation.formats, invitation.limits, self._state.stripes[index].bounds)
+        if index not in self._offers or self._offers[index].connection is not connection:
+            return False
+        del self._offers[index]
+        is_unmasked = invitation.batch_id is None and connection is not None and not invitation.is_deferral
+        return self.is_private(index) and (self._may_expose or not (invitation.is_exposed or is_unmasked))
+
+    def forget_offer(self, index: int) -> None:
+        self._offers.pop(index, None)
+
+    def decline_invitation(self, connection: Connection | None, invitation: UploadInvitation) -> None:
+        if connection is not None and invitation.batch_id is not None:
+            self._connections.send(connection, MaskedUpload(invitation.stripe_index, invitation.batch_id))
+
+    def send_upload(
+        self,
+        connection: Connection,
+        invitation: UploadInvitation,
+        fraction: float,
+        scale: float,
+        correction: Correction,
+    ) -> bool:
+        """Commit and send `fraction` of the stripe. Return False if a fine upload was clipped."""
+        stripe, batch_id = self._state.stripes[invitation.stripe_index], invitation.batch_id or 0
+        pending, codec = self._state.holding.pending[stripe.index], BatchCodec(stripe.bounds, invitation.formats)
+        # Whoever knew the dither could tell from a remainder what was rounded.
+        indexes = codec.round_values(pending if fraction == 1 else fraction * pending, invitation.limits, self._rng)
+        block = CodedBlock(stripe.index, scale, codec.encode_plain(indexes, 1 / scale))
+        share = MassShare(Purpose.UPDATE, block, correction)
+        self._writer.write(UploadCommitted(connection.contact, share, invitation.sealing_key), sync=True)
+        seeds = self._keys.derive_seeds(batch_id, invitation.previous_key, invitation.next_key)
+        data = codec.encode_masked(indexes, seeds)
+        number = self._state.outboxes[self.get_channel(stripe.index, connection.contact)].last_number
+        self._connections.send(
+            connection, MaskedUpload(stripe.index, batch_id, number, data, correction, self._writer.sequence)
+        )
+        self._budget.spend(len(data))
+        self._counters.update(upload_bytes_sent=len(data), payload_bytes_sent=len(data), shares_sent=1)
+        if any(each.rounding is Rounding.COARSE for each in invitation.formats):
+            return True
+        # Rounding to float64 can leave more than a fixed-point step.
+        max_remainders = [each.step * (1 + 2.0 ** (each.bit_count - 48)) for each in invitation.formats]
+        is_complete = bool((compute_rms(pending, stripe.bounds) <= max_remainders).all())
+        if is_complete and fraction == 1:
+            self.declassify_stripe(stripe.index)
+        return is_complete
+
+    def count_upload(self, invitation: UploadInvitation) -> None:
+        if self.is_private(invitation.stripe_index):
+            self._counters["exposed_uploads" if invitation.is_exposed else "aggregated_uploads"] += 1
+
+    def declassify_stripe(self, index: int) -> None:
+        if self.is_private(index):
+            self._writer.write(StripeDeclassified(index))
+
+    def handle_outcome(self, connection: Connection, outcome: UploadOutcome) -> None:
+        channel = self.get_channel(outcome.stripe_index, connection.contact)
+        acknowledgment = Acknowledgment(channel, outcome.number, (), outcome.sequence, outcome.summed_number)
+        self._transfers.uploads.settle_upload(acknowledgment, channel[1])
+        if outcome.duration_s > 0:
+            self._transfers.observe_upload(outcome.duration_s)
+
+    def blind_remainder(self, stripe: Stripe, fine_steps: Float64Array, scale: float, receiver: Contact) -> None:
+        """Commit noise of one step to `receiver`. A remainder alone equals the updates modulo the step."""
+        self._counters["exposed_uploads"] += self.is_private(stripe.index)
+        if self._is_enabled and self._state.receipts.count and stripe.index in self._state.holding.pending:
+            signs = 2.0 * (draw_secret_words(self._rng, stripe.size) & 1) - 1
+            steps = np.where(self._precision.find_exact_segments(stripe), STEP_OMITTED, fine_steps)
+            noise = signs * fine_steps.repeat(np.diff(stripe.bounds))
+            if data := encode_rounded(noise, stripe.bounds, steps, factor=1 / scale):
+                self._transfers.commit(receiver, MassShare(Purpose.RETURN, CodedBlock(stripe.index, scale, data)))
+
+    def _compute_tensor_ratios(self, stripe: Stripe) -> tuple[float, ...]:
+        state = self._state
+        if self._measured_update_count != state.receipts.count:
+            self._measured_update_count, self._tensor_magnitudes = state.receipts.count, measure_pending_tensors(state)
+        magnitudes = compute_rms(state.holding.pending[stripe.index], stripe.bounds)
+        return compute_tensor_ratios(self._tensor_magnitudes[stripe.tensor_range], magnitudes)
+
+    def _declare_segments(
+        self, stripe: Stripe, purpose: Purpose, fine_steps: Float64Array
+    ) -> tuple[SegmentDeclaration, ...]:
+        pending, declarations = self._state.holding.pending[stripe.index], []
+        magnitudes = compute_rms(pending, stripe.bounds)
+        codings = self._precision.select_codings(stripe, fine_steps, np.zeros(len(fine_steps), bool))
+        for (start, end), magnitude, step in zip(pairwise(stripe.bounds), magnitudes, codings.tolist(), strict=True):
+            if step in _UNROTATED_STEP_RATIOS:
+                rounding, peak = Rounding.UNROTATED, compute_max_magnitude(pending[start:end])
+            elif purpose is Purpose.COARSE_UPDATE and end - start >= MIN_COARSE_SIZE:
+                rounding, peak = Rounding.COARSE, _COARSE_PEAK_RATIO * magnitude
+            else:
+                rounding, peak = Rounding.FINE, compute_max_magnitude(rotate_segment(pending[start:end]))
+            peak = float(round_up_peaks(np.array(peak)))
+            if rounding is Rounding.UNROTATED:
+                step = math.ldexp(_UNROTATED_STEP_RATIOS[step], math.frexp(peak)[1])
+            declarations.append(SegmentDeclaration(rounding, peak, min(max(step, MIN_STEP), MAX_STEP)))
+        return tuple(declarations)

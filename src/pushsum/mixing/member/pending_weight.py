@@ -1,0 +1,121 @@
+"""The weight that a peer's pending mass is meant for. A group with less weight would magnify that mass.
+
+It is the joined weight, unless the peer's group has less. The pending mass then waits, until one of these happens:
+
+- The weight arrives.
+- The peer saves a step, which is scaled to the weight that is there. The older mass is withheld.
+- The departure timeout passes, so the missing weight counts as departed. Updates are then uploaded, since they are part
+  of the target. Steps and rounding remainders are withheld if they were meant for over twice the group's weight.
+
+Withheld mass is a share that the peer commits to itself. `share_router.py` credits it once the weight is connected.
+"""
+
+import math
+
+import numpy as np
+
+from pushsum.base.arrays import Array, Float64Array
+from pushsum.ledger.shares import MassShare, Purpose, RawBlock
+from pushsum.ledger.state import PeerState
+from pushsum.ledger.weights import to_float
+from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
+from pushsum.mixing.member.publication import PublicationTracker
+from pushsum.mixing.precision import UNIT_REMAINDER_STEP, Precision
+from pushsum.overlay.clock import Clock
+from pushsum.tensors.arithmetic import compute_rms
+from pushsum.tensors.stripes import Stripe
+from pushsum.transfer.transfers import Transfers
+from pushsum.wire.configuration import GroupConfiguration
+
+
+class PendingWeight:
+    def __init__(
+        self,
+        state: PeerState,
+        clock: Clock,
+        transfers: Transfers,
+        precision: Precision,
+        publication: PublicationTracker,
+        departure_timeout_s: float,
+    ) -> None:
+        self._state = state
+        self._clock = clock
+        self._transfers = transfers
+        self._precision = precision
+        self._publication = publication
+        self._group_weight = state.holding.weight
+        self._departure_timeout_s = departure_timeout_s
+        self.units = state.joined_weight
+        # Since when the group has had insufficient weight for this peer's joined weight.
+        self._insufficient_since = math.inf
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether the pending mass may not be uploaded.
+
+        A group that holds under half of its members' weight magnifies no single update, but it would count all of them
+        in full. That wait leaves time to converge, and does not apply to steps, whose scales add up to the weight.
+        """
+        max_wait_s = min(self._departure_timeout_s, tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s)
+        is_early = 0 <= self._clock.now - self._insufficient_since <= max_wait_s
+        return self._group_weight < self.units or (is_early and not self._state.is_last_update_step)
+
+    def reconfigure(self, old: GroupConfiguration, new: GroupConfiguration) -> None:
+        self._group_weight, state = new.weight, self._state
+        has_lost_weight = new.weight < tuning.MIN_REMAINING_WEIGHT_FRACTION * old.weight > 0
+        if new.weight >= state.joined_weight:
+            self.units = state.joined_weight
+        if new.can_take_updates(new.by_peer_id[state.ledger.peer_id].weight, state.joined_weight):
+            self._insufficient_since = math.inf
+        elif self._insufficient_since == math.inf or len(old.members) == 1 < len(new.members) or has_lost_weight:
+            self._insufficient_since = self._clock.now
+
+    def record_mass(self, units: int) -> None:
+        """Note that mass for a weight of `units` has become pending."""
+        self.units = max(self.units, min(units, self._state.joined_weight))
+
+    def admit_step(self, fraction: float) -> float:
+        """Return the scale of a step that has `fraction` of its group's mean. Call it before the step is saved."""
+        group_weight, joined_weight = self._group_weight, self._state.joined_weight
+        if not 0 < group_weight < joined_weight:
+            self.record_mass(joined_weight)
+            return fraction * max(group_weight, joined_weight) / joined_weight
+        # With this margin, the departure of a light member does not cause the step to be withheld.
+        units = math.ceil(fraction * tuning.MIN_REMAINING_WEIGHT_FRACTION * group_weight)
+        if self.units > group_weight:
+            self._reduce_weight(units)
+        self.record_mass(units)
+        return units / joined_weight
+
+    def advance(self) -> None:
+        group_weight = self._group_weight
+        if 0 < group_weight < self.units and self._clock.now - self._insufficient_since > self._departure_timeout_s:
+            if self.units > MAX_MAGNIFICATION * group_weight:
+                self._reduce_weight(group_weight, keeps_updates=not self._state.is_last_update_step)
+            self.units = group_weight
+
+    def withhold_waiting_mass(self) -> None:
+        """Make the mass that waits for weight a share, so that it goes on waiting at this peer's successor."""
+        if self._group_weight < self.units:
+            self._reduce_weight(max(1, self._group_weight))
+
+    def _reduce_weight(self, units: int, *, keeps_updates: bool = False) -> None:
+        """Withhold the pending mass, unless it is a remainder for `units` too.
+
+        With `keeps_updates`, a tensor whose pending mass is more than a remainder stays pending.
+        """
+        state, weight = self._state, to_float(self.units)
+        for index, mass in sorted(state.holding.pending.items()):
+            stripe = state.stripes[index]
+            is_withheld = self._find_remainders(stripe, mass, self.units) | (not keeps_updates)
+            withheld = mass * np.repeat(is_withheld, np.diff(stripe.bounds))
+            if not self._find_remainders(stripe, withheld, units).all():
+                block = RawBlock(index, weight, withheld / weight)
+                self._transfers.commit(state.own_contact, MassShare(Purpose.WITHHELD, block))
+                self._publication.record_withholding(index)
+        self.units = units
+
+    def _find_remainders(self, stripe: Stripe, mass: Float64Array, units: int) -> Array:
+        """Return, for each segment of `stripe`, whether `mass` is no more than fine rounding leaves for `units`."""
+        steps = self._precision.compute_tolerances(stripe) * (UNIT_REMAINDER_STEP * to_float(units))
+        return compute_rms(mass, stripe.bounds) <= steps

@@ -1,0 +1,194 @@
+"""Which of this peer's updates are in its estimate.
+
+An update is published once each of its stripes is:
+
+    this disk -- upload --> its owner -- the owner reports a publish --> published
+                               | the stripe gets another owner, or this peer restarts
+                               v
+                           in doubt -- the former owner has passed its sum on, and a publish follows --> published
+
+An update is settled once nothing that this peer or its group can do now would publish more of it: each stripe is
+published, in doubt, or deferred by its owner. Trainers and handovers wait only for that.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
+
+from pushsum.ledger.receipts import MAX_RECEIPT_COUNT
+from pushsum.ledger.records import PublicationNoted
+from pushsum.ledger.state import StripePublication, UpdateRange
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.writer import StateWriter
+
+# The share number of a masked upload until it is summed. From then on it is 0, since every later report includes it.
+UNSUMMED = math.inf
+_NOTHING_SENT = StripePublication()
+
+
+class _Upload(NamedTuple):
+    number: float
+    # The peer's update count at the time.
+    update_count: int
+    is_deferral: bool = False
+
+
+@dataclass(slots=True)
+class _Release:
+    """A former owner's statement that it has passed the stripe's sum on."""
+
+    # A publish of this swarm round may have preceded the sum.
+    swarm_round: int
+    # Of the upload with this peer's own part of the sum, or None until there is one.
+    number: float | None
+
+
+@dataclass(slots=True)
+class _StripeProgress:
+    # Update counts. A deferral counts as an upload.
+    uploaded_count: int = 0
+    settled_count: int = 0
+    uploads: deque[_Upload] = field(default_factory=deque)
+    # By the former owner's peer id.
+    releases: dict[int, _Release] = field(default_factory=dict)
+
+
+class PublicationTracker:
+    def __init__(self, writer: StateWriter, clock: Clock) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._stripes = [_StripeProgress() for _ in writer.state.stripes]
+        self.record_owner_changes(range(len(self._stripes)))
+
+    @property
+    def settled_update_index(self) -> int:
+        return min(each.settled_count for each in self._stripes)
+
+    def is_published(self, update_index: int) -> bool:
+        """Return whether every stripe of that update is in the estimate. 0 stands for no update."""
+        return update_index <= 0 or self.find_last_published(update_index) == update_index
+
+    def find_last_published(self, max_index: int) -> int:
+        """Return the index of the last published update up to `max_index`, or 0."""
+        published_counts = (self._get_saved(index).published_count for index in range(len(self._stripes)))
+        update_index = min(max_index, self.settled_update_index, *published_counts)
+        for start, end in reversed(self._state.list_updates_in_doubt()):
+            update_index = start if start < update_index <= end else update_index
+        return update_index
+
+    def list_former_owners(self) -> dict[int, list[int]]:
+        """Return the indexes of the stripes in doubt, by the id of the peer that may hold them."""
+        stripes: dict[int, list[int]] = {}
+        for index, saved in self._state.publications.items():
+            for peer_id in (key for key in saved.in_doubt if key not in self._stripes[index].releases):
+                stripes.setdefault(peer_id, []).append(index)
+        return stripes
+
+    def has_new_update(self, index: int) -> bool:
+        return self._stripes[index].uploaded_count < self._state.receipts.count
+
+    def record_upload(self, index: int, owner_id: int, number: float, *, has_update: bool) -> None:
+        """Note that the stripe's pending mass has gone to `owner_id`, in shares up to `number`."""
+        progress, update_count = self._stripes[index], self._state.receipts.count
+        for release in progress.releases.values():
+            release.number = number if release.number is None else release.number
+        if has_update or self._get_saved(index).sent_count < update_count:
+            progress.uploaded_count = update_count
+            progress.uploads.append(_Upload(number, update_count))
+            self.record_partial_upload(index, owner_id)
+
+    def record_partial_upload(self, index: int, owner_id: int) -> None:
+        """Note that `owner_id` holds at least a part of each update so far."""
+        self._save(index, replace(self._get_saved(index), owner_id=owner_id, sent_count=self._state.receipts.count))
+
+    def record_deferral(self, index: int) -> None:
+        progress = self._stripes[index]
+        progress.uploaded_count = self._state.receipts.count
+        progress.uploads.append(_Upload(0, progress.uploaded_count, is_deferral=True))
+
+    def record_withholding(self, index: int) -> None:
+        """Note that the stripe's pending mass has become a share to this peer itself."""
+        saved, own_id = self._get_saved(index), self._state.ledger.peer_id
+        self._save(index, self._add_doubt(index, saved, own_id, (saved.published_count, self._state.receipts.count)))
+
+    def record_batch_outcome(self, index: int, *, is_summed: bool) -> None:
+        """Note the outcome of the last masked upload to the stripe's present owner."""
+        progress = self._stripes[index]
+        for release in progress.releases.values():
+            if release.number == UNSUMMED:
+                release.number = 0 if is_summed else None
+        if is_summed:
+            progress.uploads = deque(
+                each._replace(number=0) if each.number == UNSUMMED else each for each in progress.uploads
+            )
+        else:
+            self.discard_uploads(index)
+
+    def discard_uploads(self, index: int) -> None:
+        """Note that the stripe's unpublished updates may be pending mass again."""
+        progress = self._stripes[index]
+        progress.uploads, progress.uploaded_count = deque(), self._get_saved(index).published_count
+
+    def record_report(self, index: int, included_number: float, *, is_published: bool) -> None:
+        """Note that the owner's sum had the shares up to `included_number`, and was published or else withheld."""
+        progress, saved = self._stripes[index], self._get_saved(index)
+        for upload in list(progress.uploads):
+            if upload.number > included_number:
+                break
+            progress.settled_count = upload.update_count
+            if is_published and not progress.uploads.popleft().is_deferral:
+                saved = replace(saved, published_count=upload.update_count)
+        for peer_id, release in list(progress.releases.items()) if is_published else ():
+            is_included = release.number is not None and release.number <= included_number
+            if is_included and release.swarm_round < self._clock.swarm_round:
+                del progress.releases[peer_id]
+                saved = replace(saved, in_doubt={key: each for key, each in saved.in_doubt.items() if key != peer_id})
+        self._save(index, saved)
+
+    def record_release(self, index: int, former_owner_id: int, owner_id: int, number: float | None) -> None:
+        """Note that `former_owner_id` has passed on the stripe's sum, which `owner_id` is now to publish.
+
+        `number` is that of the stripe's last upload, or None if it has pending mass that needs another.
+        """
+        self._stripes[index].releases.setdefault(former_owner_id, _Release(self._clock.swarm_round, number))
+        self._save(index, replace(self._get_saved(index), owner_id=owner_id))
+
+    def record_merge(self) -> None:
+        """Note that all pending mass has entered the estimate of the swarm's only peer."""
+        update_count = self._state.receipts.count
+        for index, progress in enumerate(self._stripes):
+            saved = self._get_saved(index)
+            in_doubt = {key: each for key, each in saved.in_doubt.items() if key not in progress.releases}
+            self._stripes[index] = _StripeProgress(update_count, update_count)
+            self._save(index, StripePublication(update_count, update_count, in_doubt=in_doubt))
+
+    def record_owner_changes(self, indexes: Iterable[int]) -> None:
+        """Put in doubt what the previous owners of those stripes have not published, released sums included."""
+        for index in indexes:
+            progress, saved = self._stripes[index], self._get_saved(index)
+            uploaded_count = min(progress.settled_count, saved.published_count)
+            self._stripes[index] = _StripeProgress(uploaded_count, progress.settled_count)
+            released = [saved.in_doubt[peer_id] for peer_id in progress.releases]
+            for updates in ((saved.published_count, saved.sent_count), *released):
+                saved = self._add_doubt(index, saved, saved.owner_id, updates)
+            self._save(index, saved)
+
+    def _add_doubt(self, index: int, saved: StripePublication, peer_id: int, updates: UpdateRange) -> StripePublication:
+        start, end = updates
+        if start >= end:
+            return saved
+        self._stripes[index].releases.pop(peer_id, None)
+        known_start, known_end = saved.in_doubt.get(peer_id, updates)
+        # An uninstalled owner never answers. Its entry outlasts the receipts that it is about.
+        in_doubt = {key: each for key, each in saved.in_doubt.items() if each[1] > end - 2 * MAX_RECEIPT_COUNT}
+        return replace(saved, in_doubt=in_doubt | {peer_id: (min(start, known_start), max(end, known_end))})
+
+    def _get_saved(self, index: int) -> StripePublication:
+        return self._state.publications.get(index, _NOTHING_SENT)
+
+    def _save(self, index: int, publication: StripePublication) -> None:
+        if publication != self._get_saved(index):
+            self._writer.write(PublicationNoted(index, publication))

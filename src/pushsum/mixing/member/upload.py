@@ -1,0 +1,397 @@
+"""A member's uploads: it rounds its pending mass, and commits each stripe to its owner. The remainder stays pending."""
+
+import contextlib
+import math
+from collections import Counter, deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from pushsum.base import tuning
+from pushsum.base.arrays import Float64Array
+from pushsum.codec.vectors import encode_rounded
+from pushsum.ledger.records import PendingSummed
+from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, Purpose
+from pushsum.ledger.weights import to_float
+from pushsum.mixing.budget import ByteBudget
+from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
+from pushsum.mixing.late_mass import LateMass
+from pushsum.mixing.member.masked_upload import MaskedSender
+from pushsum.mixing.member.pending_weight import PendingWeight
+from pushsum.mixing.member.publication import UNSUMMED, PublicationTracker
+from pushsum.mixing.precision import UNIT_ERROR_STEP, UNIT_REMAINDER_STEP, Precision
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connections
+from pushsum.overlay.writer import StateWriter
+from pushsum.tensors.arithmetic import compute_rms
+from pushsum.tensors.stripes import Stripe
+from pushsum.transfer.transfers import Transfers
+from pushsum.transfer.upload_settlement import Settlement
+from pushsum.wire.configuration import GroupConfiguration
+from pushsum.wire.messages import UploadInvitation
+
+# A step stays while the right one is within this factor. Below it, the remainders are uploaded again.
+_STEP_HYSTERESIS = 1.3
+# A turn outlasts its round, so that it spans a whole upload phase even if it starts late.
+_TURN_ROUNDS = 1.5
+
+
+@dataclass(slots=True)
+class _StripeUploads:
+    # The steps to which the stripe's pending mass was last rounded.
+    steps: Float64Array | None = None
+    # The coarsest grid onto which a publish has moved the estimate since.
+    grid_steps: Float64Array | None = None
+    swarm_size: float = 1.0
+    # The number of the share with the last of a rebase, until that is published.
+    merge_number: float | None = None
+    # While stale mass goes up in installments, the time of the last one.
+    installment_at: float | None = None
+    # Whether a refused masked upload is pending.
+    has_refund: bool = False
+
+
+class Uploader:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        transfers: Transfers,
+        precision: Precision,
+        late_mass: LateMass,
+        budget: ByteBudget,
+        masking: MaskedSender,
+        publication: PublicationTracker,
+        pending_weight: PendingWeight,
+        counters: Counter[str],
+        configuration: GroupConfiguration,
+        on_own_upload: Callable[[Purpose], None],
+    ) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._transfers = transfers
+        self._precision = precision
+        self._late_mass = late_mass
+        self._budget = budget
+        self._masking = masking
+        self._publication = publication
+        self._pending_weight = pending_weight
+        self._counters = counters
+        self._configuration = configuration
+        self._on_own_upload = on_own_upload
+        self._stripes = [_StripeUploads() for _ in writer.state.stripes]
+        self._changed = writer.state.holding.changed_stripes
+        # The stripes that have not been uploaded in this turn. A slow peer gets a turn less often.
+        self._turn = set(range(len(self._stripes)))
+        self._turn_end = clock.now + _TURN_ROUNDS * clock.period_s
+        self._turn_count = 0
+        self._update_turns = deque([-math.inf, -math.inf], maxlen=2)
+        self._stale_until = -math.inf
+        self._max_held_weight = writer.state.holding.weight
+        # The stripes whose difference from the group's estimate has not been uploaded in full.
+        self._rebased: set[int] = set()
+        # During a handover, `UploadOffer.due_round`.
+        self._due_round: int | None = None
+        if writer.state.receipts.count:
+            self._changed.update(self._turn)
+
+    @property
+    def scale(self) -> float:
+        """The weight that an upload is meant for. It is a power of two, so that dividing by it is exact."""
+        return math.ldexp(1.0, math.frexp(to_float(self._pending_weight.units))[1] - 1)
+
+    @property
+    def has_merged(self) -> bool:
+        return not self._rebased and all(each.merge_number != UNSUMMED for each in self._stripes)
+
+    @property
+    def is_merge_published(self) -> bool:
+        return self.has_merged and all(each.merge_number is None for each in self._stripes)
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._changed and not self._masking.list_private_stripes()
+
+    @property
+    def is_flushing(self) -> bool:
+        return self._due_round is not None
+
+    def start_flush(self) -> None:
+        """Upload all pending mass by the next batch, without a turn or the budget, and leave no coarse remainder."""
+        self._due_round = math.ceil(self._clock.swarm_time / self._clock.period_s - tuning.BATCH_PHASES[0])
+        self.find_coarse_remainders()
+
+    def stop_flush(self) -> None:
+        self._due_round = None
+
+    def start_turn(self) -> None:
+        self._turn = set(range(len(self._stripes)))
+        self._turn_end = self._clock.now + _TURN_ROUNDS * self._clock.period_s
+        self._turn_count += 1
+        if not self._is_streaming:
+            self.find_coarse_remainders()
+
+    def find_coarse_remainders(self) -> None:
+        self._changed.update(self._masking.list_private_stripes())
+        for stripe, uploads in zip(self._state.stripes, self._stripes, strict=True):
+            if (
+                uploads.steps is not None
+                and (uploads.steps > _STEP_HYSTERESIS * self._compute_fine_steps(stripe)).any()
+            ):
+                self._changed.add(stripe.index)
+            if (
+                uploads.grid_steps is not None
+                and (uploads.grid_steps > UNIT_ERROR_STEP * self._precision.compute_tolerances(stripe)).any()
+            ):
+                self._changed.add(stripe.index)
+
+    @contextlib.contextmanager
+    def install_publish(self, share: PublishShare) -> Iterator[None]:
+        """Moving onto the grid leaves pending mass, which needs no upload while the grid is within the tolerance."""
+        index = share.publish.stripe_index
+        was_changed, uploads = index in self._changed, self._stripes[index]
+        self._late_mass.record_install(index, share.counted_weight)
+        yield
+        if not was_changed and share.counted_weight == self._state.holding.weight and index in self._changed:
+            self._changed.remove(index)
+            uploads.grid_steps = np.maximum(
+                share.publish.grid_steps, 0 if uploads.grid_steps is None else uploads.grid_steps
+            )
+
+    def record_update(self) -> None:
+        self._changed.update(range(len(self._stripes)))
+        if self._update_turns[-1] != self._turn_count:
+            self._update_turns.append(self._turn_count)
+
+    def record_rebase(self, index: int) -> None:
+        self._rebased.add(index)
+        self._late_mass.add_pending(index, Correction(abs(to_float(self._state.holding.weight))))
+        self._changed.add(index)
+        if self._clock.mixed_at is not None and not self._clock.is_recent(self._clock.mixed_at):
+            self._start_installments(index)
+
+    def record_settlement(self, settlement: Settlement) -> None:
+        index, uploads = settlement.stripe_index, self._stripes[settlement.stripe_index]
+        if settlement.refund is not None:
+            uploads.has_refund = True
+            self._extend_turn(index)
+        if settlement.is_stale:
+            self._start_installments(index)
+        if settlement.channel != self._masking.get_channel(index, self._get_owner(index)):
+            return
+        self._publication.record_batch_outcome(index, is_summed=settlement.refund is None)
+        if uploads.merge_number == UNSUMMED:
+            uploads.merge_number = 0
+            self._rebased.update([index] if settlement.refund else [])
+
+    def record_return(self, index: int, sender: Contact) -> None:
+        """Repeat the stripe's unpublished uploads if `sender` is its owner, whose reports count returned ones too."""
+        if sender.peer_id == self._get_owner(index).peer_id != self._state.ledger.peer_id:
+            self._publication.discard_uploads(index)
+            self._changed.add(index)
+
+    def accept_invitation(self, invitation: UploadInvitation) -> None:
+        index, uploads = invitation.stripe_index, self._stripes[invitation.stripe_index]
+        if not invitation.is_deferral:
+            self._upload(self._state.stripes[index], invitation)
+        elif not self.is_flushing:
+            self._turn.discard(index)
+            uploads.has_refund = False
+            self._publication.record_deferral(index)
+
+    def find_last_number(self, index: int) -> float | None:
+        """Return the number of the stripe's last upload, or None if it has pending mass that needs another."""
+        owner = self._get_owner(index)
+        if index in self._changed:
+            return None
+        is_unsummed = self._masking.is_in_doubt(index, owner)
+        return UNSUMMED if is_unsummed else self._state.ledger.committed_counts.get(owner.incarnation, 0)
+
+    def track_held_weight(self) -> None:
+        """Upload what moving onto the grid has left pending, once this peer holds under half of the weight it had."""
+        weight = self._state.holding.weight
+        if MAX_MAGNIFICATION * max(weight, self._state.joined_weight) < self._max_held_weight:
+            self._changed.update(self._state.holding.pending)
+            self._max_held_weight = weight
+        self._max_held_weight = max(self._max_held_weight, weight)
+
+    def blind_remainders(self, receiver: Contact) -> None:
+        for stripe in self._state.stripes:
+            self._masking.blind_remainder(stripe, self._compute_fine_steps(stripe), self.scale, receiver)
+
+    def _start_installments(self, index: int) -> None:
+        clock, weight = self._clock, self._state.holding.weight
+        if weight <= 0:
+            return
+        self._counters["stale_shares_limited"] += 1
+        limit = tuning.STALE_WEIGHT_FRACTION * max(1, self._configuration.weight - weight)
+        self._stale_until = clock.now + (min(weight / limit, tuning.MAX_STALE_ROUNDS) - 1) * clock.period_s
+        self._stripes[index].installment_at = clock.now - clock.period_s
+
+    def record_merge(self) -> None:
+        """Note that all pending mass has entered the estimate."""
+        self._changed.clear()
+        self._rebased.clear()
+        for uploads in self._stripes:
+            uploads.steps = uploads.merge_number = None
+
+    def record_report(self, index: int, swarm_size: float, included_number: float | None) -> None:
+        """`included_number` is None unless the owner has just published."""
+        uploads = self._stripes[index]
+        uploads.swarm_size = swarm_size
+        if included_number is not None and included_number >= (uploads.merge_number or 0):
+            uploads.merge_number = None
+
+    def reconfigure(self, configuration: GroupConfiguration, moved_stripes: list[int]) -> None:
+        self._configuration = configuration
+        for index in moved_stripes:
+            uploads = self._stripes[index]
+            if self._publication.has_new_update(index):
+                self._changed.add(index)
+            self._masking.forget_offer(index)
+            uploads.merge_number = uploads.merge_number and 0
+            uploads.swarm_size = len(configuration.members)
+
+    def advance(self, is_stripe_synced: Callable[[int], bool]) -> None:
+        clock, configuration = self._clock, self._configuration
+        due = self._changed if self.is_flushing else self._changed & self._turn
+        if len(due) < len(self._changed) and clock.now < self._turn_end:
+            due = due | set(filter(self._is_urgent, self._changed))
+        if not (self.is_flushing or (due and clock.now < self._turn_end and self._budget.has_room)):
+            # Turns and the budget limit network traffic, and a correction to this peer's own sum causes none.
+            owned = self._changed.intersection(configuration.stripes_by_owner.get(self._state.ledger.peer_id, ()))
+            due = set(filter(self._is_urgent, owned))
+        if not due:
+            return
+        is_in_phase = self.is_flushing or clock.now < clock.get_time(clock.swarm_round + tuning.UPLOAD_END_PHASE)
+        # Updates add up in pending mass at no cost, whereas uploads to an overloaded owner would queue without bound.
+        backlogged = {index for index in due if self._transfers.count_unacknowledged(self._get_owner(index))}
+        for index in sorted(due):
+            stripe, owner, purpose = self._state.stripes[index], self._get_owner(index), self._choose_purpose(index)
+            is_urgent = self._is_urgent(index)
+            has_due_update = purpose.has_update and index not in backlogged
+            is_due = is_urgent or has_due_update or index in self._rebased or not self._is_streaming
+            if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
+                continue
+            if not (self.is_flushing or self._late_mass.confirm_uploadable(index)):
+                continue
+            if self._masking.needs_invitation(index, len(configuration.members)):
+                is_training = configuration.by_peer_id[self._state.ledger.peer_id].is_training
+                may_defer = is_training and not (self.is_flushing or is_urgent or index in self._rebased)
+                self._masking.offer_stripe(stripe, owner, purpose, self._due_round, may_defer, self._compute_fine_steps)
+                self._extend_turn(index)
+            elif is_in_phase or is_urgent or self._stripes[index].swarm_size <= len(configuration.members):
+                self._upload(stripe, UploadInvitation(index, is_exposed=True))
+
+    @property
+    def _is_streaming(self) -> bool:
+        """Whether another update is expected soon, with which a coarse remainder can go up."""
+        previous, last = self._update_turns
+        is_recent = self._turn_count - last <= tuning.STREAMING_ROUNDS
+        return is_recent and last - previous <= tuning.STREAMING_ROUNDS and not self.is_flushing
+
+    def _is_urgent(self, index: int) -> bool:
+        """A heavy correction may cancel mass that is already in the owner's sum, so it must not miss the publish."""
+        return self._stripes[index].installment_at is None and self._late_mass.has_heavy_correction(index)
+
+    def _extend_turn(self, index: int) -> None:
+        """Waiting for a batch, or repeating one, must not cost a slow peer its turn."""
+        self._turn.add(index)
+        self._turn_end = self._clock.now + _TURN_ROUNDS * self._clock.period_s
+
+    def _get_owner(self, index: int) -> Contact:
+        return self._configuration.by_peer_id[self._configuration.owner_ids[index]].contact
+
+    def _choose_purpose(self, index: int) -> Purpose:
+        uploads = self._stripes[index]
+        if not (self._publication.has_new_update(index) or uploads.has_refund):
+            return Purpose.UPLOAD
+        return Purpose.COARSE_UPDATE if self._is_streaming else Purpose.UPDATE
+
+    def _upload(self, stripe: Stripe, invitation: UploadInvitation) -> None:
+        state, uploads, owner = self._state, self._stripes[stripe.index], self._get_owner(stripe.index)
+        is_own = owner.peer_id == state.ledger.peer_id
+        connection = self._connections.find(owner.peer_id)
+        # A commit is final, so it must not go to an owner that has vanished since it was last heard.
+        is_connected = connection is not None and connection.contact.incarnation == owner.incarnation
+        if not is_own and not (connection is not None and is_connected and self._connections.confirm_alive(connection)):
+            return
+        purpose, fraction = self._choose_purpose(stripe.index), self._take_installment(uploads)
+        correction = self._late_mass.take_pending(stripe.index, fraction)
+        # Only after the departure timeout does a group take an update that outweighs it.
+        if (
+            purpose.has_update
+            and (missing_weight := state.joined_weight - self._configuration.weight) > 0
+            and not state.is_last_update_step
+        ):
+            correction += Correction(late_weight=to_float(missing_weight))
+        is_whole, is_masked = fraction == 1, invitation.batch_id is not None
+        self._masking.count_upload(invitation)
+        if stripe.index in state.holding.pending and is_own:
+            self._late_mass.add_to_sum(stripe.index, correction, owner.incarnation)
+            self._writer.write(PendingSummed(stripe.index, fraction))
+            uploads.steps = None
+            self._on_own_upload(purpose)
+        elif is_masked and connection is not None:
+            is_unclipped = self._masking.send_upload(connection, invitation, fraction, self.scale, correction)
+            self._late_mass.add_pending(stripe.index, correction.mark_late() * (not is_unclipped))
+            is_whole &= is_unclipped or purpose is Purpose.COARSE_UPDATE
+            uploads.steps = np.maximum(self._compute_fine_steps(stripe), [each.step for each in invitation.formats])
+        elif stripe.index in state.holding.pending:
+            self._commit_rounded(stripe, owner, purpose, fraction, correction)
+            self._masking.declassify_stripe(stripe.index)
+        if fraction < 1 or (is_masked and is_whole and purpose.has_update):
+            self._turn.discard(stripe.index)
+        if not is_whole:
+            self._publication.record_partial_upload(stripe.index, owner.peer_id)
+            return
+        self._changed.discard(stripe.index)
+        uploads.grid_steps, uploads.has_refund = None, False
+        number = UNSUMMED if is_masked else state.ledger.committed_counts.get(owner.incarnation, 0)
+        if stripe.index in self._rebased:
+            self._rebased.remove(stripe.index)
+            uploads.merge_number = number
+        self._publication.record_upload(stripe.index, owner.peer_id, number, has_update=purpose.has_update)
+
+    def _take_installment(self, uploads: _StripeUploads) -> float:
+        """Return the fraction of the stripe's pending mass that may go up now."""
+        now, previous = self._clock.now, uploads.installment_at
+        if previous is None or now >= self._stale_until or self.is_flushing:
+            uploads.installment_at = None
+            return 1.0
+        uploads.installment_at = now
+        return (now - previous) / (self._stale_until - previous)
+
+    def _commit_rounded(
+        self, stripe: Stripe, owner: Contact, purpose: Purpose, fraction: float, correction: Correction
+    ) -> None:
+        uploads, pending = self._stripes[stripe.index], self._state.holding.pending[stripe.index]
+        magnitudes, fine_steps = compute_rms(pending, stripe.bounds), self._compute_fine_steps(stripe)
+        thresholds = fine_steps / UNIT_REMAINDER_STEP * self._precision.find_exact_segments(stripe)
+        if uploads.steps is not None:
+            is_near = (fine_steps < _STEP_HYSTERESIS * uploads.steps) & (uploads.steps < _STEP_HYSTERESIS * fine_steps)
+            fine_steps = np.where(is_near, uploads.steps, fine_steps)
+        is_coarse = purpose is Purpose.COARSE_UPDATE or fraction < 1
+        uploads.steps = self._precision.choose_steps(stripe, magnitudes, fine_steps, math.inf if is_coarse else 0.0)
+        codings = self._precision.select_codings(stripe, uploads.steps, magnitudes <= thresholds)
+        # A coarse remainder goes up later, so it need not be random. The seed survives a restart, as remainders do.
+        dither_seed = None if is_coarse else self._state.ledger.peer_id * (2 * stripe.index + 1) >> 16
+        if data := encode_rounded(pending, stripe.bounds, codings, dither_seed, 1 / self.scale):
+            block = CodedBlock(stripe.index, fraction * self.scale, data)
+            self._transfers.commit(owner, MassShare(purpose, block, correction))
+            self._budget.spend(len(data))
+            # Remainders must not use up the turn of an update that is about to be saved.
+            if purpose is not Purpose.UPLOAD:
+                self._turn.discard(stripe.index)
+
+    def _compute_fine_steps(self, stripe: Stripe) -> Float64Array:
+        """Return the steps whose remainder is the tolerance times this peer's weight.
+
+        The remainders of any set of peers are then within the tolerance for that set, whichever other peers stop.
+        """
+        weight = min(self._pending_weight.units, max(1, self._configuration.weight))
+        return self._precision.compute_tolerances(stripe) * (to_float(weight) * UNIT_REMAINDER_STEP)

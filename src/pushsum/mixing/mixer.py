@@ -1,0 +1,420 @@
+"""Wires formation, upload, gossip and publish together."""
+
+import random
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+from functools import lru_cache, partial
+
+from pushsum.base import tuning
+from pushsum.ledger.records import Location, PendingMerged
+from pushsum.ledger.shares import Correction, MassShare, PublishShare, WeightShare
+from pushsum.ledger.weights import to_float
+from pushsum.mixing.budget import ByteBudget
+from pushsum.mixing.coordinator.formation import Formation
+from pushsum.mixing.coordinator.weight_sender import WeightSender
+from pushsum.mixing.heavy_shares import HeavyShares
+from pushsum.mixing.late_mass import LateMass
+from pushsum.mixing.member.masked_upload import MaskedSender
+from pushsum.mixing.member.pending_weight import PendingWeight
+from pushsum.mixing.member.publication import PublicationTracker
+from pushsum.mixing.member.replica import Replica
+from pushsum.mixing.member.slowness import SlownessDetector
+from pushsum.mixing.member.step_scale import StepScaler
+from pushsum.mixing.member.sum_release import Release, SumRelease
+from pushsum.mixing.member.upload import Uploader
+from pushsum.mixing.owner.gossip import Gossip
+from pushsum.mixing.owner.masked_batches import BatchCollector
+from pushsum.mixing.owner.publish import Publisher
+from pushsum.mixing.precision import Precision
+from pushsum.mixing.share_router import ShareRouter
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.membership import Membership
+from pushsum.overlay.writer import StateWriter
+from pushsum.settings import SwarmSettings
+from pushsum.transfer.share_receiver import Origin
+from pushsum.transfer.transfers import Transfers
+from pushsum.transfer.upload_settlement import Settlement
+from pushsum.wire.configuration import Capability, Connectivity, GroupConfiguration, Member, get_min_size
+from pushsum.wire.messages import GossipOffer, OwnerReport, ReleaseReply, Shuffle, UploadInvitation, UploadOffer
+
+
+class Mixer:
+    """The mixing of one active incarnation."""
+
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        membership: Membership,
+        transfers: Transfers,
+        settings: SwarmSettings,
+        counters: Counter[str],
+        rng: random.Random,
+        steps: StepScaler,
+        is_reachable: bool,
+    ) -> None:
+        self._writer = writer
+        self._state = state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._membership = membership
+        self._transfers = transfers
+        self._settings = settings
+        self._counters = counters
+        self._rng = rng
+        self._steps = steps
+        self._contact = state.own_contact
+        # Every `advance` describes this peer, which rarely changes.
+        self._build_member = lru_cache(maxsize=1)(partial(Member, self._contact))
+        self.is_reachable = is_reachable
+        self.connectivity = Connectivity.DEPENDENT
+        self._is_busy_relay = False
+        self._max_size = 1 if settings.mixing == "pairs" else settings.group_size
+        self.slowness = SlownessDetector(clock)
+        # A peer that is handing over gives up its stripes and its weight once its updates are published.
+        self.is_leaving = self.is_releasing = False
+        self._is_synced = self._is_merged = True
+        # Disk format 1 had no publishes, so its late mass is in the estimate itself.
+        self._is_estimate_unverified = state.has_late_mass
+        self.heavy_shares = HeavyShares(clock, connections, rng)
+        self._stale_since: float | None = None
+        self._gossip_at = self._publish_at = self._advanced_at = clock.now
+        self._unreported_stripes = set(range(state.stripe_count))
+        precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
+        self.publication = publication = PublicationTracker(writer, clock)
+        self.sum_release = SumRelease(state, clock, connections, transfers, publication)
+        self.pending_weight = PendingWeight(
+            state, clock, transfers, precision, publication, settings.departure_timeout_s
+        )
+        weight_sender = WeightSender(state, clock, connections, transfers, lambda: self.uploader.is_merge_published)
+        self.formation = Formation(
+            writer, clock, connections, membership, weight_sender, rng, self._max_size, self._describe_self
+        )
+        self.configuration = group = self.formation.configuration
+        self._late_mass = late_mass = LateMass(
+            writer, clock, connections, group, may_withhold=settings.mixing != "pairs"
+        )
+        self.gossip = Gossip(state, clock, connections, transfers, precision, late_mass, budget, counters, rng, group)
+        self.masking = masking = MaskedSender(
+            writer,
+            clock,
+            connections,
+            transfers,
+            precision,
+            budget,
+            self.slowness,
+            settings,
+            counters,
+            rng,
+            self._offer_to_self,
+        )
+        self.uploader: Uploader = Uploader(
+            writer,
+            clock,
+            connections,
+            transfers,
+            precision,
+            late_mass,
+            budget,
+            masking,
+            publication,
+            self.pending_weight,
+            counters,
+            group,
+            self.gossip.record_upload,
+        )
+        self.replica = Replica(writer, clock, connections, group, self._record_rebase)
+        self.publisher = Publisher(
+            writer,
+            clock,
+            connections,
+            transfers,
+            precision,
+            late_mass,
+            self.replica,
+            self.gossip,
+            counters,
+            group,
+            self._record_report,
+        )
+        self.batches = BatchCollector(
+            writer, clock, connections, self.publisher, self.gossip, late_mass, settings, rng, self.handle_invitation
+        )
+        transfers.uploads.is_in_open_batch = self.batches.is_in_open_batch
+        transfers.uploads.on_settled = self._handle_settlement
+        self._shares = ShareRouter(
+            state,
+            transfers,
+            self.uploader,
+            self.gossip,
+            self.publisher,
+            self.replica,
+            self.heavy_shares,
+            self.pending_weight,
+            late_mass,
+            counters,
+            group,
+            may_magnify=settings.mixing == "pairs",
+        )
+        transfers.must_wait = self._shares.must_wait
+        self._reconfigure(group)
+
+    @property
+    def is_current(self) -> bool:
+        return self.replica.has_mixed_recently and (bool(self._connections) or self._membership.is_alone)
+
+    @property
+    def is_waiting_for_weight(self) -> bool:
+        return self.pending_weight.is_waiting
+
+    @property
+    def is_withholding_mass(self) -> bool:
+        return self.heavy_shares.is_waiting or bool(self.publisher.withheld_stripes)
+
+    def start_round(self) -> None:
+        self.slowness.start_round()
+        if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
+            # With fewer stripes than members, the uploads wait for the owners' links instead of this peer's.
+            owner_load = len(self.configuration.members) / self._state.stripe_count
+            self.slowness.observe_upload(duration_s / max(1, self._count_served_members() - 1, owner_load))
+        self.uploader.start_turn()
+        self._late_mass.start_round()
+        self.formation.observe_backlog(max(map(self._count_backlog_rounds, self._connections), default=0))
+        self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
+        if self.heavy_shares.is_waiting:
+            self._membership.sample(tuning.SAMPLE_COUNT)
+        elif self.gossip.lacks_partners(1):
+            self._membership.sample(1, self.configuration.by_peer_id, may_retry=False)
+
+    def advance(self) -> None:
+        self._wait_after_pause()
+        self._is_synced |= self.replica.is_synced
+        if self._is_estimate_unverified and self.is_current:
+            self._is_estimate_unverified = self._late_mass.is_estimate_unverified = False
+        if self._is_synced and not self._is_merged and (self.uploader.has_merged or self.is_waiting_for_weight):
+            self._is_merged = not any(
+                self._transfers.count_unacknowledged(each.contact) for each in self._list_owners()
+            )
+        self.formation.advance(self.replica.unreachable_owner_ids)
+        self.uploader.track_held_weight()
+        self.apply_configuration()
+        if self._is_mixing:
+            self.pending_weight.advance()
+        self.publish_if_alone()
+        self.replica.advance()
+        may_publish = self._is_mixing and not self._is_forming and self._clock.now >= self._publish_at
+        self.publisher.advance(may_publish=may_publish)
+        if self._is_mixing and not self.is_waiting_for_weight and (self.is_leaving or not self._is_forming):
+            self.uploader.advance(self.replica.confirm_counted)
+        self.batches.advance(self.configuration)
+        self._record_releases(self.sum_release.advance(self.configuration))
+        if self._may_gossip:
+            self.gossip.advance()
+
+    def apply_configuration(self) -> None:
+        if self.formation.configuration is not self.configuration:
+            self._reconfigure(self.formation.configuration)
+
+    def publish_if_alone(self) -> None:
+        """The only member of a swarm holds the target, with nobody to mix with."""
+        if self._state.holding.weight > 0 and self._membership.is_alone:
+            if not self.uploader.is_idle or self._state.holding.sums:
+                self._writer.write(PendingMerged())
+            self.uploader.record_merge()
+            self.publication.record_merge()
+            self.replica.record_mix(range(self._state.stripe_count), self._clock.swarm_time)
+
+    def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
+        group = self.configuration
+        if not self.formation.may_merge:
+            return shuffle
+        indexes = request.owned_stripes if request is not None and self._may_gossip else ()
+        return replace(
+            shuffle,
+            group=group.summary,
+            other_group=self.heavy_shares.sample_group() if request is not None else None,
+            owned_stripes=tuple(group.stripes_by_owner.get(self._contact.peer_id, ())) if self._may_gossip else (),
+            owners=tuple((index, group.by_peer_id[group.owner_ids[index]].contact) for index in indexes),
+        )
+
+    def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
+        if shuffle.group is not None:
+            self.formation.observe_group(connection, shuffle.group, is_direct=True)
+        for summary in filter(None, (shuffle.other_group, shuffle.group)):
+            resolved = replace(summary, coordinator=connection.resolve(summary.coordinator))
+            self.heavy_shares.observe_group(resolved, is_direct=summary is shuffle.group)
+        may_replace = shuffle.is_reconnect or self._rng.random() < tuning.PARTNER_REPLACEMENT_PROBABILITY
+        for index in shuffle.owned_stripes:
+            self.gossip.add_partner(index, connection.contact, may_replace=False)
+        for index, contact in shuffle.owners:
+            self.gossip.add_partner(index, connection.resolve(contact), may_replace=may_replace)
+        # No sample finds a group with no public member. Its coordinator declines an offer by naming the owner.
+        if (other := shuffle.other_group) is not None and other.coordinator.address is None:
+            self.formation.observe_group(connection, other)
+            for index in self.configuration.stripes_by_owner.get(self._contact.peer_id, ()) if may_replace else ():
+                self.gossip.add_partner(index, other.coordinator, may_replace=False)
+
+    def handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
+        self._wait_after_pause()
+        self.gossip.handle_offer(connection, offer, may_gossip=self._may_gossip)
+
+    def handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
+        self._late_mass.observe_heaviest(report.heaviest)
+        for status in self.replica.handle_report(connection, report):
+            # A handover does not wait for a withheld publish, since its updates have left this disk.
+            included_number = report.included_number if self.is_leaving or not status.is_withheld else None
+            self._record_report(status.stripe_index, report.swarm_size, included_number, not status.is_withheld)
+
+    def handle_release_reply(self, _: Connection, reply: ReleaseReply) -> None:
+        self._record_releases(self.sum_release.handle_reply(reply))
+
+    def handle_invitation(self, connection: Connection | None, invitation: UploadInvitation) -> None:
+        """`connection` is None if this peer is the owner."""
+        may_upload = self.masking.take_offer(connection, invitation) and self._is_mixing
+        # Weight that has moved inside the group since the offer is no reason to abort the batch.
+        if may_upload and not self.is_waiting_for_weight and self.replica.is_stripe_synced(invitation.stripe_index):
+            self.uploader.accept_invitation(invitation)
+        else:
+            self.masking.decline_invitation(connection, invitation)
+
+    def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
+        self._shares.handle_share(origin, share, credit, is_leaving=self.is_leaving, is_releasing=self.is_releasing)
+
+    def record_weight_share(self, share: WeightShare) -> None:
+        for index in share.copies:
+            self._late_mass.add_pending(index, Correction(to_float(share.weight)))
+
+    def _offer_to_self(self, offer: UploadOffer) -> None:
+        self.batches.handle_offer(None, offer)
+
+    def _handle_settlement(self, settlement: Settlement) -> None:
+        self.uploader.record_settlement(settlement)
+        if (refund := settlement.refund) is not None and not settlement.is_inherited:
+            self._late_mass.add_pending(settlement.stripe_index, refund.correction)
+        elif refund is not None:
+            # It was meant for the leaver's weight, so it takes the path of any other returned share.
+            self._transfers.commit(self._contact, refund)
+
+    @property
+    def _is_mixing(self) -> bool:
+        """A peer that is looking for a group keeps its estimate, which is then cheaper to replace."""
+        return self.formation.may_merge and (len(self.configuration.members) > 1 or get_min_size(self._max_size) == 1)
+
+    @property
+    def _is_forming(self) -> bool:
+        """Whether members are queued for a sync, and too few have merged for a publish to make any of them current.
+
+        Other payloads would delay the syncs. Mass that enters a sum also costs a copy for each member that splits off.
+        """
+        return bool(self.configuration.queued_ids) and not self.configuration.is_mixed
+
+    @property
+    def _may_gossip(self) -> bool:
+        """A stale group first gets the time to merge into a current one, where its mass enters at a limited rate."""
+        clock = self._clock
+        if clock.mixed_at is None or clock.is_recent(clock.mixed_at):
+            self._stale_since = None
+        elif self._stale_since is None or not self._connections:
+            self._stale_since = clock.now
+        has_waited = (
+            self._stale_since is None or clock.now > self._stale_since + tuning.MAX_STALE_ROUNDS * clock.period_s
+        )
+        is_ready = self.formation.is_settled and (has_waited or self.publisher.is_awaiting_gossip)
+        return self._is_mixing and not self._is_forming and is_ready and clock.is_due(self._gossip_at)
+
+    def _count_served_members(self) -> float:
+        """Return how many members' worth of traffic shares this peer's link with its uploads."""
+        group = self.configuration
+        is_owner = self._contact.peer_id in group.stripes_by_owner
+        return is_owner * group.members_per_owner + self._connections.relay_count / len(group.members)
+
+    def _wait_after_pause(self) -> None:
+        """After a pause the configuration may count members that have gone elsewhere."""
+        now, timeout_s = self._clock.now, self._connections.min_timeout_s
+        was_paused, self._advanced_at = now - self._advanced_at > timeout_s, now
+        if was_paused and len(self.configuration.members) > 1 and self._late_mass.is_group_at_risk:
+            self._gossip_at = self._publish_at = now + tuning.DROP_TIMEOUTS * timeout_s
+
+    def _count_backlog_rounds(self, connection: Connection) -> float:
+        stripes = self.configuration.stripes_by_owner.get(connection.contact.peer_id)
+        return connection.backlog_count / len(stripes or self._state.stripes)
+
+    def _list_owners(self) -> list[Member]:
+        return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]
+
+    def _describe_self(self) -> Member:
+        capability = (
+            Capability.SLOW if self.slowness.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
+        )
+        if not self.is_reachable or self.is_leaving:
+            capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE
+        return self._build_member(
+            self._state.holding.weight,
+            0 if self.is_releasing else self._state.joined_weight,
+            capability,
+            self._is_synced,
+            self._is_merged,
+            is_training=self._steps.is_training,
+            step_weight=0 if self.is_leaving else self._steps.step_weight,
+            pending_weight=self.pending_weight.units,
+            is_estimate_unverified=self._is_estimate_unverified,
+            connectivity=self.connectivity,
+        )
+
+    def _reconfigure(self, new: GroupConfiguration) -> None:
+        old, self.configuration, own_id = self.configuration, new, self._contact.peer_id
+        moved_stripes = [
+            index
+            for index, (old_id, new_id) in enumerate(zip(old.owner_ids, new.owner_ids, strict=True))
+            if old.by_peer_id[old_id].contact.incarnation != new.by_peer_id[new_id].contact.incarnation
+        ]
+        if new.coordinator.peer_id not in old.by_peer_id:
+            self._is_synced = self._is_merged = False
+            self._counters["groups_joined"] += 1
+        self.pending_weight.reconfigure(old, new)
+        self.publication.record_owner_changes(moved_stripes)
+        if moved_stripes:
+            self.sum_release.record_owner_change()
+        self._shares.configuration = new
+        self._connections.slow_peer_ids = new.by_peer_id if own_id in new.slow_ids else new.slow_ids
+        self._connections.min_timeout_factor = new.timeout_factor
+        self.publisher.reconfigure(new)
+        self._late_mass.reconfigure(new, moved_stripes)
+        self.batches.reconfigure()
+        self.replica.reconfigure(new, moved_stripes)
+        self.uploader.reconfigure(new, moved_stripes)
+        self.gossip.reconfigure(new)
+        # Until the previous owner's sum has arrived, the group's mean lacks what that owner got by gossip.
+        if any(new.owner_ids[index] == own_id and old.owner_ids[index] in new.by_peer_id for index in moved_stripes):
+            self._gossip_at = max(self._gossip_at, self._clock.now + self._connections.timeout_s / 4)
+        # Until a timeout, the previous group of a new member may count it too, and gossip in its name.
+        new_weight = sum(each.weight for each in new.members if each.contact.peer_id not in old.by_peer_id)
+        if new_weight > tuning.STALE_WEIGHT_FRACTION * new.weight and self._late_mass.is_group_at_risk:
+            self._gossip_at = self._clock.now + tuning.DROP_TIMEOUTS * self._connections.min_timeout_s
+        has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
+        if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):
+            self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)
+        self._clock.schedule(self._clock.now)
+
+    def _record_rebase(self, index: int) -> None:
+        self.publisher.record_rebase(index)
+        self.uploader.record_rebase(index)
+
+    def _record_releases(self, releases: list[Release]) -> None:
+        for peer_id, index in releases:
+            number = self.uploader.find_last_number(index)
+            self.publication.record_release(index, peer_id, self.configuration.owner_ids[index], number)
+
+    def _record_report(
+        self, index: int, swarm_size: float, included_number: float | None, is_published: bool = True
+    ) -> None:
+        self.uploader.record_report(index, swarm_size, included_number)
+        if included_number is not None:
+            self.publication.record_report(index, included_number, is_published=is_published)
+            self._unreported_stripes.discard(index)
+        if not self._unreported_stripes:
+            self._unreported_stripes = set(range(self._state.stripe_count))
+            self._counters["rounds_completed"] += 1

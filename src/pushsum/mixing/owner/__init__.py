@@ -1,0 +1,1 @@
+"""A stripe owner's side of a group: batches, gossip and publishes."""

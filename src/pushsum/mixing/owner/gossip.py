@@ -1,0 +1,430 @@
+"""Gossip between groups: each owner averages its stripe with the same stripe's owners in other groups.
+
+    initiator -- GossipOffer: a sketch of its mean ----------> responder
+    initiator <- GossipMean: lattice-coded, if they disagree -- responder
+    initiator -- a share of h * (own mean - partner's mean) --> responder,    h = W1 * W2 / (W1 + W2)
+
+The share is two opposite push-sum shares of weight h, netted into one. Only it moves mass, so an exchange that breaks
+earlier costs nothing. An owner takes part in one exchange at a time.
+"""
+
+import math
+import random
+from collections import Counter
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from pushsum.base import tuning
+from pushsum.base.arrays import Bounds, Float64Array
+from pushsum.codec import lattice, sketch
+from pushsum.ledger.records import Location
+from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, Purpose
+from pushsum.ledger.state import PeerState
+from pushsum.ledger.weights import to_float
+from pushsum.mixing.budget import ByteBudget
+from pushsum.mixing.late_mass import LateMass
+from pushsum.mixing.owner.gossip_coding import PartnerMean, Selection, check_segment_values
+from pushsum.mixing.owner.swarm_size import Census
+from pushsum.mixing.precision import Precision
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.tensors.arithmetic import add_scaled, compute_rms
+from pushsum.tensors.stripes import Stripe
+from pushsum.transfer.transfers import Transfers
+from pushsum.wire.configuration import GroupConfiguration
+from pushsum.wire.messages import GossipDecline, GossipMean, GossipOffer, GossipRefinement, MeanSummary
+
+# An exchange keeps others out for this long. A later reply is still used if none has started since.
+_EXCHANGE_TIMEOUT_FRACTION = 1 / 8
+_BACKOFF_ROUND_TRIPS = 4
+_EMPTY = np.zeros(0)
+
+
+@dataclass(slots=True)
+class _Exchange:
+    partner: Contact
+    started_at: float
+    # Zero while the initiator waits for its connection.
+    exchange_id: int = 0
+    partner_mean: PartnerMean | None = None
+    # What a responder has sent, for refinements.
+    rounded: tuple[lattice.Lattice, Bounds] | None = None
+    # What this end has said of its mean. A responder keeps the partner's for as long as the share would be in time.
+    summary: MeanSummary | None = None
+    partner_summary: MeanSummary | None = None
+
+
+@dataclass(slots=True)
+class _OwnedStripe:
+    partners: dict[int, Contact] = field(default_factory=dict)
+    # The last partner whose group had at least the heaviest peer's weight.
+    heavy_partner_id: int = 0
+    exchange: _Exchange | None = None
+    swarm_round: int = -1
+    start_at: float = 0.0
+    offered_at: float = 0.0
+    started_count: int = 0
+    # Gossip ends for the round when this reaches zero. Each agreement lowers it, and a disagreement raises it.
+    unconfirmed_count: int = 0
+    # From the last exchange since the last publish.
+    distances: Float64Array | None = None
+
+
+class Gossip:
+    def __init__(
+        self,
+        state: PeerState,
+        clock: Clock,
+        connections: Connections,
+        transfers: Transfers,
+        precision: Precision,
+        late_mass: LateMass,
+        budget: ByteBudget,
+        counters: Counter[str],
+        rng: random.Random,
+        configuration: GroupConfiguration,
+    ) -> None:
+        self._state = state
+        self._clock = clock
+        self._connections = connections
+        self._transfers = transfers
+        self._precision = precision
+        self._late_mass = late_mass
+        self._budget = budget
+        self._counters = counters
+        self._rng = rng
+        self._configuration = configuration
+        self._census = Census(clock)
+        self._swarm: tuple[float, float] | None = None
+        self._owned: dict[int, _OwnedStripe] = {}
+        # The swarm time until which some group expects more updates.
+        self._busy_until = 0.0
+        self._reply_duration_s = 0.0
+
+    @property
+    def is_busy(self) -> bool:
+        return self._clock.swarm_time < self._busy_until
+
+    def lacks_partners(self, count: int) -> bool:
+        return any(len(owned.partners) < count for owned in self._owned.values())
+
+    def has_partners(self, index: int) -> bool:
+        return bool(self._owned[index].partners)
+
+    def measure_swarm(self) -> tuple[float, float]:
+        """Return the weight and the number of the connected peers."""
+        self._swarm = self._swarm or self._census.estimate_swarm(self._configuration)
+        return self._swarm
+
+    def record_upload(self, purpose: Purpose) -> None:
+        """After an update the next publish is coarse, and after a coarse one so are those until its remainder is in."""
+        if purpose.has_update:
+            last_round = self._clock.swarm_round + 1 + tuning.STREAMING_ROUNDS * (purpose is Purpose.COARSE_UPDATE)
+            self._busy_until = max(self._busy_until, (last_round + tuning.UPLOAD_END_PHASE) * self._clock.period_s)
+
+    def resume_stripe(self, index: int) -> None:
+        """The stripe's mean has changed, so this round's agreements no longer hold."""
+        if (owned := self._owned.get(index)) is not None:
+            owned.started_count, owned.unconfirmed_count = 0, max(1, owned.unconfirmed_count)
+
+    def take_distances(self, index: int) -> Float64Array | None:
+        """Return the distances to the last partner, or None if the stripe has had none since the previous call."""
+        owned, self._swarm = self._owned[index], None
+        distances, owned.distances = owned.distances, None
+        return distances
+
+    def reconfigure(self, configuration: GroupConfiguration) -> None:
+        previous, self._configuration, self._swarm = self._configuration, configuration, None
+        has_split = len(previous.members) >= 1.5 * len(configuration.members)
+        if previous.group_id != configuration.group_id and not has_split:
+            self._census.retire_group(previous.group_id)
+        indexes = configuration.stripes_by_owner.get(self._state.ledger.peer_id, ())
+        self._owned = {index: self._owned.get(index) or _OwnedStripe() for index in indexes}
+        # A member that has restarted keeps its peer id, but its previous incarnation's part leaves the sum.
+        incarnations = {each.contact.incarnation for each in configuration.members}
+        keeps_members = all(each.contact.incarnation in incarnations for each in previous.members)
+        for owned in self._owned.values():
+            if owned.exchange is not None and not (keeps_members and previous.weight <= configuration.weight):
+                owned.exchange.partner_summary = None
+            owned.partners = {key: each for key, each in owned.partners.items() if key not in configuration.by_peer_id}
+
+    def add_partner(self, index: int, contact: Contact, *, may_replace: bool) -> None:
+        owned = self._owned.get(index)
+        if owned is None or contact.peer_id in self._configuration.by_peer_id:
+            return
+        if may_replace or len(owned.partners) < tuning.GOSSIP_PARTNER_COUNT:
+            owned.partners[contact.peer_id] = contact
+        if len(owned.partners) > tuning.GOSSIP_PARTNER_COUNT:
+            del owned.partners[next(iter(owned.partners))]
+
+    def advance(self) -> None:
+        if self._configuration.weight > 0:
+            for index, owned in self._owned.items():
+                if owned.partners:
+                    self._advance_stripe(self._state.stripes[index], owned)
+
+    def handle_offer(self, connection: Connection, offer: GossipOffer, *, may_gossip: bool) -> None:
+        configuration, index = self._configuration, offer.stripe_index
+        owned = self._owned.get(index)
+        is_possible = (
+            may_gossip
+            and configuration.weight > 0
+            and offer.group_id != configuration.group_id
+            and offer.heaviest_member_id not in configuration.by_peer_id
+            and connection.contact.peer_id not in configuration.by_peer_id
+        )
+        if is_possible:
+            self._observe(connection, offer)
+            self.add_partner(index, connection.contact, may_replace=False)
+        # Of two offers that cross, one is answered. If both were declined, their retries could keep crossing.
+        own_id = owned.exchange.exchange_id if owned and owned.exchange and not owned.exchange.partner_mean else 0
+        if owned is not None and own_id in connection.requests and own_id < offer.exchange_id:
+            owned.exchange = None
+        # A mean must not overtake the share of the previous exchange.
+        is_ready = self._budget.has_room and not self._transfers.count_unacknowledged(connection.contact)
+        if owned is None or not is_possible or self._is_occupied(owned) or not is_ready:
+            owner = configuration.by_peer_id[configuration.owner_ids[index]].contact if is_possible else None
+            self._connections.send(connection, GossipDecline(index, offer.exchange_id, owner))
+        else:
+            self._send_mean(connection, offer, owned)
+
+    def handle_decline(self, connection: Connection, decline: GossipDecline) -> None:
+        if (owned := self._find_exchange(connection, decline)) is None:
+            return
+        # Where a round trip takes longer than the usual pause, all owners would be occupied with their own offers.
+        duration_s = min(self._clock.now - owned.offered_at, self._connections.min_timeout_s)
+        owned.start_at = max(owned.start_at, self._clock.now + _BACKOFF_ROUND_TRIPS * duration_s * self._rng.random())
+        owned.exchange = None
+        owned.started_count -= 1
+        if decline.owner is None or decline.owner.peer_id != connection.contact.peer_id:
+            owned.partners.pop(connection.contact.peer_id, None)
+            if decline.owner is not None:
+                self.add_partner(decline.stripe_index, connection.resolve(decline.owner), may_replace=False)
+
+    def handle_mean(self, connection: Connection, message: GossipMean) -> None:
+        self._observe(connection, message)
+        owned, stripe = self._find_exchange(connection, message), self._state.stripes[message.stripe_index]
+        if owned is None or owned.exchange is None:
+            return
+        check_segment_values("distances", message.distances, stripe)
+        if message.referral is not None:
+            self.add_partner(stripe.index, connection.resolve(message.referral), may_replace=False)
+        if self._record_distances(owned, message.distances):
+            mean = self._compute_mean(stripe)
+            owned.exchange.partner_mean = PartnerMean(stripe, message, mean)
+            self._finish_exchange(connection, owned, owned.exchange.partner_mean, mean)
+        else:
+            self._end_exchange(stripe.index, owned.exchange, message.summary, was_equal=True)
+
+    def handle_refinement(self, connection: Connection, message: GossipRefinement) -> None:
+        owned = self._find_exchange(connection, message)
+        exchange = owned.exchange if owned else None
+        if owned is None or exchange is None:
+            return
+        exchange.started_at = self._clock.now
+        if message.is_reply and exchange.partner_mean is not None:
+            exchange.partner_mean.refine(message.data)
+            mean = self._compute_mean(self._state.stripes[message.stripe_index])
+            self._finish_exchange(connection, owned, exchange.partner_mean, mean)
+        elif not message.is_reply and exchange.rounded is not None:
+            data = lattice.encode_refinement(*exchange.rounded, message.data)
+            self._count_bytes(len(data))
+            self._connections.send(connection, GossipRefinement(message.stripe_index, message.exchange_id, True, data))
+
+    def handle_share(self, sender_incarnation: int, index: int) -> bool:
+        """End the exchange that a share belongs to. Return whether the share is in time."""
+        owned = self._owned.get(index)
+        if owned is None or owned.exchange is None or owned.exchange.partner.incarnation != sender_incarnation:
+            return False
+        return self._end_exchange(index, owned.exchange, owned.exchange.partner_summary, was_equal=False)
+
+    def _end_exchange(self, index: int, exchange: _Exchange, partner: MeanSummary | None, *, was_equal: bool) -> bool:
+        self._owned[index].exchange = None
+        if exchange.summary is not None and partner is not None:
+            self._late_mass.record_average(index, exchange.summary, partner, was_equal=was_equal)
+        return partner is not None
+
+    def _advance_stripe(self, stripe: Stripe, owned: _OwnedStripe) -> None:
+        clock = self._clock
+        if owned.swarm_round != clock.swarm_round:
+            owned.swarm_round, owned.started_count, owned.unconfirmed_count = clock.swarm_round, 0, 1
+            start_at = clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE) + self._draw_pause()
+            owned.start_at = max(owned.start_at, start_at)
+        is_unfinished = owned.unconfirmed_count > 0 and owned.started_count < tuning.GOSSIP_EXCHANGE_COUNT
+        if not is_unfinished or clock.now > clock.get_time(clock.swarm_round + tuning.GOSSIP_END_PHASE):
+            return
+        if clock.is_due(owned.start_at) and not self._is_occupied(owned, counts_dial=True) and self._budget.has_room:
+            self._drop_relayed_partners(owned)
+            owned.exchange = _Exchange(self._choose_partner(stripe.index), clock.now)
+        exchange = owned.exchange
+        if exchange is None or exchange.exchange_id:
+            return
+        if self._connections.has_failed(exchange.partner, clock.now - tuning.IDLE_TIMEOUT_ROUNDS * clock.period_s):
+            owned.partners.pop(exchange.partner.peer_id, None)
+            owned.exchange = None
+            clock.schedule(clock.now)
+        elif (connection := self._connections.connect(exchange.partner)) and not self._transfers.count_unacknowledged(
+            connection.contact
+        ):
+            self._send_offer(connection, stripe, owned)
+
+    def _drop_relayed_partners(self, owned: _OwnedStripe) -> None:
+        """A relay doubles an exchange's bytes, and between groups it is usually one of the few public peers."""
+        for peer_id in list(owned.partners):
+            connection = self._connections.find(peer_id)
+            if connection is not None and connection.is_relayed and len(owned.partners) >= tuning.SAMPLE_COUNT:
+                del owned.partners[peer_id]
+
+    def _choose_partner(self, index: int) -> Contact:
+        owned = self._owned[index]
+        partner = self._rng.choice(list(owned.partners.values()))
+        if self._late_mass.summarize_mean(index).needs_heavy_partner:
+            partner, owned.heavy_partner_id = owned.partners.get(owned.heavy_partner_id, partner), 0
+        return partner
+
+    def _draw_pause(self) -> float:
+        """Owners that all started exchanges back to back would find each other occupied."""
+        window_s = (tuning.GOSSIP_END_PHASE - tuning.GOSSIP_START_PHASE) * self._clock.period_s
+        return self._rng.random() * window_s / (1.5 * tuning.GOSSIP_EXCHANGE_COUNT)
+
+    def _is_occupied(self, owned: _OwnedStripe, *, counts_dial: bool = False) -> bool:
+        if owned.exchange is None or not (owned.exchange.exchange_id or counts_dial):
+            return False
+        timeout_s = max(_EXCHANGE_TIMEOUT_FRACTION * self._connections.timeout_s, 3 * self._reply_duration_s)
+        connection = self._connections.find(owned.exchange.partner.peer_id)
+        progressed_at = connection.progressed_at if connection else -math.inf
+        # A second exchange would share the link with the first one's payload, and make both late.
+        if connection is not None and owned.exchange.exchange_id:
+            timeout_s = max(timeout_s, self._connections.timeout_s / 2)
+        return not self._clock.is_due(max(owned.exchange.started_at, progressed_at) + timeout_s)
+
+    def _find_exchange(
+        self, connection: Connection, message: GossipDecline | GossipMean | GossipRefinement
+    ) -> _OwnedStripe | None:
+        if (duration_s := self._connections.fulfil(connection, message.exchange_id)) is not None:
+            self._reply_duration_s = max(min(duration_s, self._connections.uptime_s), 0.9 * self._reply_duration_s)
+        owned = self._owned.get(message.stripe_index)
+        is_open = owned is not None and owned.exchange is not None and owned.exchange.exchange_id == message.exchange_id
+        return owned if is_open else None
+
+    def _send_offer(self, connection: Connection, stripe: Stripe, owned: _OwnedStripe) -> None:
+        clock, exchange_id = self._clock, self._rng.getrandbits(32) + 1
+        thresholds = self._precision.compute_tolerances(stripe)
+        summary = self._late_mass.summarize_mean(stripe.index)
+        if self.is_busy and (total := self._state.holding.sums.get(stripe.index)) is not None:
+            changes = compute_rms(total, stripe.bounds) / to_float(self._configuration.weight)
+            thresholds = np.maximum(thresholds, tuning.GOSSIP_STOP_RATIO * changes)
+        offer = GossipOffer(
+            stripe.index,
+            exchange_id,
+            self._configuration.group_id,
+            max(self._configuration.members, key=lambda each: each.weight).contact.peer_id,
+            summary,
+            sketch.compute_sketch(self._compute_mean(stripe), stripe.bounds, exchange_id),
+            thresholds,
+            _EMPTY if owned.started_count else self._census.build_table(self._configuration),
+            self._busy_until,
+            clock.swarm_time,
+        )
+        owned.exchange = _Exchange(connection.contact, clock.now, exchange_id, summary=summary)
+        owned.started_count, owned.offered_at = owned.started_count + 1, clock.now
+        owned.start_at = clock.now + self._draw_pause()
+        self._connections.ask(connection, offer, exchange_id)
+        clock.schedule(owned.start_at)
+
+    def _send_mean(self, connection: Connection, offer: GossipOffer, owned: _OwnedStripe) -> None:
+        stripe = self._state.stripes[offer.stripe_index]
+        sketch.check_sketch(offer.sketch, stripe.bounds)
+        check_segment_values("thresholds", offer.thresholds, stripe)
+        mean = self._compute_mean(stripe)
+        own_sketch = sketch.compute_sketch(mean, stripe.bounds, offer.exchange_id)
+        distances = sketch.estimate_rms(own_sketch.astype(np.float64) - offer.sketch, stripe.bounds)
+        summaries = self._late_mass.summarize_mean(stripe.index), offer.summary
+        # A coarse threshold would leave part of the late mass where it is.
+        needs_precision = any(each.needs_heavy_partner for each in summaries)
+        thresholds = self._precision.compute_tolerances(stripe) if needs_precision else offer.thresholds
+        distances[distances <= thresholds] = 0
+        is_exact = self._precision.find_exact_segments(stripe)
+        exact = Selection.from_mask(stripe, (distances > 0) & is_exact)
+        coded, data = Selection.from_mask(stripe, (distances > 0) & ~is_exact), b""
+        if self._record_distances(owned, distances):
+            exchange = owned.exchange = _Exchange(connection.contact, self._clock.now, offer.exchange_id)
+            exchange.summary, exchange.partner_summary = summaries
+            self._late_mass.start_exchange(stripe.index)
+            if coded.indexes:
+                steps = tuning.GOSSIP_STEP_RATIO * distances[coded.indexes]
+                exchange.rounded = (
+                    lattice.quantize(coded.gather(mean), coded.bounds, steps, offer.exchange_id),
+                    coded.bounds,
+                )
+                data = lattice.encode_points(*exchange.rounded, distances[coded.indexes])
+        else:
+            self._late_mass.record_average(stripe.index, *summaries, was_equal=True)
+        message = GossipMean(
+            stripe.index,
+            offer.exchange_id,
+            summaries[0],
+            distances,
+            tuple(exact.indexes),
+            exact.gather(mean),
+            data,
+            self._rng.choice(list(owned.partners.values())) if len(offer.census) and owned.partners else None,
+            self._census.build_table(self._configuration) if len(offer.census) else _EMPTY,
+            self._busy_until,
+            self._clock.swarm_time,
+        )
+        self._count_bytes(len(data) + message.exact_values.nbytes)
+        self._connections.send(connection, message)
+
+    def _finish_exchange(
+        self, connection: Connection, owned: _OwnedStripe, partner: PartnerMean, own_mean: Float64Array
+    ) -> None:
+        index, exchange_id = partner.message.stripe_index, partner.message.exchange_id
+        if request := partner.refinement_request:
+            self._connections.ask(connection, GossipRefinement(index, exchange_id, False, request), exchange_id)
+            return
+        offered = owned.exchange.summary if owned.exchange else None
+        owned.exchange, owned.start_at = None, self._clock.now + self._draw_pause()
+        own, other = self._late_mass.summarize_mean(index), partner.message.summary
+        # The responder takes the share to average the two groups as the offer described them.
+        is_as_offered = offered and own.weight == offered.weight > 0 and own.late_weight <= offered.late_weight
+        if offered and is_as_offered and (data := partner.encode_difference(own_mean)):
+            correction = Correction(own.weight, own.late_weight) * (other.weight / (own.weight + other.weight))
+            share = MassShare(Purpose.GOSSIP, CodedBlock(index, correction.weight, data), correction)
+            self._transfers.commit(connection.contact, share, Location.SUM)
+            self._late_mass.start_exchange(index)
+            self._late_mass.record_average(index, offered, other, was_equal=False)
+            self._spend_budget(len(data))
+            self._counters["gossip_exchanges"] += 1
+
+    def _record_distances(self, owned: _OwnedStripe, distances: Float64Array) -> bool:
+        """Return whether the two means disagree."""
+        disagrees = bool(distances.any())
+        owned.distances = distances.astype(np.float64)
+        owned.unconfirmed_count = 2 if disagrees else owned.unconfirmed_count - (owned.exchange is not None)
+        return disagrees
+
+    def _observe(self, connection: Connection, message: GossipOffer | GossipMean) -> None:
+        self._busy_until = max(self._busy_until, message.busy_until)
+        self._census.merge_table(message.census)
+        self._late_mass.observe_heaviest(message.summary.heaviest)
+        if message.stripe_index in self._owned and message.summary.weight >= message.summary.heaviest.weight:
+            self._owned[message.stripe_index].heavy_partner_id = connection.contact.peer_id
+
+    def _compute_mean(self, stripe: Stripe) -> Float64Array:
+        holding = self._state.holding
+        mean = stripe.select(holding.estimate).astype(np.float64)
+        if (total := holding.sums.get(stripe.index)) is not None and self._configuration.weight > 0:
+            add_scaled(mean, total, 1 / to_float(self._configuration.weight))
+        return mean
+
+    def _count_bytes(self, byte_count: int) -> None:
+        self._counters["gossip_bytes_sent"] += byte_count
+        self._counters["payload_bytes_sent"] += byte_count
+        self._spend_budget(byte_count)
+
+    def _spend_budget(self, byte_count: int) -> None:
+        """An owner of more than its part of the stripes gossips on the whole group's budget."""
+        fair_count = self._state.stripe_count / len(self._configuration.members)
+        self._budget.spend(byte_count * min(1.0, fair_count / len(self._owned)))

@@ -1,0 +1,321 @@
+"""An owner's sums: publishing them at the start of each round, and passing them on when the group changes.
+
+A sum is mass that belongs to the counted members in proportion to their weight. So before a member stops being counted,
+it gets its part. Otherwise the sum would be spread over less weight than it came from, which magnifies updates.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+
+import numpy as np
+
+from pushsum.base import tuning
+from pushsum.base.arrays import Float64Array
+from pushsum.codec.vectors import STEP_EXACT, STEP_OMITTED, check_magnitude, encode_exact, encode_rounded, take_samples
+from pushsum.errors import ProtocolError
+from pushsum.ledger.records import Location, MembersCounted, StripePublished, SumReleased
+from pushsum.ledger.shares import EMPTY_SHARE, CodedBlock, Contact, MassShare, Publish, Purpose
+from pushsum.ledger.state import CountedMember
+from pushsum.ledger.weights import to_float
+from pushsum.mixing.late_mass import LateMass
+from pushsum.mixing.member.replica import MAX_SYNC_STRIPE_COUNT, Replica
+from pushsum.mixing.owner.gossip import Gossip
+from pushsum.mixing.precision import UNIT_ERROR_STEP, Precision
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.writer import StateWriter
+from pushsum.tensors.arithmetic import compute_rms
+from pushsum.tensors.stripes import Stripe
+from pushsum.transfer.transfers import Transfers
+from pushsum.wire.configuration import GroupConfiguration
+from pushsum.wire.messages import OwnerReport, StripeStatus, SyncRequest
+
+# Finer steps than this multiple of the distance between groups would publish their disagreement.
+_DISTANCE_STEP_RATIO = 2.0
+# The remainders of successive returns add up, so each one gets this fraction of the tolerance.
+_RETURN_TOLERANCE_RATIO = 0.5
+
+
+class Publisher:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        transfers: Transfers,
+        precision: Precision,
+        late_mass: LateMass,
+        replica: Replica,
+        gossip: Gossip,
+        counters: Counter[str],
+        configuration: GroupConfiguration,
+        on_own_report: Callable[[int, float, float | None], None],
+    ) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._transfers = transfers
+        self._precision = precision
+        self._late_mass = late_mass
+        self._replica = replica
+        self._gossip = gossip
+        self._counters = counters
+        self._configuration = configuration
+        self._on_own_report = on_own_report
+        self._published_round = clock.swarm_round
+        self._pause_rounds = 0.0
+        # The members that have not been told of the last publish, each with its last share that was in it.
+        self._unreported: dict[Contact, int] = {}
+        self.unpublished_upload_count = 0
+        # The stripes whose last publish was left out because of late mass.
+        self.withheld_stripes: set[int] = set()
+        # Whether the group was stale at the last publish, although its members had merged.
+        self.is_awaiting_gossip = False
+
+    def accepts_upload(self, sender: Contact, stripe_index: int) -> bool:
+        """The group may have lost weight since `sender` last heard of it."""
+        if stripe_index not in self._owned_stripes or not self._is_counted(sender):
+            return False
+        return self._configuration.weight >= self._configuration.by_peer_id[sender.peer_id].pending_weight
+
+    def record_upload(self, purpose: Purpose) -> None:
+        self.unpublished_upload_count += 1
+        self._gossip.record_upload(purpose)
+
+    def record_rebase(self, index: int) -> None:
+        """Returning a sum costs a copy for each member, so it is forwarded wherever that cannot magnify an update."""
+        if index in self._state.holding.sums and self._late_mass.is_group_at_risk:
+            self._dissolve_sum(self._state.stripes[index])
+
+    def record_masked_upload(self, sender: Contact, purpose: Purpose) -> None:
+        """`sender` takes the next report to include its upload, so it must not get one of an earlier publish."""
+        self._unreported = {key: each for key, each in self._unreported.items() if key.peer_id != sender.peer_id}
+        self.record_upload(purpose)
+
+    def reconfigure(self, configuration: GroupConfiguration) -> None:
+        state, own_id = self._state, self._state.ledger.peer_id
+        self._configuration = configuration
+        self.withheld_stripes.intersection_update(self._owned_stripes)
+        sender_ids = {configuration.coordinator.peer_id, *configuration.owner_ids}
+        counted = tuple(
+            CountedMember(each.contact, each.weight, each.contact.peer_id in sender_ids)
+            for each in configuration.members
+        )
+        if counted == state.counted:
+            return
+        kept = {member.contact.incarnation for member in counted}
+        removed = [
+            each for each in state.counted if each.contact.incarnation not in kept and each.contact.peer_id != own_id
+        ]
+        old_ids = {member.contact.peer_id for member in state.counted}
+        for index in [index for index in state.holding.sums if configuration.owner_ids[index] not in old_ids]:
+            self._dissolve_sum(state.stripes[index])
+        lost = _find_lost_weight(state.counted, counted)
+        if removed:
+            # That weight has left with the removed members. From its former holder, its part would come straight back.
+            lost = [replace(each, contact=max(removed, key=lambda member: member.weight).contact) for each in lost]
+        if parts := [each for each in (*removed, *lost) if each.weight]:
+            for index in list(state.holding.sums):
+                self._return_parts(state.stripes[index], parts)
+        for member in removed:
+            # It may still have shares for this peer, and be unable to dial it.
+            if member.is_sender and not self._transfers.count_unacknowledged(member.contact):
+                self._transfers.commit(member.contact, EMPTY_SHARE)
+        self._writer.write(MembersCounted(counted))
+
+    def advance(self, *, may_publish: bool) -> None:
+        clock, configuration = self._clock, self._configuration
+        slack_s = 0.0 if self._owned_stripes else clock.round_slack_s
+        if clock.is_due(clock.get_time(self._published_round + 1), slack_s):
+            self._published_round = max(self._published_round + 1, clock.swarm_round)
+            clock.schedule(clock.get_time(self._published_round + 1) + slack_s)
+            self.unpublished_upload_count = 0
+            if may_publish and self._owned_stripes and configuration.weight > 0 and self._take_turn():
+                self._publish_round()
+            elif not self._owned_stripes:
+                self.is_awaiting_gossip = False
+        for index in list(self._state.holding.sums):
+            if configuration.owner_ids[index] != self._state.ledger.peer_id and self._replica.is_stripe_synced(index):
+                self._forward_sum(self._state.stripes[index])
+
+    def send_reports(self) -> None:
+        """Tell each member of the last publish, once its shares are on their way."""
+        for contact in [contact for contact in self._unreported if not self._transfers.has_unsent(contact)]:
+            included_number, connection = self._unreported.pop(contact), self._connections.find(contact.peer_id)
+            if connection is not None:
+                self._connections.send(connection, self._build_report(connection.contact, included_number, {}))
+
+    def handle_sync_request(self, connection: Connection, request: SyncRequest) -> None:
+        state, data = self._state, {}
+        indexes = [
+            index for index in request.samples if index in self._owned_stripes and self._can_report(connection.contact)
+        ]
+        for index in indexes[:MAX_SYNC_STRIPE_COUNT]:
+            stripe, samples = state.stripes[index], request.samples[index]
+            values = stripe.select(state.holding.estimate)
+            if len(samples):
+                check_magnitude(samples)
+                if len(samples) != len(take_samples(values)):
+                    raise ProtocolError(f"got {len(samples)} samples of stripe {index}")
+            data[index] = encode_exact(values, stripe.bounds, samples if len(samples) else None)
+            self._counters["sync_bytes_sent"] += len(data[index])
+            self._counters["payload_bytes_sent"] += len(data[index])
+        self._connections.send(connection, self._build_report(connection.contact, None, data))
+
+    @property
+    def _owned_stripes(self) -> list[int]:
+        return self._configuration.stripes_by_owner.get(self._state.ledger.peer_id, [])
+
+    def _take_turn(self) -> bool:
+        """Return whether to publish in this round. If most members lag, this peer's own link is full."""
+        members = [each for each in self._configuration.members if each.contact.peer_id != self._state.ledger.peer_id]
+        is_overloaded = self._configuration.members_per_owner >= tuning.OVERLOAD_MEMBER_COUNT
+        max_count = 0 if is_overloaded else len(self._owned_stripes)
+        if 2 * sum(self._transfers.count_unacknowledged(each.contact) > max_count for each in members) > len(members):
+            max_rounds = self._clock.staleness_limit_s / self._clock.period_s // 8
+            self._pause_rounds = min(self._pause_rounds + tuning.PUBLISH_PAUSE_ROUNDS * is_overloaded, max_rounds)
+            return False
+        is_paused, self._pause_rounds = self._pause_rounds > 0, max(0, self._pause_rounds - 1)
+        return not is_paused
+
+    def _publish_round(self) -> None:
+        state, configuration = self._state, self._configuration
+        swarm_weight, swarm_size = self._gossip.measure_swarm()
+        # Late shares may have repeated an update in a stale group, so it gets one round of gossip before it is current.
+        is_stale = self._clock.mixed_at is not None and not self._clock.is_recent(self._clock.mixed_at)
+        needs_gossip = is_stale and not self.is_awaiting_gossip and not self._gossip.lacks_partners(1)
+        self.is_awaiting_gossip = is_stale and configuration.is_mixed
+        self.withheld_stripes.clear()
+        for index in self._owned_stripes:
+            stripe, distances = state.stripes[index], self._gossip.take_distances(index)
+            useful_steps = 0.0 if distances is None else _DISTANCE_STEP_RATIO * distances
+            data, grid_steps = self._encode_change(stripe, math.inf if self._gossip.is_busy else useful_steps)
+            has_partners = self._gossip.has_partners(index)
+            if not data:
+                self._late_mass.clear_sum(index)
+            if not self._late_mass.confirm_publishable(index, swarm_weight, has_partners=has_partners):
+                self.withheld_stripes.add(index)
+                self._counters["publishes_withheld"] += 1
+                continue
+            if data:
+                self._late_mass.record_install(index, configuration.by_peer_id[state.ledger.peer_id].weight)
+                publish = Publish(index, data, grid_steps, state.holding.get_digest(stripe))
+                self._transfers.write_commits(StripePublished(publish), [each.contact for each in state.counted])
+            is_mixed = configuration.is_mixed and not needs_gossip
+            is_mixed |= distances is not None and len(configuration.members) == 1
+            if is_mixed:
+                self._replica.record_own_publish(index)
+            self._on_own_report(index, swarm_size, math.inf)
+        inbox = state.ledger.inboxes[state.ledger.head.incarnation]
+        self._unreported = {each.contact: inbox.cursors.get(each.contact.incarnation, 0) for each in state.counted}
+
+    def _encode_change(self, stripe: Stripe, useful_steps: Float64Array | float) -> tuple[bytes, Float64Array]:
+        """Return the coded sum per unit of counted weight, which is empty if negligible, and the estimate's grid."""
+        total, weight = self._state.holding.sums.get(stripe.index), self._get_counted_weight()
+        if total is None or weight <= 0:
+            return b"", np.zeros(0)
+        change = total * (1 / weight)
+        magnitudes, tolerances = compute_rms(change, stripe.bounds), self._precision.compute_tolerances(stripe)
+        fine_steps = self._precision.choose_steps(stripe, magnitudes, UNIT_ERROR_STEP * tolerances, 0.0)
+        grid_steps = np.exp2(np.floor(np.log2(fine_steps / 2)))
+        steps = (
+            np.rint(self._precision.choose_steps(stripe, magnitudes, fine_steps, useful_steps) / grid_steps)
+            * grid_steps
+        )
+        codings = self._precision.select_codings(stripe, steps, magnitudes <= tuning.THRESHOLD_RATIO * tolerances)
+        is_rounded = (codings > 0) & (codings < STEP_OMITTED)
+        return encode_rounded(change, stripe.bounds, codings), grid_steps * is_rounded
+
+    def _encode_outflow(self, stripe: Stripe, kept_weight: int, sent_weight: int) -> bytes:
+        """Return the coded sum per unit of counted weight, for shares of `sent_weight` in total.
+
+        Their rounding remainder stays with `kept_weight`, so the step is scaled by `kept_weight / sent_weight`.
+        """
+        total, weight = self._state.holding.sums.get(stripe.index), self._get_counted_weight()
+        if total is None or weight <= 0:
+            return b""
+        change = total * (1 / weight)
+        ratio = _RETURN_TOLERANCE_RATIO * max(0, kept_weight) / max(1, abs(kept_weight) + abs(sent_weight))
+        magnitudes, tolerances = compute_rms(change, stripe.bounds), ratio * self._precision.compute_tolerances(stripe)
+        fine_steps = UNIT_ERROR_STEP * tolerances
+        is_clipped = self._precision.choose_steps(stripe, magnitudes, fine_steps, 0.0) > fine_steps
+        steps = np.where(is_clipped, STEP_EXACT, fine_steps)
+        codings = self._precision.select_codings(stripe, steps, magnitudes <= tolerances)
+        return encode_rounded(change, stripe.bounds, codings)
+
+    def _get_counted_weight(self) -> float:
+        return to_float(sum(member.weight for member in self._state.counted))
+
+    def _return_parts(self, stripe: Stripe, members: list[CountedMember]) -> None:
+        returned_weight = sum(member.weight for member in members)
+        kept_weight = sum(member.weight for member in self._state.counted) - returned_weight
+        if members and (data := self._encode_outflow(stripe, kept_weight, returned_weight)):
+            weights, counted_weight = [to_float(member.weight) for member in members], self._get_counted_weight()
+            corrections = self._late_mass.take_from_sum(stripe.index, [each / counted_weight for each in weights])
+            for member, weight, correction in zip(members, weights, corrections, strict=True):
+                share = MassShare(Purpose.RETURN, CodedBlock(stripe.index, weight, data), correction)
+                self._transfers.commit(member.contact, share, Location.SUM)
+
+    def _dissolve_sum(self, stripe: Stripe) -> None:
+        """Return a sum whose members must rebase. In one pending vector, their parts and their rebases cancel."""
+        state = self._state
+        others = [each for each in state.counted if each.weight and each.contact.peer_id != state.ledger.peer_id]
+        self._return_parts(stripe, others)
+        self._writer.write(SumReleased(stripe.index))
+        self._late_mass.add_share(stripe.index, *self._late_mass.take_from_sum(stripe.index))
+
+    def _forward_sum(self, stripe: Stripe) -> None:
+        """Pass a sum to the stripe's new owner, which counts the same members."""
+        connection = self._connections.find(self._configuration.owner_ids[stripe.index])
+        if connection is None or not self._connections.confirm_alive(connection):
+            return
+        counted_weight = sum(member.weight for member in self._state.counted)
+        data = self._encode_outflow(stripe, self._state.joined_weight, counted_weight)
+        (correction,) = self._late_mass.take_from_sum(stripe.index)
+        if data:
+            share = MassShare(Purpose.SUM, CodedBlock(stripe.index, self._get_counted_weight(), data), correction)
+            self._transfers.commit(connection.contact, share, Location.SUM)
+        self._writer.write(SumReleased(stripe.index))
+        self._clock.schedule(self._clock.now)
+
+    def _is_counted(self, contact: Contact) -> bool:
+        member = self._configuration.by_peer_id.get(contact.peer_id)
+        return member is not None and member.contact.incarnation == contact.incarnation
+
+    def _can_report(self, contact: Contact) -> bool:
+        return self._is_counted(contact) and not self._transfers.has_unsent(contact)
+
+    def _build_report(self, contact: Contact, included_number: int | None, data: dict[int, bytes]) -> OwnerReport:
+        state, configuration = self._state, self._configuration
+        statuses = tuple(
+            StripeStatus(
+                index,
+                state.holding.get_digest(state.stripes[index]),
+                self._replica.get_mixed_at(index)
+                if configuration.is_mixed and index not in self.withheld_stripes
+                else None,
+                data.get(index),
+                index in self.withheld_stripes,
+            )
+            for index in (self._owned_stripes if self._can_report(contact) else ())
+        )
+        counted_weight = configuration.by_peer_id[contact.peer_id].weight if statuses else 0
+        return OwnerReport(
+            statuses,
+            counted_weight,
+            included_number,
+            *self._gossip.measure_swarm(),
+            self._late_mass.find_heaviest(),
+            self._clock.swarm_time,
+        )
+
+
+def _find_lost_weight(old: tuple[CountedMember, ...], new: tuple[CountedMember, ...]) -> list[CountedMember]:
+    """Return the weight that members who stay have lost, less what other members have gained."""
+    old_weights = {member.contact.incarnation: member.weight for member in old}
+    losses = [(member, old_weights.get(member.contact.incarnation, 0) - member.weight) for member in new]
+    net_loss, gross_loss = sum(loss for _, loss in losses), sum(max(0, loss) for _, loss in losses)
+    return [replace(member, weight=loss * net_loss // gross_loss) for member, loss in losses if min(loss, net_loss) > 0]

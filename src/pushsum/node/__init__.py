@@ -1,0 +1,1 @@
+"""One peer as a pure state machine: its interface, life cycle, handover and dispatch."""

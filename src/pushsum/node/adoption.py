@@ -1,0 +1,118 @@
+"""Copies of a partner's estimate, to adopt on joining or for the application to read. No mass moves."""
+
+import random
+
+import numpy as np
+
+from pushsum.base.arrays import Array
+from pushsum.codec.vectors import decode_vector, encode_exact
+from pushsum.errors import ProtocolError
+from pushsum.ledger.records import Adopted, StripeRebased
+from pushsum.ledger.state import ADOPTED_BLOB_NAME
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.membership import Membership
+from pushsum.overlay.writer import StateWriter
+from pushsum.wire.messages import EstimateReply, EstimateRequest, ExportReply
+
+# Admission control for a seed that many peers join through. Those it refuses learn other contacts from it.
+_MAX_COPIES_PER_ROUND = 2
+_MIN_COPIED_VALUES_PER_ROUND = 2_000_000
+# A peer whose only partners are adopting never mixes and so never becomes current. They must not wait for that.
+_CURRENT_ESTIMATE_TIMEOUT_ROUNDS = 4
+_ESTIMATE = "estimate"
+
+
+class Adoption:
+    def __init__(
+        self, writer: StateWriter, clock: Clock, connections: Connections, membership: Membership, rng: random.Random
+    ) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._membership = membership
+        self._rng = rng
+        self._is_requested = writer.state.is_joining
+        self._retry_at = self._sample_at = clock.now
+        self._needs_current_until = clock.now + _CURRENT_ESTIMATE_TIMEOUT_ROUNDS * clock.period_s
+        self._copy_count = 0
+        self._values: Array | None = None
+        # The swarm time at which the adopted estimate last mixed.
+        self.adopted_mixed_at: float | None = None
+
+    def request(self) -> None:
+        self._is_requested, self._values, self._retry_at = True, None, self._clock.now
+        self._clock.schedule(self._clock.now)
+
+    def take_values(self) -> Array | None:
+        values, self._values = self._values, None
+        return values
+
+    def start_round(self) -> None:
+        self._copy_count = 0
+
+    def discard_values(self) -> None:
+        """Fetch again an estimate that has not been taken, after a switch of generation."""
+        if self._values is not None:
+            self.request()
+
+    def advance(self, *, is_outdated: bool) -> None:
+        if not self._is_requested:
+            return
+        clock, connections = self._clock, [each for each in self._connections if each.can_mix and not is_outdated]
+        if self._membership.is_alone:
+            self._is_requested = False
+            if self._state.is_joining:
+                self._writer.write(Adopted(has_estimate=False), sync=True)
+            else:
+                self._values = self._state.holding.estimate.copy()
+        elif not any(_ESTIMATE in each.requests for each in connections):
+            if (self._state.is_joining or not connections) and clock.is_due(self._sample_at):
+                self._sample_at = clock.now + 4 * clock.retry_s
+                clock.schedule(self._sample_at)
+                self._membership.sample(2)
+            if connections and clock.is_due(self._retry_at):
+                self._retry_at = clock.now + 2 * clock.retry_s
+                needs_current = not self._state.is_joining or clock.now < self._needs_current_until
+                self._connections.ask(self._rng.choice(connections), EstimateRequest(needs_current), _ESTIMATE)
+
+    def handle_request(self, connection: Connection, *, is_suitable: bool, is_current: bool) -> None:
+        clock, stripes = self._clock, self._copy_estimate() if is_suitable else ()
+        mixed_at = clock.to_swarm_time(clock.mixed_at) if is_current and clock.mixed_at is not None else None
+        self._connections.send(connection, EstimateReply(stripes, mixed_at))
+
+    def handle_export_request(self, connection: Connection, refusal: str | None) -> None:
+        """`refusal` says why the estimate is not current, or is None if it is."""
+        clock, stripes = self._clock, () if refusal else self._copy_estimate()
+        if not (stripes or refusal):
+            refusal = "it has reached its limit of copies for this round"
+        round_index = int(clock.to_swarm_time(clock.mixed_at or 0.0) / clock.period_s)
+        reply = ExportReply(self._state.schema, stripes, round_index, self._state.generation_number, refusal)
+        self._connections.send(connection, reply)
+
+    def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:
+        state = self._state
+        if self._connections.fulfil(connection, _ESTIMATE) is None or not self._is_requested or not reply.stripes:
+            return
+        if len(reply.stripes) != state.stripe_count:
+            raise ProtocolError(f"expected an estimate of {state.stripe_count} stripes, got {len(reply.stripes)}")
+        values = np.empty_like(state.holding.estimate)
+        for stripe, data in zip(state.stripes, reply.stripes, strict=True):
+            stripe.select(values)[:] = state.holding.cast_values(decode_vector(data, stripe.bounds))
+        self._is_requested = False
+        if not state.is_joining:
+            self._values = values
+            return
+        self._writer.archive.save_blob(ADOPTED_BLOB_NAME, [values.view(np.uint8).data])
+        for index, data in enumerate(reply.stripes):
+            self._writer.write(StripeRebased(index, data))
+        self._writer.write(Adopted(has_estimate=True), sync=True)
+        self.adopted_mixed_at = reply.mixed_at
+
+    def _copy_estimate(self) -> tuple[bytes, ...]:
+        state = self._state
+        if self._copy_count >= max(_MAX_COPIES_PER_ROUND, _MIN_COPIED_VALUES_PER_ROUND // state.schema.size):
+            return ()
+        self._copy_count += 1
+        return tuple(encode_exact(stripe.select(state.holding.estimate), stripe.bounds) for stripe in state.stripes)

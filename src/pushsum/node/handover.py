@@ -1,0 +1,300 @@
+"""`suspend` and `leave`. Both publish the peer's updates, and then pass on its stripes and its weight.
+
+`suspend` keeps the rounding remainders and any share in doubt on the disk. `leave` passes those on too, with its
+records, to a successor. Neither waits for a peer that has failed.
+
+A throttled peer suspends in the same way, and is then dormant: it stays open, and resumes once the throttle ends.
+"""
+
+import enum
+import random
+from collections.abc import Callable
+from dataclasses import replace
+from itertools import islice
+
+from pushsum.base import tuning
+from pushsum.base.arrays import Buffer
+from pushsum.errors import PeerStateError
+from pushsum.ledger.handover_records import Estate, encode_estate
+from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
+from pushsum.ledger.masked_uploads import is_upload_channel, seal_outbox
+from pushsum.ledger.records import Left, PendingCommitted
+from pushsum.ledger.share_transitions import detach_shares
+from pushsum.ledger.shares import Channel, Contact
+from pushsum.mixing.mixer import Mixer
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connections
+from pushsum.overlay.membership import Membership
+from pushsum.overlay.writer import StateWriter
+from pushsum.transfer.transfers import Transfers
+from pushsum.wire.messages import Goodbye
+
+# Each batch of join records goes to a random member. With one successor for all of them, they would collect on ever
+# fewer peers (journal/resource-bounds.md).
+JOIN_BATCH_SIZE = 4096
+_WEIGHT_WAIT_TIMEOUTS = 2.5
+# Until this phase of a round, an owner keeps its stripes for the members that have not acknowledged its publish.
+_DELIVERY_PHASE = 0.25
+
+
+class Throttle(enum.Enum):
+    """What a peer's budget requires of it."""
+
+    NONE = enum.auto()
+    HAND_OVER = enum.auto()
+    # The peer becomes dormant at once with whatever it holds, like a device that sleeps.
+    DISCONNECT = enum.auto()
+
+
+class _Goal(enum.Enum):
+    """The values are the phases during the handover and after it."""
+
+    DORMANCY = "suspending", "dormant"
+    SUSPEND = "suspending", "suspended"
+    LEAVE = "leaving", "left"
+
+
+class _Stage(enum.Enum):
+    IDLE = enum.auto()
+    DRAINING = enum.auto()
+    # The peer has withdrawn from its group, and waits for the acknowledgments of its last shares.
+    CLOSING = enum.auto()
+    FINISHED = enum.auto()
+
+
+class Handover:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        membership: Membership,
+        transfers: Transfers,
+        rng: random.Random,
+        renew_incarnation: Callable[[], None],
+        stop_mixing: Callable[[], None],
+        before_goodbye: Callable[[], None],
+    ) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._membership = membership
+        self._transfers = transfers
+        self._rng = rng
+        self._renew_incarnation = renew_incarnation
+        self._stop_mixing = stop_mixing
+        self._before_goodbye = before_goodbye
+        self._stage = _Stage.IDLE
+        self._goal = _Goal.SUSPEND
+        # The updates that an earlier run saved, or that any incarnation of this run has seen published.
+        self._settled_update_count = writer.state.receipts.count
+        self._successors: list[Contact] = []
+        self._pending_scale = 1.0
+        self._weight_deadline = clock.now
+        # Why the handover has not finished.
+        self.blocker = "the peer is frozen after a restart"
+
+    @property
+    def phase(self) -> str | None:
+        return None if self._stage is _Stage.IDLE else self._goal.value[self.is_finished]
+
+    @property
+    def is_finished(self) -> bool:
+        return self._stage is _Stage.FINISHED
+
+    @property
+    def is_throttled(self) -> bool:
+        return self._stage is not _Stage.IDLE and self._goal is _Goal.DORMANCY
+
+    def begin(self, *, is_permanent: bool) -> None:
+        if not self._can_begin:
+            raise PeerStateError(f"the peer cannot hand over while it is {self.phase or 'joining'}")
+        if is_permanent and self._membership.is_alone:
+            raise PeerStateError("the last peer cannot leave: there is no other peer to take its mass")
+        was_dormant = self.is_finished
+        self._stage = _Stage.CLOSING if self._stage is _Stage.CLOSING else _Stage.DRAINING
+        self._goal = _Goal.LEAVE if is_permanent else _Goal.SUSPEND
+        if was_dormant:
+            self.advance(None)
+
+    def apply_throttle(self, throttle: Throttle, mixer: Mixer | None) -> None:
+        """A `suspend` or `leave` takes precedence."""
+        if not self._can_begin:
+            return
+        if throttle is not Throttle.NONE:
+            if self._stage is _Stage.IDLE:
+                self._stage, self._goal = _Stage.DRAINING, _Goal.DORMANCY
+            if throttle is Throttle.DISCONNECT and not self.is_finished:
+                self._finish()
+        elif self._stage is _Stage.DRAINING:
+            self.cancel(mixer)
+        elif self.is_finished:
+            self._stage = _Stage.IDLE
+
+    def cancel(self, mixer: Mixer | None) -> None:
+        if self._stage is _Stage.CLOSING:
+            self._renew_incarnation()
+        if self._stage is _Stage.DRAINING:
+            self._stage = _Stage.IDLE
+        if mixer is not None:
+            mixer.is_leaving = mixer.is_releasing = False
+            mixer.uploader.stop_flush()
+
+    def restart(self) -> None:
+        """Start over in a new incarnation."""
+        if self._stage is _Stage.CLOSING:
+            self._stage = _Stage.DRAINING
+
+    def advance(self, mixer: Mixer | None) -> None:
+        if mixer is not None and self._settled_update_count < self._state.receipts.count:
+            self._settled_update_count = max(self._settled_update_count, mixer.publication.settled_update_index)
+        if self._stage is _Stage.DRAINING and not self._is_permanent and self._has_nothing_to_hand_over(mixer):
+            self._finish()
+        if self._stage is _Stage.DRAINING and mixer is not None:
+            if (blocker := self._drain(mixer)) is not None:
+                self.blocker = blocker
+            else:
+                self._withdraw(mixer)
+        if self._stage is _Stage.CLOSING and not self._transfers.is_delivering:
+            self._close()
+
+    @property
+    def _can_begin(self) -> bool:
+        return (self._stage is _Stage.IDLE or self.is_throttled) and not self._state.is_joining
+
+    @property
+    def _is_permanent(self) -> bool:
+        return self._goal is _Goal.LEAVE
+
+    def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:
+        has_group = mixer is not None and len(mixer.configuration.members) > 1
+        is_empty = self._state.holding.weight == 0 and self._state.receipts.count == self._settled_update_count
+        return self._membership.is_alone or (is_empty and not has_group and not self._connections)
+
+    def _drain(self, mixer: Mixer) -> str | None:
+        """Take the next step, and return what the peer is waiting for."""
+        state, uploader, configuration = self._state, mixer.uploader, mixer.configuration
+        if not mixer.is_leaving:
+            mixer.is_leaving = True
+            uploader.start_flush()
+            self._weight_deadline = self._clock.now + _WEIGHT_WAIT_TIMEOUTS * self._connections.min_timeout_s
+            self._clock.schedule(self._clock.now)
+        staying = [
+            each
+            for each in configuration.members
+            if each.joined_weight and each.contact.peer_id != state.ledger.peer_id
+        ]
+        if not mixer.is_releasing:
+            if len(configuration.members) == 1:
+                return "no reachable peer has taken the mass"
+            is_published = uploader.is_idle and mixer.publication.settled_update_index == state.receipts.count
+            if mixer.is_waiting_for_weight:
+                # Updates for which no weight comes stay pending, on this disk or on the successor's.
+                if self._settled_update_count < state.receipts.count and not self._clock.is_due(self._weight_deadline):
+                    return "its group has too little weight to take its updates"
+            elif not is_published or self._transfers.is_delivering_upload:
+                return "its updates are not published yet"
+            if state.ledger.peer_id in configuration.stripes_by_owner and not self._can_release_stripes():
+                return "its group is waiting for its publish"
+            mixer.is_releasing = True
+            self._clock.schedule(self._clock.now)
+        if state.holding.weight < 0:
+            return "the peer has a debt to pay"
+        own = configuration.by_peer_id[state.ledger.peer_id]
+        if state.holding.weight or own.weight or own.joined_weight or not staying:
+            return "no reachable peer has taken the mass"
+        is_owner = own.contact.peer_id in configuration.stripes_by_owner
+        if (state.holding.sums and not is_owner) or not mixer.replica.confirm_uncounted():
+            return "an owner of its group has not answered"
+        if not (uploader.is_idle or mixer.is_waiting_for_weight):
+            return "an owner of its group has not taken its pending mass"
+        self._rng.shuffle(staying)
+        staying.sort(key=lambda each: (self._connections.find(each.contact.peer_id) is not None, each.capability))
+        self._successors = [each.contact for each in staying]
+        return None
+
+    def _can_release_stripes(self) -> bool:
+        """Return whether the last publish has arrived, and a new owner has the time to take over before the next."""
+        clock = self._clock
+        if clock.now >= clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE):
+            return False
+        return not self._transfers.is_delivering or clock.is_due(clock.get_time(clock.swarm_round + _DELIVERY_PHASE))
+
+    def _withdraw(self, mixer: Mixer) -> None:
+        self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"
+        if self._is_permanent:
+            mixer.pending_weight.withhold_waiting_mass()
+        if self._is_permanent and len(self._successors) > 1:
+            mixer.uploader.blind_remainders(self._successors[-2])
+        self._pending_scale = mixer.uploader.scale
+        mixer.formation.may_merge = False
+        mixer.formation.restart()
+        mixer.apply_configuration()
+
+    def _close(self) -> None:
+        """Called whenever every share is acknowledged or in doubt."""
+        state = self._state
+        has_open_shares = any(outbox.count_open_shares() for outbox in state.outboxes.values())
+        if state.holding.weight and not self._is_permanent:
+            # Weight has arrived late. A new incarnation would write the whole holding to disk.
+            self._stop_mixing()
+        elif state.holding.weight or (has_open_shares and not state.ledger.inboxes):
+            # Weight has arrived late, or the successor has failed.
+            self._renew_incarnation()
+        elif self._is_permanent and state.ledger.inboxes:
+            self._commit_estate(self._successors[-1])
+            self._clock.schedule(self._clock.now)
+        else:
+            self._finish()
+
+    def _commit_estate(self, successor: Contact) -> None:
+        state, ledger = self._state, self._state.ledger
+        channels = [each for each in state.outboxes if each != (ledger.head.incarnation, successor.incarnation)]
+        estates = [self._detach_outbox(channel) for channel in channels if not is_upload_channel(channel)]
+        liabilities = dict(ledger.liabilities)
+        if any(entry.resumed for entry in ledger.chain):
+            liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
+        for key, liability in liabilities.items():
+            names = {mass.blob_name for entry in liability.chain for mass in entry.resumed if mass.blob_name}
+            estates.append(Estate(liabilities={key: liability}, blobs=self._load_blobs(names)))
+        estates.append(Estate(observations=tuple(ledger.observations.values())))
+        # The inboxes follow all evidence of forks, which decides between two copies of one.
+        staged_blobs = self._load_blobs({each.blob_name for each in state.staged.values()})
+        estates.append(Estate(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
+        # A masked upload is refunded through its sender's inbox.
+        estates += map(self._detach_outbox, filter(is_upload_channel, channels))
+        joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
+        estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
+        self._transfers.write_commits(PendingCommitted(successor, self._pending_scale), [successor])
+        for estate in estates:
+            self._transfers.commit(successor, encode_estate(estate))
+        while batch := dict(islice(joins, JOIN_BATCH_SIZE)):
+            self._transfers.commit(self._rng.choice(self._successors), encode_estate(Estate(joins=batch)))
+
+    def _load_blobs(self, names: set[str]) -> dict[str, Buffer]:
+        return {name: self._writer.archive.load_blob(name) for name in sorted(names - {MODEL_MASS_NAME})}
+
+    def _detach_outbox(self, channel: Channel) -> Estate:
+        outbox = self._state.outboxes[channel]
+        shares = detach_shares(self._state, outbox, self._writer.archive.load_blob)
+        waiting_since = outbox.waiting_since - self._clock.local_time
+        detached = replace(outbox, shares=shares, archived=None, waiting_since=waiting_since)
+        return Estate(outboxes={channel: seal_outbox(detached)})
+
+    def _finish(self) -> None:
+        self._stage = _Stage.FINISHED
+        self._writer.write(Left() if self._is_permanent else self._clock.build_record(), sync=True)
+        self._before_goodbye()
+        self._connections.broadcast(
+            Goodbye(self._successors[-1] if self._is_permanent else None, self._writer.sequence)
+        )
+        if self._goal is _Goal.DORMANCY:
+            self._stop_mixing()
+
+
+def _drop_confirmed_mass(entry: Incarnation) -> Incarnation:
+    """A confirmed restart stays liable only for its weight, so that a leave need not send what it resumed."""
+    if not entry.is_confirmed:
+        return entry
+    return replace(entry, resumed=[replace(mass, blob_name=None) for mass in entry.resumed if mass.weight])

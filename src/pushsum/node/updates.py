@@ -1,0 +1,105 @@
+"""Saving a local update exactly once."""
+
+import math
+
+import numpy as np
+import xxhash
+
+from pushsum.base.arrays import Array
+from pushsum.codec.updates import encode_update
+from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, StaleUpdateError, UpdateConflictError
+from pushsum.ledger.receipts import Receipts
+from pushsum.ledger.records import UpdateSaved
+from pushsum.node.protocol_node import Router
+from pushsum.results import Receipt
+
+MAX_UPDATE_ID_LENGTH = 256
+_DIGEST_CHUNK_SIZE = 32_768
+
+
+def save_update(
+    router: Router,
+    delta: Array,
+    update_id: str,
+    base_round_index: int | None,
+    as_step: bool,
+    checkpoint: bytes | None,
+    step_weight: int | None,
+    generation: int | None,
+) -> Receipt:
+    state, clock, mixer, settings = router.writer.state, router.clock, router.mixer, router.settings
+    digest = _compute_digest(delta, as_step)
+    receipt = get_receipt(state.receipts, update_id)
+    if receipt is not None:
+        if receipt.digest != digest:
+            raise UpdateConflictError(f"update_id {update_id!r} was already used for different data")
+        return receipt
+    if router.handover.is_throttled:
+        raise BudgetError("the peer has spent what its budget allows so far; retry once Status.is_throttled is false")
+    if router.handover.phase is not None or state.is_joining:
+        raise PeerStateError("the peer takes no updates while it is joining or handing over its mass")
+    if reason := _describe_staleness(router, base_round_index, generation):
+        router.counters["stale_updates_refused"] += 1
+        raise StaleUpdateError(reason)
+    _check_norm(delta, settings.max_update_norm)
+    scale = _scale_step(router, step_weight or state.joined_weight) if as_step else 1.0
+    receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest, state.generation_number)
+    router.writer.write(clock.build_record())
+    router.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint, as_step), sync=True)
+    if mixer is not None:
+        mixer.uploader.record_update()
+        if not as_step and mixer.pending_weight.units < state.joined_weight and delta.any():
+            mixer.pending_weight.record_mass(state.joined_weight)
+    clock.schedule(clock.now)
+    return receipt
+
+
+def get_receipt(receipts: Receipts, update_id: str) -> Receipt | None:
+    if not isinstance(update_id, str) or not 0 < len(update_id) <= MAX_UPDATE_ID_LENGTH:
+        raise InvalidInputError(
+            f"update_id must be a string of 1 to {MAX_UPDATE_ID_LENGTH} characters, got {update_id!r:.80}"
+        )
+    if receipts.has_expired(update_id):
+        raise UpdateConflictError(f"update_id {update_id!r} was saved so long ago that its receipt has expired")
+    return receipts.recent.get(update_id)
+
+
+def _scale_step(router: Router, step_weight: int) -> float:
+    mixer, steps, max_group_size = router.mixer, router.steps, router.settings.group_size
+    steps.record_step(step_weight)
+    if mixer is not None and len(mixer.configuration.members) > 1:
+        return mixer.pending_weight.admit_step(steps.compute_fraction(step_weight, mixer.configuration, max_group_size))
+    if mixer is not None:
+        mixer.pending_weight.record_mass(router.writer.state.joined_weight)
+    return steps.estimate_scale(step_weight, max_group_size)
+
+
+def _describe_staleness(router: Router, base_round_index: int | None, generation: int | None) -> str | None:
+    """Return why an update is stale, or None if it is not."""
+    own_generation, limit_rounds = router.writer.state.generation_number, router.settings.staleness_limit_rounds
+    if generation not in (None, own_generation):
+        return f"the update is for generation {generation}, but the peer is in generation {own_generation}"
+    if router.models.is_outdated:
+        return f"generation {own_generation} has been replaced, and the peer is downloading the new model"
+    age_rounds = 0 if base_round_index is None else router.clock.round_index - base_round_index
+    if age_rounds > limit_rounds:
+        return f"base last mixed {age_rounds} rounds ago; staleness_limit_rounds is {limit_rounds}"
+    # A restart can set the round counter back a little, so a small negative age is possible.
+    if age_rounds < -limit_rounds:
+        return f"base is {-age_rounds} rounds ahead of the peer, so its age is unknown; pass an estimate of this peer"
+    return None
+
+
+def _check_norm(delta: Array, max_update_norm: float | None) -> None:
+    if max_update_norm is not None:
+        norm = math.sqrt(np.einsum("i,i", delta, delta, dtype=np.float64))
+        if norm > max_update_norm:
+            raise InvalidInputError(f"the update's L2 norm is {norm:g}; max_update_norm is {max_update_norm:g}")
+
+
+def _compute_digest(delta: Array, as_step: bool) -> str:
+    """Hash the values as float64, so that a retry in another dtype is still the same data."""
+    digest = xxhash.xxh3_64(seed=as_step)
+    for start in range(0, len(delta), _DIGEST_CHUNK_SIZE):
+        digest.update(delta[start : start + _DIGEST_CHUNK_SIZE].astype(np.float64).data)
+    return digest.hexdigest()

@@ -1,0 +1,1 @@
+"""Time, connections, routes and membership: how a peer finds and reaches others."""

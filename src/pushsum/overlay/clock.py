@@ -1,0 +1,111 @@
+"""The core's time and its one timer.
+
+`now` is the driver's monotonic time, which must include device sleep. The swarm time jumps forward to any partner's,
+and aligns rounds. The local time dates estimates and records, and also counts the time that the peer was off: by the
+wall clock, or by its first partners' swarm time if that shows more.
+"""
+
+import math
+
+from pushsum.base import tuning
+from pushsum.ledger.state import SavedClock
+from pushsum.settings import SwarmSettings
+
+# A wall clock that is wrong by years must not end the retention of shares in doubt.
+_MAX_COUNTED_DOWNTIME_S = 86400.0
+
+
+class Clock:
+    def __init__(self, saved: SavedClock, settings: SwarmSettings, now: float, wall_time: float) -> None:
+        self.now = now
+        # No timer is due before this. Every component schedules its timers again in each `advance`.
+        self.deadline = now
+        self.period_s = saved.period_s or settings.round_period_s
+        self._round_offset = saved.round_offset
+        # The local time of the last mix.
+        self.mixed_at = saved.mixed_at
+        self._wall_offset = wall_time - now
+        self._swarm_offset = saved.swarm_time - now
+        self._running_offset = saved.local_time - now
+        self._downtime_s = 0.0
+        self._saved_swarm_offset = self._swarm_offset
+        # Jumps of the swarm time count as downtime until then. The first partner may have been off as well.
+        self._catch_up_until = -math.inf if saved.wall_time is None else math.inf
+        self.apply_settings(settings)
+        if saved.wall_time is not None:
+            self._count_downtime(wall_time - saved.wall_time)
+
+    @property
+    def swarm_time(self) -> float:
+        return self.now + self._swarm_offset
+
+    @property
+    def local_time(self) -> float:
+        return self.now + self._running_offset + self._downtime_s
+
+    @property
+    def round_slack_s(self) -> float:
+        """How long a member's round may wait for the publish that usually starts it."""
+        return 2 * self.retry_s
+
+    @property
+    def swarm_round(self) -> int:
+        # The tolerance keeps a timer that was set for the start of a round from rounding to the one before.
+        return math.floor(self.swarm_time / self.period_s + 1e-6)
+
+    @property
+    def round_index(self) -> int:
+        return self.to_round_index(self.local_time)
+
+    def apply_settings(self, settings: SwarmSettings) -> None:
+        """With another round period both round counters go on from their values, so the swarm time is rescaled."""
+        period_s = settings.round_period_s
+        jump_s = self.swarm_time * (period_s / self.period_s - 1)
+        self._swarm_offset += jump_s
+        self._saved_swarm_offset += jump_s
+        self._round_offset += self.local_time * (1 / self.period_s - 1 / period_s)
+        self.period_s = period_s
+        self.retry_s = min(tuning.RETRY_ROUNDS * period_s, tuning.MAX_RETRY_S)
+        self.staleness_limit_s = settings.staleness_limit_rounds * period_s
+
+    def to_round_index(self, local_time: float) -> int:
+        return math.floor(local_time / self.period_s + self._round_offset)
+
+    def get_time(self, swarm_round: float) -> float:
+        """Return the value of `now` at a point on the swarm's round counter."""
+        return swarm_round * self.period_s - self._swarm_offset
+
+    def to_swarm_time(self, local_time: float) -> float:
+        return local_time + self.swarm_time - self.local_time
+
+    def is_recent(self, local_time: float | None) -> bool:
+        return local_time is not None and self.local_time - local_time <= self.staleness_limit_s
+
+    def observe(self, partner_swarm_time: float) -> None:
+        jump_s = max(0.0, partner_swarm_time - self.swarm_time)
+        self._swarm_offset += jump_s
+        if self.now <= self._catch_up_until:
+            self._catch_up_until = min(self._catch_up_until, self.now + tuning.FENCE_ROUNDS * self.period_s)
+            self._count_downtime(self._swarm_offset - self._saved_swarm_offset)
+
+    def schedule(self, deadline: float) -> None:
+        if deadline < self.deadline:
+            self.deadline = deadline
+
+    def is_due(self, deadline: float, slack_s: float = 0.0) -> bool:
+        """Return whether `deadline` has passed. If not, schedule the timer for `slack_s` after it.
+
+        Slack saves a wake-up whenever another event comes in that time.
+        """
+        if self.now >= deadline:
+            return True
+        self.schedule(deadline + slack_s)
+        return False
+
+    def build_record(self) -> SavedClock:
+        wall_time = self.now + self._wall_offset
+        return SavedClock(self.swarm_time, self.local_time, wall_time, self.mixed_at, self.period_s, self._round_offset)
+
+    def _count_downtime(self, downtime_s: float) -> None:
+        limit_s = max(_MAX_COUNTED_DOWNTIME_S, 2 * self.staleness_limit_s)
+        self._downtime_s = max(self._downtime_s, min(downtime_s, limit_s))

@@ -1,0 +1,153 @@
+"""The Hello that each side of a connection starts with, and the reasons for which connections were refused."""
+
+import json
+import logging
+from collections import Counter, deque
+from collections.abc import Mapping
+from dataclasses import replace
+
+import xxhash
+
+from pushsum.base.hosts import is_wildcard, join_address, split_address
+from pushsum.errors import ProtocolError
+from pushsum.ledger.ledger import build_lineage
+from pushsum.ledger.shares import Contact
+from pushsum.ledger.state import PeerState
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection
+from pushsum.tensors.schema import format_names
+from pushsum.wire import messages
+from pushsum.wire.messages import Addresses, Hello, ModelDescription
+from pushsum.wire.metrics_messages import MetricsMessage
+from pushsum.wire.versions import REQUIRED_FEATURES, SUPPORTED_FEATURES, IncompatibleProtocolError
+
+# A refusal that is among this many recent ones is not logged again.
+_LOGGED_REFUSAL_COUNT = 64
+# These depend on neither the model nor the swarm time.
+_UNRESTRICTED_MESSAGES = (
+    messages.Ping
+    | messages.Progress
+    | messages.ForkCheckReply
+    | messages.Activation
+    | messages.Goodbye
+    | messages.JoinRecord
+    | messages.LocateRequest
+    | messages.LocateReply
+    | messages.Addresses
+    | messages.DialBackRequest
+    | messages.RouteRequest
+    | messages.RouteReply
+    | messages.IntroductionRequest
+    | messages.Introduction
+    | messages.PieceInventory
+    | messages.PieceRequest
+    | messages.PieceReply
+    | MetricsMessage
+)
+_logger = logging.getLogger(__name__)
+
+
+class Handshake:
+    def __init__(
+        self,
+        state: PeerState,
+        clock: Clock,
+        counters: Counter[str],
+        constants: Mapping[str, str] | None,
+    ) -> None:
+        self._state = state
+        self._clock = clock
+        self._counters = counters
+        self._constants = dict(constants or {})
+        self._constants_fingerprint = None
+        if constants is not None:
+            self._constants_fingerprint = xxhash.xxh3_128_hexdigest(json.dumps(sorted(constants.items())).encode())
+        self._logged_refusals: deque[str] = deque(maxlen=_LOGGED_REFUSAL_COUNT)
+        self.last_refusal: str | None = None
+        # How the model of the last peer that this one dialed and refused differs.
+        self.model_mismatch: str | None = None
+
+    def build_hello(self, connection: Connection, addresses: Addresses, load: int, settings_version: int) -> Hello:
+        state = self._state
+        return Hello(
+            state.swarm_id,
+            state.schema.fingerprint,
+            self._constants_fingerprint,
+            build_lineage(state.ledger.chain),
+            state.ledger.joined_weight,
+            addresses,
+            connection.punch_addresses[0] if connection.connection_id < 0 and connection.punch_addresses else None,
+            connection.is_probe,
+            load,
+            len(state.ledger.chain) > 1 and not state.ledger.head.is_confirmed,
+            self._clock.swarm_time,
+            state.generation_number,
+            self._clock.period_s,
+            settings_version,
+            SUPPORTED_FEATURES.value,
+            REQUIRED_FEATURES.value,
+        )
+
+    def can_mix(self, connection: Connection, hello: Hello, settings_version: int) -> bool:
+        """Swarm times in different round periods are not comparable, but nothing would reconcile unsigned settings."""
+        has_same_period = (
+            hello.round_period_s == self._clock.period_s or hello.settings_version == settings_version == 0
+        )
+        if not has_same_period and hello.settings_version == settings_version:
+            reason = f"its settings version {settings_version} has another round_period_s, {hello.round_period_s:g}"
+            self.record_refusal(connection, f"{reason}; sign a higher version with `pushsum configure --number`")
+        return has_same_period and hello.generation_number == self._state.generation_number
+
+    def has_compatible_model(self, hello: Hello) -> bool:
+        """Raise ProtocolError if the sender belongs to another swarm. Another generation may have any model."""
+        if hello.swarm_id != self._state.swarm_id:
+            raise ProtocolError(f"the peer belongs to swarm {hello.swarm_id!r:.80}, not {self._state.swarm_id!r}")
+        if hello.generation_number != self._state.generation_number:
+            return True
+        fingerprints = {hello.constants_fingerprint, self._constants_fingerprint} - {None}
+        return hello.schema_fingerprint == self._state.schema.fingerprint and len(fingerprints) < 2
+
+    def describe_model(self) -> ModelDescription:
+        return ModelDescription(self._state.schema, self._constants)
+
+    def refuse_model(self, connection: Connection, other: ModelDescription) -> None:
+        """Raise a ProtocolError that names the tensors that differ."""
+        if difference := self._state.schema.describe_difference(other.schema):
+            reason = f"the peer's model has another schema: {difference}"
+        else:
+            names = {name for name, _ in self._constants.items() ^ other.constants.items()}
+            reason = f"the peer's frozen tensors {format_names(names)} have other values, and are not averaged"
+        if connection.dialed_address is not None:
+            self.model_mismatch = f"{connection.dialed_address}: {reason:.2000}"
+        raise ProtocolError(f"{reason:.2000}")
+
+    def record_refusal(self, connection: Connection | None, reason: str | ProtocolError) -> None:
+        """Count and log `reason`. An incompatible protocol is logged for one host only, since thousands may have it."""
+        remote = connection and (connection.dialed_address or connection.remote_host)
+        refusal = f"{remote or 'a peer that dialed'}: {reason}"
+        self._counters["connections_refused"] += 1
+        is_incompatible = isinstance(reason, IncompatibleProtocolError)
+        self._counters["connections_incompatible"] += is_incompatible
+        if (log_key := str(reason) if is_incompatible else refusal) not in self._logged_refusals:
+            self._logged_refusals.append(log_key)
+            _logger.warning("Refused the connection with %s", refusal)
+        self.last_refusal = refusal
+
+
+def restrict_message(message: messages.Message) -> messages.Message | None:
+    """Return the part of `message`, if any, that is valid between peers that cannot mix.
+
+    They still find, introduce and check each other, so that the one that is behind can catch up.
+    """
+    if isinstance(message, messages.Shuffle):
+        return replace(message, group=None, other_group=None, owned_stripes=(), owners=())
+    return message if isinstance(message, _UNRESTRICTED_MESSAGES) else None
+
+
+def identify_sender(connection: Connection, peer_id: int, incarnation: int) -> Contact:
+    """Return the other end, at the address that was dialed or else the one that it advertises."""
+    address, host = connection.dialed_address or connection.addresses.public, connection.remote_host
+    if address is not None and connection.dialed_address is None and is_wildcard(address):
+        host = split_address(connection.punch_addresses[0])[0] if connection.punch_addresses else host
+        address = connection.introduced_address or (join_address(host, split_address(address)[1]) if host else None)
+    return Contact(peer_id, incarnation, address, None if address else connection.addresses.rendezvous)

@@ -1,0 +1,271 @@
+"""Whom this peer knows: a partial view that is shuffled Cyclon-style, and the addresses that it has lost.
+
+Both are bounded, so the cost per peer does not grow with the swarm. Lost addresses are retried so that the sides of a
+partition meet again. Failure only steers the choice of partners; it never moves weight.
+"""
+
+import logging
+import random
+from collections.abc import Callable, Container, Sequence
+from dataclasses import replace
+
+from pushsum.base import tuning
+from pushsum.ledger.shares import Contact
+from pushsum.ledger.state import SavedContacts
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.writer import StateWriter
+from pushsum.wire.messages import Shuffle
+
+_SHUFFLE = "shuffle"
+# The lost addresses, followed by incompatible ones. After its own upgrade, a peer needs those to find the swarm.
+_MAX_SAVED_LOST_COUNT = 2 * tuning.VIEW_SIZE
+_logger = logging.getLogger(__name__)
+
+
+class Membership:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        rng: random.Random,
+        seeds: Sequence[str],
+        complete_shuffle: Callable[[Shuffle, Shuffle | None], Shuffle],
+    ) -> None:
+        """`complete_shuffle(shuffle, request)` adds what other components send along."""
+        self._writer = writer
+        self._clock = clock
+        self._connections = connections
+        self._incompatible = connections.incompatible
+        self._rng = rng
+        self._complete_shuffle = complete_shuffle
+        self.seeds = list(dict.fromkeys(seeds))
+        # Seeds whose peer has left. They do not keep this peer from being alone, but a new peer may start there.
+        left_addresses = {each.address for each in writer.state.ledger.observations.values() if each.has_left}
+        self._vacated_seeds = {seed for seed in self.seeds if seed in left_addresses}
+        self._logged_seeds: set[str] = set()
+        self._failed_seeds: set[str | None] = set()
+        saved = writer.state.contacts
+        # Peer id -> (contact, age in shuffles).
+        self._view = {contact.peer_id: (contact, 0) for contact in saved.view}
+        for contact in saved.view:
+            self._incompatible.observe_contact(contact)
+        # In the order of their next retry.
+        self._lost = list(saved.lost)
+        # By address, the lost contacts that a neighbor still has in its view, and that a relay may therefore reach.
+        self._indirect: dict[str | None, Contact] = {}
+        self.rendezvous = saved.rendezvous
+        self._seed_index = rng.randrange(len(self.seeds) or 1)
+        # Addresses to shuffle with once they answer.
+        self._dialed: set[str | None] = set()
+        self._sent_ids: list[int] = []
+        self._shuffle_at = self._dial_at = clock.now + rng.random() * clock.period_s
+
+    @property
+    def contact_count(self) -> int:
+        return len(self._view)
+
+    @property
+    def is_alone(self) -> bool:
+        """True if the peer knows of no other member of the swarm, reachable or not."""
+        has_contacts = self._view or self._lost or self._incompatible.list_addresses()
+        if has_contacts or not self._vacated_seeds.issuperset(self.seeds):
+            return False
+        return all(each.has_left for each in self._writer.state.ledger.observations.values())
+
+    @property
+    def is_sampling(self) -> bool:
+        return self._connections.is_dialing or any(_SHUFFLE in each.requests for each in self._connections)
+
+    def list_contacts(self) -> list[Contact]:
+        return [contact for contact, _ in self._view.values()]
+
+    def sample(self, count: int, excluded_ids: Container[int] = (), *, may_retry: bool = True) -> None:
+        """Shuffle with up to `count` random contacts. Where there are too few, turn to seeds and lost addresses."""
+        candidates = [contact for contact in self.list_contacts() if contact.peer_id not in excluded_ids]
+        for contact in self._rng.sample(candidates, min(count, len(candidates))):
+            self._shuffle_with(contact.address, contact.peer_id)
+        if len(candidates) < count:
+            self._sample_indirect(excluded_ids)
+        if may_retry:
+            self._retry_addresses(count - len(candidates))
+
+    def advance(self) -> None:
+        clock = self._clock
+        if not clock.is_due(self._shuffle_at):
+            return
+        self._shuffle_at = clock.now + max(
+            clock.period_s, tuning.MIN_SHUFFLE_DIAL_PERIOD_S if self._is_full else tuning.MIN_SHUFFLE_PERIOD_S
+        )
+        clock.schedule(self._shuffle_at)
+        self._view = {peer_id: (contact, age + 1) for peer_id, (contact, age) in self._view.items()}
+        if not self._is_full or self._rng.random() < tuning.LOST_RETRY_PROBABILITY:
+            self._retry_addresses(2)
+        if self._view and clock.now >= self._dial_at and not self._connections.is_congested:
+            contact, _ = max(self._view.values(), key=lambda entry: entry[1])
+            self._view[contact.peer_id] = (contact, 0)
+            if self._connections.find(contact.peer_id) is None:
+                # Public peers may be few, and every other peer dials only them.
+                rounds = tuning.IDLE_TIMEOUT_ROUNDS * self._connections.dials_from_punch_port
+                period_s = tuning.MIN_FULL_VIEW_DIAL_PERIOD_S if self._is_full else tuning.MIN_SHUFFLE_DIAL_PERIOD_S
+                self._dial_at = clock.now + max(period_s, rounds * clock.period_s)
+            self._shuffle_with(contact.address, contact.peer_id)
+        elif connections := list(self._connections):
+            self._send_shuffle(self._rng.choice(connections))
+        self._save()
+
+    def add_partner(self, connection: Connection) -> None:
+        """Learn from a peer's Hello."""
+        contact, address = connection.contact, connection.contact.address
+        was_lost = address in self._lost or connection.dialed_address in self._failed_seeds
+        self._failed_seeds.discard(connection.dialed_address)
+        was_lost |= self._incompatible.unblock_address(address)
+        if address is not None:
+            is_known = contact.peer_id in self._view and self._view[contact.peer_id][0] == contact
+            self._vacated_seeds.discard(address)
+            self._lost = [each for each in self._lost if each != address]
+            if not is_known:
+                self._remove_address(address)
+                if len(self._view) < tuning.VIEW_SIZE or contact.peer_id in self._view:
+                    self._view[contact.peer_id] = (contact, 0)
+                    self._save()
+        if was_lost or address in self._dialed:
+            self._dialed.discard(address)
+            self._send_shuffle(connection, is_reconnect=was_lost)
+
+    def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
+        received = list(shuffle.contacts[: tuning.SHUFFLE_SIZE])
+        if shuffle.is_reply:
+            self._connections.fulfil(connection, _SHUFFLE)
+        else:
+            self._send_shuffle(connection, request=shuffle, is_reconnect=shuffle.is_reconnect)
+        if connection.contact.address in self._lost:
+            self._lost.remove(connection.contact.address)
+        self._merge(received if shuffle.is_reply and self._is_full else [(connection.contact, 0), *received])
+        if shuffle.is_reconnect:
+            self._retry_addresses(2)
+
+    def remove_failed(self, address: str, *, is_incompatible: bool) -> None:
+        """Move `address` to the lost addresses. If it `is_incompatible`, it is blocked instead, and not retried."""
+        self._dialed.discard(address)
+        self._failed_seeds.update({address} & set(self.seeds))
+        outcome = self._connections.get_outcome(address)
+        if address in self.seeds and address not in self._logged_seeds and outcome and not self._connections:
+            self._logged_seeds.add(address)
+            _logger.warning("Cannot reach seed %s: %s", address, outcome.failure)
+        was_in_view = self._remove_address(address)
+        if is_incompatible:
+            self._lost = [each for each in self._lost if each != address]
+        elif (self._incompatible.unblock_address(address) or was_in_view) and address not in self._lost:
+            if len(self._lost) >= tuning.VIEW_SIZE:
+                del self._lost[self._rng.randrange(len(self._lost))]
+            self._lost.append(address)
+
+    def remove_leaver(self, contact: Contact) -> None:
+        self._view.pop(contact.peer_id, None)
+        self._lost = [address for address in self._lost if address != contact.address]
+        self._vacated_seeds.update(
+            seed for seed in self.seeds if seed == contact.address or self._get_answerer(seed) == contact.peer_id
+        )
+        self._save()
+
+    def save_rendezvous(self, address: str | None) -> None:
+        self.rendezvous = address
+        self._writer.write(replace(self._writer.state.contacts, rendezvous=address))
+
+    def remove_own_address(self, address: str) -> None:
+        self._remove_address(address)
+        self._lost = [each for each in self._lost if each != address]
+        self.seeds = [each for each in self.seeds if each != address]
+
+    @property
+    def _is_full(self) -> bool:
+        return len(self._view) > tuning.VIEW_SIZE * 3 // 4
+
+    def _remove_address(self, address: str) -> bool:
+        count = len(self._view)
+        self._view = {peer_id: entry for peer_id, entry in self._view.items() if entry[0].address != address}
+        return len(self._view) < count
+
+    def _get_answerer(self, address: str | None) -> int | None:
+        outcome = self._connections.get_outcome(address)
+        return outcome.peer_id if outcome else None
+
+    def _sample_indirect(self, excluded_ids: Container[int]) -> None:
+        """Shuffle through relays with public peers: a new one outside `excluded_ids`, and a connected one."""
+        if candidates := [each for each in self._indirect.values() if each.peer_id not in excluded_ids]:
+            # `add_partner` shuffles with each lost contact that connects.
+            self._connections.connect(self._indirect.pop(self._rng.choice(candidates).address))
+        if tunnels := [each for each in self._connections if each.is_relayed and each.contact.address]:
+            self._send_shuffle(self._rng.choice(tunnels))
+
+    def _retry_addresses(self, count: int) -> None:
+        for _ in range(min(count, len(self._lost))):
+            self._lost.append(self._lost.pop(0))
+            self._shuffle_with(self._lost[-1])
+        # Every peer has the same seeds, so one with a full view retries only those that may be in a separate swarm.
+        seeds = [
+            seed
+            for seed in self.seeds
+            if (seed in self._failed_seeds or not self._is_full) and self._get_answerer(seed) not in self._view
+        ]
+        for _ in range(min(count, len(seeds))):
+            self._seed_index += 1
+            self._shuffle_with(seeds[self._seed_index % len(seeds)])
+
+    def _shuffle_with(self, address: str | None, peer_id: int | None = None) -> None:
+        peer_id = self._get_answerer(address) if peer_id is None else peer_id
+        if peer_id is not None and (connection := self._connections.find(peer_id)) is not None:
+            self._send_shuffle(connection)
+        elif address is not None:
+            self._dialed.add(address)
+            self._connections.dial(address)
+
+    def _send_shuffle(self, connection: Connection, request: Shuffle | None = None, is_reconnect: bool = False) -> None:
+        if request is None and _SHUFFLE in connection.requests:
+            return
+        others = [peer_id for peer_id in self._view if peer_id != connection.contact.peer_id]
+        self._sent_ids = self._rng.sample(others, min(tuning.SHUFFLE_SIZE - (request is None), len(others)))
+        shuffle = Shuffle(tuple(self._view[peer_id] for peer_id in self._sent_ids), request is not None, is_reconnect)
+        if request is None:
+            self._connections.ask(connection, self._complete_shuffle(shuffle, None), _SHUFFLE)
+            # The partner takes a fresh entry for this peer, so this peer gives up its entry for the partner.
+            self._sent_ids.append(connection.contact.peer_id)
+        else:
+            self._connections.send(connection, self._complete_shuffle(shuffle, request))
+
+    def _merge(self, entries: list[tuple[Contact, int]]) -> None:
+        """Add `entries` in place of those that were sent, which keeps in-degrees even."""
+        ledger = self._writer.state.ledger
+        for contact, age in entries:
+            observation = ledger.observations.get(contact.peer_id)
+            if contact.address is None or contact.peer_id == ledger.peer_id or (observation and observation.has_left):
+                continue
+            self._incompatible.observe_contact(contact)
+            if self._incompatible.is_blocked(contact.address):
+                continue
+            if contact.peer_id in self._view:
+                self._view[contact.peer_id] = min(self._view[contact.peer_id], (contact, age), key=lambda each: each[1])
+            # A shuffle does not restore a lost address, or small swarms would circulate dead ones forever.
+            elif contact.address in self._lost:
+                self._lost.insert(0, self._lost.pop(self._lost.index(contact.address)))
+                self._indirect[contact.address] = contact
+            # Every peer starts with the seeds, so passing their entries on would keep them in too many views.
+            elif not (age and contact.address in self.seeds and self._is_full):
+                while len(self._view) >= tuning.VIEW_SIZE and self._sent_ids:
+                    self._view.pop(self._sent_ids.pop(), None)
+                if len(self._view) < tuning.VIEW_SIZE:
+                    self._view[contact.peer_id] = (contact, age)
+        self._indirect = {address: each for address, each in self._indirect.items() if address in self._lost}
+        # The former occupant of an address never fails to answer, so nothing else would remove it.
+        occupant_ids = {each.contact.address: each.contact.peer_id for each in self._connections}
+        self._view = {key: entry for key, entry in self._view.items() if occupant_ids.get(entry[0].address, key) == key}
+
+    def _save(self) -> None:
+        """Save a view that is filling at once. In a full one, most saved contacts stay useful for long."""
+        saved = self._writer.state.contacts
+        lost = [*self._lost, *self._incompatible.list_addresses()][:_MAX_SAVED_LOST_COUNT]
+        current = SavedContacts(tuple(self.list_contacts()), tuple(sorted(lost)), self.rendezvous)
+        if current != saved and (len(saved.view) < tuning.SHUFFLE_SIZE or self._rng.random() < 1 / 4):
+            self._writer.write(current)

@@ -1,0 +1,179 @@
+"""Whether other peers can dial this one and, if not, the public peer through which they find it.
+
+A listener is public once a connection has reached it. It asks a peer that it has dialed to dial back, again whenever
+it is seen at a new host. Every other peer keeps one connection to a public peer, its rendezvous, and makes all its
+dials from its punch port, so that each neighbor knows the address at which it can be punched.
+"""
+
+import logging
+import math
+from dataclasses import replace
+
+from pushsum.base import tuning
+from pushsum.base.hosts import is_ipv6, is_wildcard, join_address, split_address
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.membership import Membership
+from pushsum.wire.messages import Addresses, DialBackRequest, Hello, RouteRequest
+
+_DIAL_BACK = "dial back"
+_KEEPALIVE = ("route", 0)
+_logger = logging.getLogger(__name__)
+
+
+class Reachability:
+    def __init__(
+        self,
+        clock: Clock,
+        connections: Connections,
+        membership: Membership,
+        listen_address: str | None,
+        alternate_address: str | None,
+    ) -> None:
+        self._clock = clock
+        self._connections = connections
+        self._membership = membership
+        self._listen_address = listen_address
+        self._alternate_address = alternate_address
+        self.addresses = Addresses()
+        # Whether two peers have seen the punch port at different ports of one host.
+        self.is_symmetric = False
+        self._observed_host: str | None = None
+        self._observed_port: int | None = None
+        self._punch_port: int | None = None
+        # The peer that has been asked to dial back, and until when it may.
+        self._dial_back: tuple[int, float] | None = None
+        self._dial_back_at = clock.now
+        self._failed_dial_back_count = 0
+        self._rendezvous: Connection | None = None
+        self._keepalive_at = self._rendezvous_dial_at = clock.now
+
+    @property
+    def is_public(self) -> bool:
+        return self.addresses.public is not None
+
+    def handle_hello(self, connection: Connection, hello: Hello) -> None:
+        if connection.connection_id < 0:
+            # A peer behind the same router can dial a wildcard listener that nobody else can.
+            if self._listen_address and not (self._failed_dial_back_count and is_wildcard(self._listen_address)):
+                self._set_public(True)
+        elif connection.dialed_address is not None and hello.observed_address is not None:
+            self._observe_own_address(connection, hello.observed_address)
+            current = self._rendezvous
+            if (
+                current is not None
+                and hello.addresses.public
+                and 1.5 * connection.load + tuning.VIEW_SIZE < current.load
+            ):
+                self._set_rendezvous(connection)
+
+    def handle_probe(self, connection: Connection, hello: Hello) -> None:
+        """An inbound probe is a dial-back, or shows a neighbor's IPv6 address."""
+        if self._dial_back is not None and self._dial_back[0] == hello.lineage.peer_id:
+            if (asked := self._connections.find(hello.lineage.peer_id)) is not None:
+                self._connections.fulfil(asked, _DIAL_BACK)
+            self._dial_back, self._failed_dial_back_count = None, 0
+            self._dial_back_at = self._clock.now + tuning.DIAL_BACK_ROUNDS * self._clock.period_s
+            self._set_public(True)
+        elif (neighbor := self._connections.find(hello.lineage.peer_id)) is not None:
+            kept = [address for address in neighbor.punch_addresses if not is_ipv6(address)]
+            neighbor.punch_addresses = (*kept, *filter(is_ipv6, connection.punch_addresses))
+
+    def handle_dial_back_request(self, connection: Connection, request: DialBackRequest) -> None:
+        """Dial only the host that the request came from, and at most once a timeout."""
+        if connection.connection_id < 0 and connection.remote_host and self._clock.now >= connection.dial_back_at:
+            connection.dial_back_at = self._clock.now + tuning.MIN_TIMEOUT_S
+            self._connections.probe(join_address(connection.remote_host, request.port), from_punch_port=False)
+
+    def advance(self) -> None:
+        if self._listen_address is not None:
+            self._advance_dial_back(split_address(self._listen_address)[1])
+        if not self.is_public:
+            self._keep_rendezvous()
+
+    def _advance_dial_back(self, port: int) -> None:
+        clock = self._clock
+        asked = self._dial_back and self._connections.find(self._dial_back[0])
+        # The request has no reply, so it stays open until a ping shows that it has been read.
+        if asked is not None and _DIAL_BACK in asked.requests:
+            self._dial_back = asked.contact.peer_id, clock.now + self._connections.timeout_s
+        if self._dial_back is not None and clock.is_due(self._dial_back[1]):
+            self._dial_back = None
+            # The silence of a peer that has failed says nothing about this one.
+            if asked is not None:
+                self._failed_dial_back_count += 1
+                rounds = min(4 ** min(self._failed_dial_back_count, 8), tuning.DIAL_BACK_ROUNDS)
+                self._dial_back_at = clock.now + rounds * clock.period_s
+                self._set_public(False)
+        if self._dial_back is None and clock.is_due(self._dial_back_at) and (dialed := self._list_dialed()):
+            connection = dialed[-1]
+            self._dial_back = connection.contact.peer_id, clock.now + self._connections.timeout_s
+            clock.schedule(self._dial_back[1])
+            self._connections.ask(connection, DialBackRequest(port), _DIAL_BACK)
+
+    def _keep_rendezvous(self) -> None:
+        clock, connections, connection = self._clock, self._connections, self._rendezvous
+        if connection is not None and connections.find(connection.contact.peer_id) is connection:
+            if clock.is_due(self._keepalive_at):
+                self._keepalive_at = clock.now + min(
+                    max(2 * clock.period_s, tuning.MIN_IDLE_TIMEOUT_S / 3), tuning.KEEPALIVE_S
+                )
+                clock.schedule(self._keepalive_at)
+                connections.ask(connection, RouteRequest(0), _KEEPALIVE)
+        elif dialed := self._list_dialed():
+            self._set_rendezvous(
+                min(dialed, key=lambda each: (each.dialed_address != self._membership.rendezvous, each.load))
+            )
+        elif clock.is_due(self._rendezvous_dial_at):
+            self._rendezvous, self._rendezvous_dial_at = None, clock.now + connections.timeout_s
+            clock.schedule(self._rendezvous_dial_at)
+            # Peers that have shares for this one look for it at its previous rendezvous.
+            if self._membership.rendezvous is not None:
+                connections.dial(self._membership.rendezvous)
+            self._membership.sample(1)
+
+    def _list_dialed(self) -> list[Connection]:
+        return [each for each in self._connections if each.dialed_address is not None]
+
+    def _observe_own_address(self, connection: Connection, address: str) -> None:
+        if is_ipv6(address):
+            return
+        host, port = split_address(address)
+        if self._observed_host not in (None, host):
+            self._dial_back_at, self.is_symmetric, self._observed_port = -math.inf, False, None
+            # Connections from the previous address are dead, and nothing tells either end.
+            for each in self._connections:
+                self._connections.confirm_alive(each)
+        self._observed_host = host
+        if connection.local_address is None:
+            return
+        # While an old socket to the same destination holds the punch port, a dial uses another one.
+        local_port = split_address(connection.local_address)[1]
+        self._punch_port = self._punch_port or local_port
+        if local_port == self._punch_port:
+            self.is_symmetric, self._observed_port = self._observed_port not in (None, port), port
+            if not self.is_public:
+                self._announce(replace(self.addresses, local=connection.local_address))
+
+    def _set_public(self, is_public: bool) -> None:
+        if is_public == self.is_public:
+            return
+        _logger.debug("the peer is %s", "public" if is_public else "not reachable from outside")
+        self._connections.dials_from_punch_port, self._rendezvous = not is_public, None
+        self._announce(Addresses(self._listen_address, self._alternate_address) if is_public else Addresses())
+        # Neighbors have not seen the punch port on these.
+        for connection in () if is_public else self._list_dialed():
+            if connection.local_address is None:
+                self._connections.close(connection)
+
+    def _set_rendezvous(self, connection: Connection) -> None:
+        self._rendezvous = connection
+        self._membership.save_rendezvous(connection.dialed_address)
+        self._announce(replace(self.addresses, rendezvous=connection.dialed_address))
+        if connection.addresses.alternate is not None:
+            self._connections.probe(connection.addresses.alternate, from_punch_port=True)
+
+    def _announce(self, addresses: Addresses) -> None:
+        if addresses != self.addresses:
+            self.addresses = addresses
+            self._connections.broadcast(addresses, includes_dials=True)

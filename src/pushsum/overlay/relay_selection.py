@@ -1,0 +1,90 @@
+"""Which neighbor should relay a tunnel, and when to look for a better route.
+
+A tunnel is opened as soon as any relay is found, and in a new group only the coordinator and public peers are connected
+to both ends. So the end that opened it reviews its route, at intervals that grow with its age.
+"""
+
+import random
+
+from pushsum.base import tuning
+from pushsum.ledger.shares import Contact
+from pushsum.ledger.state import PeerState
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.wire.messages import RouteRequest
+
+# A peer with this load relays only if nobody else can.
+FULL_LOAD = tuning.RELAY_LOAD * tuning.MAX_RELAY_COUNT
+# A relay outside the group cannot forward publishes from its own copy, which more than doubles the added bytes.
+_NON_MEMBER_COST = tuning.RELAY_LOAD * tuning.BUSY_RELAY_COUNT
+# A tunnel moves only for this gain, since several may move to one relay at the same time.
+_MIN_COST_RATIO, _MIN_COST_DIFFERENCE = 1.15, 4 * tuning.RELAY_LOAD
+_REVIEW_AGE_FACTOR = 3
+_MAX_REVIEW_TIMEOUTS, _FULL_RELAY_REVIEW_TIMEOUTS = 64, 2
+
+
+class RelaySelection:
+    def __init__(self, state: PeerState, clock: Clock, connections: Connections, rng: random.Random) -> None:
+        self._state = state
+        self._clock = clock
+        self._connections = connections
+        self._rng = rng
+        self._reviewed_at: dict[Connection, float] = {}
+
+    def sample_neighbors(self, target: Contact, count: int, carrier: Connection | None) -> list[Connection]:
+        """Return `count` direct neighbors, preferably members only if `target` is one, and some public ones."""
+        neighbors, member_ids = [each for each in self._connections if not each.is_relayed], self._list_member_ids()
+        if carrier is not None and carrier.load < FULL_LOAD:
+            # By their last known loads. Once those are even, a review sends nothing to them.
+            neighbors = [each for each in neighbors if self.is_better(each, carrier, target)]
+        self._rng.shuffle(neighbors)
+        neighbors.sort(key=lambda each: (each.contact.peer_id in member_ids) != (target.peer_id in member_ids))
+        # A relay to one public peer that cannot be dialed, such as a dual-stack host, probably reaches the others.
+        proven = {self._connections.find_carrier(each) for each in self._connections if each.contact.address}
+        public = sorted((each for each in neighbors if each.contact.address), key=lambda each: each not in proven)
+        return neighbors[:count] + public[: tuning.SAMPLE_COUNT]
+
+    def compute_cost(self, relay: Connection, target: Contact) -> int:
+        member_ids = self._list_member_ids()
+        is_non_member = target.peer_id in member_ids and relay.contact.peer_id not in member_ids
+        return relay.load + tuning.RELAY_LOAD * relay.relay_count + _NON_MEMBER_COST * is_non_member
+
+    def is_better(self, relay: Connection, carrier: Connection, target: Contact) -> bool:
+        """Return whether the tunnel to `target` should move from `carrier` to `relay`."""
+        cost = _MIN_COST_RATIO * self.compute_cost(relay, target) + _MIN_COST_DIFFERENCE
+        return relay.load < FULL_LOAD and cost < self.compute_cost(carrier, target)
+
+    def take_due_tunnels(self, max_count: int) -> list[Connection]:
+        """Return up to `max_count` tunnels to review now."""
+        now, timeout_s, due = self._clock.now, self._connections.timeout_s, []
+        tunnels = [each for each in self._connections if each.is_relayed and each.is_outbound]
+        self._reviewed_at = {each: self._reviewed_at.get(each, each.opened_at) for each in tunnels}
+        member_ids = self._list_member_ids()
+        for tunnel, reviewed_at in self._reviewed_at.items():
+            carrier = self._connections.find_carrier(tunnel)
+            is_full = carrier is not None and carrier.load >= FULL_LOAD
+            max_interval_s = timeout_s * (_FULL_RELAY_REVIEW_TIMEOUTS if is_full else _MAX_REVIEW_TIMEOUTS)
+            # Most tunnels to other groups are never used, and close before their first review.
+            min_interval_s = timeout_s * (1 / 2 if tunnel.contact.peer_id in member_ids else 8)
+            interval_s = min(max(min_interval_s, _REVIEW_AGE_FACTOR * (reviewed_at - tunnel.opened_at)), max_interval_s)
+            # What is in transit on a replaced tunnel must be sent again.
+            if now >= reviewed_at + interval_s and (is_full or not tunnel.requests):
+                due.append(tunnel)
+        due = self._rng.sample(due, max(0, min(len(due), max_count)))
+        self._reviewed_at |= dict.fromkeys(due, now)
+        return due
+
+    def poll_loads(self, tunnel: Connection) -> None:
+        """Ask the relay of `tunnel` for its load, and stay connected to the public members that could replace it."""
+        connections = self._connections
+        contacts = [each.contact for each in self._state.counted if each.contact.address]
+        public = [each for each in contacts if not connections.has_dial_failed(each.address)][: tuning.SAMPLE_COUNT]
+        others = filter(
+            None, (connections.connect(each) for each in public if each.peer_id != self._state.ledger.peer_id)
+        )
+        idle = [each for each in others if each.used_at < self._clock.now - 2 * connections.min_timeout_s]
+        for relay in filter(None, (connections.find_carrier(tunnel), *idle)):
+            connections.ask(relay, RouteRequest(0), ("route", 0))
+
+    def _list_member_ids(self) -> set[int]:
+        return {each.contact.peer_id for each in self._state.counted}

@@ -1,0 +1,47 @@
+"""The one way in which the protocol changes saved state."""
+
+import random
+
+from pushsum.base.arrays import Buffer
+from pushsum.ledger.ledger import ResumedMass
+from pushsum.ledger.records import MassResumed, Record
+from pushsum.ledger.shares import BLOCKS_SERIALIZER, Block
+from pushsum.ledger.state import PeerState
+from pushsum.ledger.transitions import apply_record
+from pushsum.overlay.effects import Archive, Effects
+
+
+class StateWriter:
+    def __init__(self, state: PeerState, archive: Archive, effects: Effects, rng: random.Random) -> None:
+        self.state = state
+        self.archive = archive
+        self._effects = effects
+        self._rng = rng
+
+    @property
+    def sequence(self) -> int:
+        """Every record that raises it is synced, so it may be sent."""
+        return self.state.ledger.head.sequence
+
+    def write(self, record: Record, *, sync: bool = False) -> None:
+        """Apply `record` and log it. With `sync`, it is durable before any message of this batch is sent."""
+        apply_record(self.state, record)
+        self._effects.records.append(record)
+        self._effects.must_sync |= sync
+
+    def save_blob(self, prefix: str, parts: list[Buffer]) -> str:
+        name = f"{prefix}-{self._rng.getrandbits(63):016x}"
+        self.archive.save_blob(name, parts)
+        return name
+
+    def save_blocks(self, blocks: tuple[Block, ...]) -> str | None:
+        return self.save_blob("mass", BLOCKS_SERIALIZER.encode(blocks)) if blocks else None
+
+    def load_blocks(self, blob_name: str, weight: int) -> tuple[Block, ...]:
+        return self.state.load_mass(blob_name, weight, self.archive.load_blob)
+
+    def record_resumed_mass(self, depths: dict[int | None, int], blocks: tuple[Block, ...], weight: int) -> None:
+        """Enter a credit in each chain of `Ledger.find_holder_depths`, so that a rollback gives it up."""
+        blob_name = self.save_blocks(blocks) if depths else None
+        for key, depth in depths.items() if blob_name else ():
+            self.write(MassResumed(ResumedMass(blob_name, weight, depth), key))

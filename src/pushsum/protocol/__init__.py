@@ -1,1 +1,0 @@
-"""The pure protocol core: events in, effects out, no I/O."""

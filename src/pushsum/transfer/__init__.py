@@ -1,0 +1,1 @@
+"""Moving each share exactly once: outboxes, inboxes, settlement and the detection of forks."""

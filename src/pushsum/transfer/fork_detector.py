@@ -1,0 +1,253 @@
+"""Detection of old and cloned disks: those of other peers, this peer's own, and those of leavers that it succeeds.
+
+A restarted peer is fenced until a majority of its last group has checked its lineage, or for a few rounds. A conflict,
+early or late, turns the mass that the peer resumed into a debt; updates saved since are kept. The debtor checks the
+evidence itself, so a stale announcement is harmless.
+
+A rollback changes the peer id, and a losing branch may have copies of its own. So no evidence is lost at a fork: an
+observer files the losing branch under the id that it takes, and the loser keeps the evidence against its former id.
+"""
+
+import logging
+import random
+from collections.abc import Callable
+from dataclasses import replace
+
+from pushsum.base import tuning
+from pushsum.ledger import records
+from pushsum.ledger.ledger import Incarnation, PeerObservation, build_lineage, list_debts
+from pushsum.ledger.lineage import Lineage, LineageEntry, choose_lineage, find_fork
+from pushsum.ledger.shares import Contact
+from pushsum.ledger.weights import to_float
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.membership import Membership
+from pushsum.overlay.writer import StateWriter
+from pushsum.wire.messages import Activation, ForkCheckReply, Hello, LineageAnnouncement
+
+_MAX_ANNOUNCEMENT_COUNT = 8
+# An announcement of this age is checked by its receiver, but not forwarded.
+_MAX_ANNOUNCEMENT_AGE_ROUNDS = 12
+_logger = logging.getLogger(__name__)
+
+
+class ForkDetector:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        membership: Membership,
+        rng: random.Random,
+        on_rollback: Callable[[], None],
+    ) -> None:
+        self._writer = writer
+        self._ledger = writer.state.ledger
+        self._clock = clock
+        self._connections = connections
+        self._membership = membership
+        self._rng = rng
+        self._on_rollback = on_rollback
+        # A fenced peer may have resumed an old disk, so it moves no mass.
+        self.is_fenced = True
+        self._started_at = clock.now
+        self._partner_ids = {contact.peer_id for contact in writer.state.recent_partners}
+        self._replied_ids: set[int] = set()
+        self._announcements: dict[int, LineageAnnouncement] = {}
+
+    def announce_restart(self) -> None:
+        for contact in self._writer.state.recent_partners:
+            self._connections.connect(contact)
+
+    def advance(self) -> None:
+        if self.is_fenced and self._can_activate():
+            self.is_fenced = False
+            self._writer.write(records.Activated(), sync=True)
+            self._connections.broadcast(Activation(self._writer.sequence))
+
+    def start_round(self) -> None:
+        self._announcements = {
+            peer_id: replace(each, age_rounds=each.age_rounds + 1)
+            for peer_id, each in self._announcements.items()
+            if each.age_rounds < _MAX_ANNOUNCEMENT_AGE_ROUNDS
+        }
+        for evidence in self.list_local_evidence():
+            self.check_evidence(evidence)
+
+    def list_local_evidence(self) -> list[Lineage]:
+        """Return the lineages on this disk that prove a fork of its own chain or of a leaver's."""
+        chains: dict[int, list[Lineage]] = {}
+        for _, chain in self._list_chains():
+            chains.setdefault(chain[0].incarnation, []).append(build_lineage(chain, len(chain)))
+        observations = self._ledger.observations
+        return [
+            evidence
+            for peer_id, lineages in chains.items()
+            for evidence in lineages + ([observations[peer_id].lineage] if peer_id in observations else [])
+            if any(find_fork(lineage, evidence) for lineage in lineages)
+        ]
+
+    def list_announcements(self) -> tuple[LineageAnnouncement, ...]:
+        """Return the recent ones and a random sample, since an observer and an old disk may never connect."""
+        observations = list(self._ledger.observations.values())
+        sample = [(each.lineage, each.address) for each in self._rng.sample(observations, min(1, len(observations)))]
+        if len(chain := self._rng.choice(self._list_chains())[1]) > 1:
+            sample.append((build_lineage(chain), None))
+        expired = (LineageAnnouncement(*each, _MAX_ANNOUNCEMENT_AGE_ROUNDS) for each in sample)
+        return (*self._announcements.values(), *expired)
+
+    def handle_hello(self, connection: Connection, hello: Hello, address: str | None) -> bool:
+        """Return False if the sender is known to be an old copy."""
+        lineage = connection.lineage = hello.lineage
+        known = self._ledger.observations.get(lineage.peer_id)
+        conflict = self.add_observation(PeerObservation(lineage, hello.joined_weight, address, self._clock.local_time))
+        if hello.is_unconfirmed:
+            self._announce(conflict or lineage, address)
+        evidence = known.lineage if known is not None and known.lineage.ends_before(lineage) else conflict
+        if hello.is_unconfirmed or evidence is not None:
+            self._connections.send(connection, ForkCheckReply(evidence))
+        other = self._connections.find(lineage.peer_id)
+        if other is not None and other.contact.incarnation != lineage.head.incarnation:
+            self._connections.send(other, ForkCheckReply(lineage))
+            # The new connection replaces `other`, which may close before that reply is sent.
+            if evidence is None:
+                self._connections.send(connection, ForkCheckReply(other.lineage))
+        return conflict is None
+
+    def handle_reply(self, connection: Connection, reply: ForkCheckReply) -> None:
+        if reply.conflicting_lineage is not None:
+            self.check_evidence(reply.conflicting_lineage)
+        self._replied_ids.add(connection.contact.peer_id)
+        has_majority = 2 * len(self._replied_ids & self._partner_ids) > len(self._partner_ids)
+        if has_majority and not self._ledger.head.is_confirmed:
+            self._writer.write(records.RestartConfirmed())
+
+    def handle_announcement(self, connection: Connection, announcement: LineageAnnouncement) -> None:
+        lineage, address = announcement.lineage, announcement.address
+        self.check_evidence(lineage)
+        known = self._ledger.observations.get(lineage.peer_id)
+        if known is not None and known.lineage.ends_before(lineage):
+            # Only the holder of the whole chain can compare the two. The sender may be it.
+            self._connections.send(connection, ForkCheckReply(known.lineage))
+            known = None
+        if known is not None and find_fork(lineage, known.lineage) is not None:
+            self.add_observation(replace(known, lineage=lineage, address=address))
+            self._announce(known.lineage, known.address)
+            self._connections.send(connection, ForkCheckReply(known.lineage))
+            if address is not None:
+                self._connections.dial(address)
+        elif known is not None and find_fork(known.lineage, lineage) is not None:
+            # This peer knows only the old disk, and now has evidence against it.
+            self.add_observation(replace(known, lineage=lineage, address=address))
+            self._announce(lineage, address)
+        elif announcement.age_rounds < _MAX_ANNOUNCEMENT_AGE_ROUNDS:
+            self._announce(lineage, address, announcement.age_rounds)
+
+    def add_observation(self, observation: PeerObservation) -> Lineage | None:
+        """Keep the stronger of `observation` and what is known. Return the known lineage if it is a conflict."""
+        claim = observation.lineage
+        known = self._ledger.observations.get(claim.peer_id)
+        if known is not None and choose_lineage(known.lineage, claim) is not claim:
+            self._keep_losing_branch(observation, known.lineage)
+            return known.lineage if find_fork(claim, known.lineage) is not None else None
+        if known is not None:
+            if self._keep_losing_branch(known, claim):
+                self._announce(claim, observation.address)
+            observation = replace(observation, joined_weight=observation.joined_weight or known.joined_weight)
+            if known.has_left and known.lineage.head.incarnation == claim.head.incarnation:
+                observation = replace(observation, has_left=True, successor=known.successor)
+        self._writer.write(records.PeerObserved(observation))
+        return None
+
+    def observe_address(self, contact: Contact) -> None:
+        known = self._ledger.observations.get(contact.peer_id)
+        if known is not None and known.address != contact.address:
+            self._writer.write(records.PeerObserved(replace(known, address=contact.address)))
+
+    def observe_sequence(self, connection: Connection, sequence: int) -> None:
+        """Note how far the other end has come. Call it before the record whose sync should include this."""
+        contact = connection.contact
+        known = self._ledger.observations.get(contact.peer_id)
+        if known is not None and known.lineage.head.incarnation == contact.incarnation:
+            if known.lineage.head.sequence < sequence:
+                self._writer.write(records.SequenceObserved(contact.peer_id, sequence))
+        elif connection.lineage is not None:
+            observation = PeerObservation(
+                connection.lineage.advance(sequence), 0, contact.address, self._clock.local_time
+            )
+            if (conflict := self.add_observation(observation)) is not None:
+                self._connections.send(connection, ForkCheckReply(conflict))
+
+    def check_evidence(self, evidence: Lineage) -> None:
+        """Roll back each chain that `evidence` proves to have resumed an old disk."""
+        for key, chain in self._list_chains():
+            if key is not None and key not in self._ledger.liabilities:
+                continue
+            # The first incarnation resumed nothing, so evidence against it is malformed.
+            if chain[0].incarnation == evidence.peer_id and (
+                depth := find_fork(build_lineage(chain, len(chain)), evidence)
+            ):
+                self._roll_back(key, chain, depth)
+                self.add_observation(PeerObservation(evidence, 0, None, self._clock.local_time))
+                self._announce(evidence, None)
+        head = self._ledger.head
+        if (
+            not self.is_fenced
+            and LineageEntry(head.incarnation, head.sequence, head.started_at) in evidence.entries[:-1]
+        ):
+            # A copy has resumed exactly the present state. It loses only once this peer has gone on from there.
+            self._writer.write(records.Activated(), sync=True)
+            self._announce(build_lineage(self._ledger.chain), None)
+
+    def _can_activate(self) -> bool:
+        clock, started_at = self._clock, self._started_at
+        if len(self._ledger.chain) == 1 or self._membership.is_alone:
+            return True
+        # A minority that answers a moment later may be the only one to know of a fork.
+        has_heard_all = self._replied_ids >= self._partner_ids or clock.is_due(started_at + 4 * clock.retry_s)
+        timeout_s = max(tuning.FENCE_ROUNDS * clock.period_s, tuning.MIN_TIMEOUT_S * self._connections.is_dialing)
+        return (self._ledger.head.is_confirmed and has_heard_all) or clock.is_due(started_at + timeout_s)
+
+    def _list_chains(self) -> list[tuple[int | None, list[Incarnation]]]:
+        """The own chain comes last, since its rollback can drop liabilities."""
+        return [*((key, each.chain) for key, each in self._ledger.liabilities.items()), (None, self._ledger.chain)]
+
+    def _announce(self, lineage: Lineage, address: str | None, age_rounds: int = 0) -> None:
+        announcements, known = self._announcements, self._announcements.get(lineage.peer_id)
+        if known is None or choose_lineage(lineage, known.lineage) is not known.lineage:
+            announcements[lineage.peer_id] = LineageAnnouncement(lineage, address, age_rounds)
+        if len(announcements) > _MAX_ANNOUNCEMENT_COUNT:
+            del announcements[max(announcements, key=lambda peer_id: announcements[peer_id].age_rounds)]
+
+    def _keep_losing_branch(self, observation: PeerObservation, winner: Lineage) -> bool:
+        """Return whether `observation` loses to `winner` after it has spent. It is then evidence against its copies."""
+        fork_depth = find_fork(observation.lineage, winner)
+        if not fork_depth or not observation.lineage.has_spent_since(fork_depth):
+            return False
+        branch = observation.lineage.cut_at(fork_depth)
+        known = self._ledger.observations.get(branch.peer_id)
+        # With no depth in common, `observation` is usually just an old view of an honest peer.
+        if not observation.lineage.ends_before(winner) and (known is None or known.lineage != branch):
+            self.add_observation(replace(observation, lineage=branch, joined_weight=0))
+        return True
+
+    def _roll_back(self, liability_key: int | None, chain: list[Incarnation], fork_depth: int) -> None:
+        if liability_key is None:
+            # The accounts of retired incarnations are compacted together, so they can only be truncated together.
+            fork_depth = max(fork_depth, self._ledger.retired_count)
+        debts = list_debts(chain, fork_depth)
+        owed_blocks = tuple(
+            replace(block, scale=mass.sign * block.scale)
+            for mass in debts
+            if mass.blob_name is not None
+            for block in self._writer.load_blocks(mass.blob_name, mass.weight)
+        )
+        self._writer.write(records.RolledBack(liability_key, fork_depth, owed_blocks), sync=True)
+        _logger.warning(
+            "%s is an old copy. Its weight of %g was already spent, and is written off; "
+            "updates saved since its restart are kept.",
+            "The data directory" if liability_key is None else "The data directory of a peer that left",
+            to_float(sum(mass.sign * mass.weight for mass in debts)),
+        )
+        # Senders repeat to a new incarnation the shares that this one acknowledged and has now given up.
+        self._on_rollback()

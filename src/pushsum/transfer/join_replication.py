@@ -1,0 +1,56 @@
+"""Copies of a peer's join record on other disks, without which its weight could vanish from the audit."""
+
+from pushsum.base import tuning
+from pushsum.ledger.records import JoinCopied, JoinsReplicated
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.membership import Membership
+from pushsum.overlay.writer import StateWriter
+from pushsum.wire.messages import JoinRecord
+
+_JOIN = "join"
+
+
+class JoinReplication:
+    def __init__(self, writer: StateWriter, connections: Connections, membership: Membership) -> None:
+        self._writer = writer
+        self._ledger = writer.state.ledger
+        self._connections = connections
+        self._membership = membership
+        self._dialed_ids: set[int] = set()
+
+    @property
+    def is_under_way(self) -> bool:
+        """Whether the record lacks copies that a dial or request in progress may yet provide."""
+        is_waiting = self._membership.is_sampling or any(_JOIN in each.requests for each in self._connections)
+        return self._count_missing(tuning.MIN_JOIN_COPY_COUNT) > 0 and is_waiting
+
+    def advance(self) -> None:
+        missing_count = self._count_missing(tuning.MAX_JOIN_COPY_COUNT)
+        if missing_count <= 0:
+            return
+        holders = self._ledger.join_holders
+        candidates = [each for each in self._connections if each.contact.peer_id not in holders][:missing_count]
+        for connection in candidates:
+            if _JOIN not in connection.requests:
+                self._connections.ask(connection, JoinRecord(is_reply=False), _JOIN)
+        if self._count_missing(tuning.MIN_JOIN_COPY_COUNT) > len(candidates):
+            for contact in self._membership.list_contacts():
+                if contact.peer_id not in self._dialed_ids and len(self._dialed_ids) < tuning.MAX_JOIN_COPY_COUNT:
+                    self._dialed_ids.add(contact.peer_id)
+                    self._connections.connect(contact)
+
+    def handle_record(self, connection: Connection, record: JoinRecord) -> None:
+        peer_id = connection.contact.peer_id
+        if not record.is_reply:
+            self.keep_join(peer_id)
+            self._connections.send(connection, JoinRecord(is_reply=True))
+        elif self._connections.fulfil(connection, _JOIN) is not None and peer_id not in self._ledger.join_holders:
+            self._writer.write(JoinCopied(peer_id))
+
+    def keep_join(self, peer_id: int) -> None:
+        observation = self._ledger.observations.get(peer_id)
+        if observation is not None and observation.joined_weight and peer_id not in self._ledger.joins:
+            self._writer.write(JoinsReplicated({peer_id: observation.joined_weight}), sync=True)
+
+    def _count_missing(self, copy_count: int) -> int:
+        return copy_count - len(self._ledger.join_holders) if self._ledger.joined_weight else 0

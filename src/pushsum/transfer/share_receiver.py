@@ -1,0 +1,133 @@
+"""The receiving end of channels: credits each share once, for this peer and for the leavers that it succeeds."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from pushsum.ledger import records
+from pushsum.ledger.records import Location
+from pushsum.ledger.shares import Channel, Contact, Share, StagedShare, WeightShare, is_empty
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.writer import StateWriter
+from pushsum.wire.messages import Acknowledgment, Delivery, LocateReply, LocateRequest
+
+
+@dataclass(frozen=True, slots=True)
+class Origin:
+    # None if the share comes from an outbox on this disk.
+    deliverer: Contact | None
+    # Whether the deliverer itself has sent it, to this incarnation.
+    is_direct: bool
+    sender_incarnation: int
+    is_stale: bool
+    # Whether it has waited on this disk for the departure timeout.
+    is_overdue: bool = False
+
+
+# The last argument credits the share, and may be called once. Otherwise the share is delivered again later.
+ShareHandler = Callable[[Origin, Share, Callable[[Location], None]], None]
+
+
+class ShareReceiver:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        counters: Counter[str],
+        handle_share: ShareHandler,
+    ) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._counters = counters
+        self._handle_share = handle_share
+
+    def handle_locate_request(self, connection: Connection, request: LocateRequest) -> None:
+        ledger, contacts = self._state.ledger, {}
+        # A rollback changes a peer's id, but not the incarnations that it answers for.
+        by_incarnation = {
+            entry.incarnation: each for each in self._connections if each.lineage for entry in each.lineage.entries
+        }
+        for incarnation, peer_id in request.receivers.items():
+            if incarnation in ledger.inboxes:
+                contacts[incarnation] = Contact(ledger.peer_id, ledger.head.incarnation, None)
+            elif incarnation in ledger.inbox_successors:
+                contacts[incarnation] = self._follow_successors(ledger.inbox_successors[incarnation][0])
+            elif (other := by_incarnation.get(incarnation) or self._connections.find(peer_id)) is not None:
+                contacts[incarnation] = other.contact
+            elif (observation := ledger.observations.get(peer_id)) is not None and observation.successor is not None:
+                contacts[incarnation] = self._follow_successors(observation.successor)
+        if contacts:
+            self._connections.send(connection, LocateReply(contacts))
+
+    def handle_delivery(self, connection: Connection, delivery: Delivery, *, can_credit: bool) -> None:
+        channel, number, missing_stripes = delivery.channel, None, []
+        if can_credit and (inbox := self._state.ledger.inboxes.get(channel[1])) is not None:
+            is_direct = channel == (connection.contact.incarnation, self._state.ledger.head.incarnation)
+            if is_direct:
+                connection.backlog_count = delivery.backlog_count
+            # The sender may not know how long it was off. Few shares are committed after their addressee has ended.
+            inbox_age_s = 0.0 if inbox.ended_at is None else self._clock.local_time - inbox.ended_at
+            age_s = max(inbox_age_s, self._clock.swarm_time - delivery.committed_at)
+            origin = Origin(connection.contact, is_direct, channel[0], age_s > self._clock.staleness_limit_s)
+            missing_stripes = self.credit_shares(origin, channel, delivery.first_number, delivery.shares)
+            number = inbox.cursors.get(channel[0], 0)
+            if any(isinstance(share, StagedShare) for share in delivery.shares):
+                number = min(number, delivery.first_number + len(delivery.shares) - 1)
+        self._connections.send(
+            connection, Acknowledgment(channel, number, tuple(missing_stripes), self._writer.sequence)
+        )
+        # Whoever delivers for an incarnation that has ended may also receive for it.
+        reverse = self._state.outboxes.get((channel[1], channel[0]))
+        if reverse is not None and reverse.receiver.peer_id != connection.contact.peer_id:
+            self._connections.send(connection, LocateRequest({channel[0]: reverse.receiver.peer_id}))
+
+    def credit_shares(
+        self, origin: Origin, channel: Channel, first_number: int, shares: tuple[Share, ...]
+    ) -> list[int]:
+        """Credit the shares that are next on `channel`. Return the stripes that the first uncredited one lacks."""
+        state = self._state
+        credited_count = state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) - first_number + 1
+        for index, share in enumerate(shares if credited_count >= 0 else ()):
+            # Copies of a format 1 disk number their shares independently, so the staged mass decides, not the cursor.
+            is_staged = isinstance(share, StagedShare) and (channel[0], share.number) in state.staged
+            if index < credited_count and not is_staged:
+                continue
+            if isinstance(share, WeightShare):
+                differing = (
+                    each.index for each in state.stripes if state.holding.get_digest(each) != share.digests[each.index]
+                )
+                if missing_stripes := [index for index in differing if index not in share.copies]:
+                    return missing_stripes
+            sequence = self._writer.sequence
+            self._handle_share(origin, share, partial(self._credit, channel, share))
+            if self._writer.sequence == sequence:
+                break
+        return []
+
+    def _follow_successors(self, contact: Contact) -> Contact:
+        """Return the latest known contact of the peer that answers for `contact`."""
+        observations, visited_ids = self._state.ledger.observations, set()
+        while contact.peer_id not in visited_ids:
+            visited_ids.add(contact.peer_id)
+            if (connection := self._connections.find(contact.peer_id)) is not None:
+                return connection.contact
+            if (observation := observations.get(contact.peer_id)) is not None:
+                contact = observation.successor or contact
+        return contact
+
+    def _credit(self, channel: Channel, share: Share, destination: Location) -> None:
+        state, ledger, writer = self._state, self._state.ledger, self._writer
+        staged = state.staged.get((channel[0], share.number)) if isinstance(share, StagedShare) else None
+        staged_blocks = () if staged is None else writer.load_blocks(staged.blob_name, staged.weight)
+        previous_weight, depths = state.holding.weight, ledger.find_holder_depths(ledger.inboxes[channel[1]])
+        writer.write(records.ShareCredited(channel, share, destination, staged_blocks), sync=True)
+        self._counters["shares_received"] += 1
+        # A copy of this disk, or of a leaver's, may credit the same share, so a rollback must give it up.
+        if depths and not is_empty(share):
+            blocks = staged_blocks or state.list_share_blocks(share)
+            writer.record_resumed_mass(depths, blocks, state.holding.weight - previous_weight)

@@ -1,0 +1,400 @@
+"""The sending end of channels. `ledger/share_transitions.py` has the saved side of each step.
+
+    sender: commit, sync -- Delivery ------> receiver: credit, sync
+    sender: forget      <-- Acknowledgment --
+
+No timeout refunds a share. An outbox is delivered again, on any connection to whoever answers for its receiver, until
+it is acknowledged or its retention ends. Meanwhile it is in nobody's estimate and blocks nothing.
+"""
+
+import random
+from collections import Counter, deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, replace
+
+from pushsum.base import tuning
+from pushsum.ledger import records
+from pushsum.ledger.channel_summaries import summarize_shares
+from pushsum.ledger.masked_uploads import is_upload_channel
+from pushsum.ledger.records import Location
+from pushsum.ledger.share_transitions import attach_stripes, detach_shares
+from pushsum.ledger.shares import (
+    SHARES_SERIALIZER,
+    ArchivedShares,
+    Channel,
+    CodedBlock,
+    Contact,
+    MassShare,
+    Outbox,
+    PublishShare,
+    Purpose,
+    Share,
+    WeightShare,
+)
+from pushsum.ledger.state import load_shares
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.writer import StateWriter
+from pushsum.transfer.forwarding import PublishForwarder, replace_data_by_hash
+from pushsum.transfer.share_receiver import Origin, ShareReceiver
+from pushsum.transfer.upload_settlement import UploadSettlement
+from pushsum.wire.messages import Acknowledgment, Delivery, ForwardedDelivery, LocateReply, LocateRequest
+
+# Bounds the memory of one frame, and how long it keeps other messages waiting.
+_MAX_DELIVERY_SHARE_COUNT = 8
+_MAX_LOCATE_COUNT = 16
+_DURATION_SAMPLE_COUNT = 256
+
+
+@dataclass(slots=True)
+class _Attempts:
+    """What is not saved about the delivery of one outbox."""
+
+    failing_since: float | None = None
+    retry_at: float = 0.0
+    # The last share sent, and the last one committed at that time.
+    sent_number: int = 0
+    committed_number: int = 0
+    forwarded_number: int = 0
+    missing_stripes: frozenset[int] = frozenset()
+    # An incarnation that has said that it does not answer for the receiver.
+    refuser_incarnation: int | None = None
+    # For an outbox of mass shares to this disk: its last number, and the purposes and weights of its shares.
+    waiting_shares: tuple[int, set[tuple[Purpose, float]]] | None = None
+
+
+class Transfers:
+    def __init__(
+        self,
+        writer: StateWriter,
+        clock: Clock,
+        connections: Connections,
+        counters: Counter[str],
+        rng: random.Random,
+        departure_timeout_s: float,
+        receiver: ShareReceiver,
+    ) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._connections = connections
+        self._counters = counters
+        self._rng = rng
+        self.departure_timeout_s = departure_timeout_s
+        self._receiver = receiver
+        self.forwarder = PublishForwarder(writer.state, connections, counters)
+        self.uploads = UploadSettlement(writer, clock, counters)
+        # The running mixer sets it to `ShareRouter.must_wait`.
+        self.must_wait: Callable[[Purpose, float, bool], bool] = lambda *_: False
+        self._attempts: dict[Channel, _Attempts] = {}
+        # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
+        self._active = dict.fromkeys(writer.state.outboxes)
+        # Seconds from the sending to the acknowledgment of recent deliveries.
+        self.durations_s: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
+        self._fastest_upload_s: float | None = None
+        self._reviewed_round = clock.swarm_round
+
+    @property
+    def is_delivering(self) -> bool:
+        """Whether any share is unacknowledged whose receiver has not just failed to take it."""
+        return any(map(self.is_delivering_on, self._state.outboxes))
+
+    @property
+    def is_delivering_upload(self) -> bool:
+        """Whether a masked upload may be refunded soon."""
+        return any(map(self.is_delivering_on, filter(is_upload_channel, self._state.outboxes)))
+
+    def observe_upload(self, duration_s: float) -> None:
+        self._fastest_upload_s = min(duration_s, self._fastest_upload_s or duration_s)
+
+    def take_fastest_upload_s(self) -> float | None:
+        """Return the shortest delivery of an update since the previous call."""
+        duration_s, self._fastest_upload_s = self._fastest_upload_s, None
+        return duration_s
+
+    def commit(self, receiver: Contact, share: Share, source: Location = Location.PENDING) -> None:
+        self.write_commits(records.ShareCommitted(receiver, share, source), [receiver])
+
+    def write_commits(self, record: records.Record, receivers: list[Contact]) -> None:
+        """Save a record that commits shares to `receivers`. The next `advance` sends them."""
+        self._writer.write(record, sync=True)
+        self._active.update((self._get_channel(receiver), None) for receiver in receivers)
+
+    def schedule_delivery(self, channels: Iterable[Channel]) -> None:
+        """Make the next `advance` deliver outboxes that an estate has added."""
+        self._active.update(dict.fromkeys(channels))
+        self._clock.schedule(self._clock.now)
+
+    def delay_delivery(self, receiver: Contact) -> None:
+        """Deliver the shares for `receiver` no sooner than one round from now."""
+        self._get_attempts(self._get_channel(receiver)).retry_at = self._clock.now + self._clock.period_s
+
+    def restart_deliveries(self) -> None:
+        """Forget all attempts, whose shares and stripes a switch of generation has replaced."""
+        self._attempts.clear()
+        self.schedule_delivery(self._state.outboxes)
+
+    def restore_outbox(self, channel: Channel) -> None:
+        if (outbox := self._state.outboxes.get(channel)) is not None and outbox.archived:
+            self._writer.write(records.OutboxRestored(channel, load_shares(outbox, self._writer.archive.load_blob)))
+
+    def count_unacknowledged(self, receiver: Contact) -> int:
+        outbox = self._state.outboxes.get(self._get_channel(receiver))
+        is_deferral = receiver.peer_id == self._state.ledger.peer_id
+        return len(outbox.list_shares_after(outbox.acknowledged_number)) if outbox and not is_deferral else 0
+
+    def has_unsent(self, receiver: Contact) -> bool:
+        """Return whether a message that is sent now could overtake a share."""
+        channel = self._get_channel(receiver)
+        outbox, attempts = self._state.outboxes.get(channel), self._attempts.get(channel)
+        return outbox is not None and (attempts is None or attempts.sent_number < outbox.last_number)
+
+    def advance(self) -> None:
+        # A slow device starts its rounds too rarely to find a leaver's successor in time.
+        if self._clock.swarm_round != self._reviewed_round:
+            self._reviewed_round = self._clock.swarm_round
+            self._review_outboxes()
+        # A relay must get a publish before it is asked to forward it.
+        for channel in sorted(self._active, key=self._is_relayed):
+            outbox = self._state.outboxes.get(channel)
+            if outbox is None:
+                self._attempts.pop(channel, None)
+            else:
+                self._deliver(channel, outbox)
+            if outbox is None or outbox.archived:
+                del self._active[channel]
+
+    def _review_outboxes(self) -> None:
+        clock = self._clock
+        for channel, outbox in list(self._state.outboxes.items()):
+            idle_s = clock.local_time - outbox.committed_at
+            # An acknowledged share waits only for the original of a clone, which is detected much sooner.
+            is_acknowledged = outbox.acknowledged_number == outbox.last_number
+            if idle_s > tuning.RETENTION_S / (30 if is_acknowledged else 1):
+                self._writer.write(records.OutboxExpired(channel))
+            elif outbox.shares and idle_s > tuning.ARCHIVE_ROUNDS * clock.period_s and not self._is_in_flight(channel):
+                self._archive(channel, outbox)
+        self._active = dict.fromkeys(self._state.outboxes) | self._active
+        if self._state.outboxes and (connections := list(self._connections)):
+            self.locate_receivers(self._rng.choice(connections))
+
+    def resume_with(self, connection: Connection) -> None:
+        """Deliver at once to a peer that has connected or become active."""
+        for channel, outbox in self._state.outboxes.items():
+            if outbox.receiver.peer_id == connection.contact.peer_id:
+                self._active[channel] = None
+                self._get_attempts(channel).retry_at = self._clock.now
+        self.locate_receivers(connection)
+
+    def locate_receivers(self, connection: Connection) -> None:
+        """Ask who now answers for the receivers that have failed, or for which another incarnation has acknowledged."""
+        receivers = [
+            (channel[1], outbox.receiver.peer_id)
+            for channel, outbox in self._state.outboxes.items()
+            if self._needs_locating(channel, outbox)
+        ]
+        if receivers:
+            sample = self._rng.sample(receivers, min(_MAX_LOCATE_COUNT, len(receivers)))
+            self._connections.send(connection, LocateRequest(dict(sample)))
+
+    def handle_locate_reply(self, connection: Connection, reply: LocateReply) -> None:
+        for channel, outbox in self._state.outboxes.items():
+            contact = reply.contacts.get(channel[1])
+            if contact is not None and self._needs_locating(channel, outbox):
+                is_own_claim = contact.incarnation == connection.contact.incarnation
+                if is_own_claim or contact.incarnation != self._get_attempts(channel).refuser_incarnation:
+                    self._redirect(channel, connection.resolve(contact))
+
+    def redirect_to_successor(self, peer_id: int, successor: Contact) -> None:
+        for channel, outbox in self._state.outboxes.items():
+            if outbox.receiver.peer_id == peer_id:
+                self._redirect(channel, successor)
+
+    def handle_acknowledgment(self, connection: Connection, acknowledgment: Acknowledgment) -> None:
+        channel, number = acknowledgment.channel, acknowledgment.number
+        duration_s, outbox = self._connections.fulfil(connection, channel), self._state.outboxes.get(channel)
+        if duration_s is None or outbox is None or outbox.archived:
+            return
+        attempts, incarnation = self._get_attempts(channel), connection.contact.incarnation
+        missing_stripes = frozenset(acknowledgment.missing_stripes)
+        attempts.sent_number = number or 0
+        if number is None:
+            attempts.refuser_incarnation = incarnation
+        if number is not None and number >= _get_next_number(outbox, incarnation):
+            first = outbox.shares[0]
+            if isinstance(first, MassShare) and first.purpose.has_update and not is_upload_channel(channel):
+                self.observe_upload(duration_s)
+            is_caught_up = number >= attempts.committed_number and duration_s < self._clock.staleness_limit_s / 4
+            number = min(number, outbox.last_number)
+            if is_upload_channel(channel):
+                self.uploads.settle_upload(acknowledgment, incarnation)
+            else:
+                self._writer.write(records.SharesAcknowledged(channel, number, incarnation, is_caught_up))
+            if incarnation != outbox.receiver.incarnation:
+                self._redirect(channel, connection.contact)
+            self.durations_s.append(duration_s)
+            attempts.failing_since, attempts.missing_stripes = None, missing_stripes
+        elif missing_stripes <= attempts.missing_stripes:
+            self._postpone(attempts)
+        else:
+            attempts.missing_stripes |= missing_stripes
+
+    def _get_channel(self, receiver: Contact) -> Channel:
+        return self._state.ledger.head.incarnation, receiver.incarnation
+
+    def _get_attempts(self, channel: Channel) -> _Attempts:
+        if (attempts := self._attempts.get(channel)) is None:
+            attempts = self._attempts[channel] = _Attempts(retry_at=self._clock.now)
+        return attempts
+
+    def _needs_locating(self, channel: Channel, outbox: Outbox) -> bool:
+        return (
+            self._get_attempts(channel).failing_since is not None or outbox.acknowledged_number >= outbox.first_number
+        )
+
+    def _is_relayed(self, channel: Channel) -> bool:
+        outbox = self._state.outboxes.get(channel)
+        connection = self._connections.find(outbox.receiver.peer_id) if outbox else None
+        return connection is not None and connection.is_relayed
+
+    def _is_in_flight(self, channel: Channel) -> bool:
+        connection = self._connections.find(self._state.outboxes[channel].receiver.peer_id)
+        return connection is not None and channel in connection.requests
+
+    def is_delivering_on(self, channel: Channel) -> bool:
+        outbox = self._state.outboxes[channel]
+        return bool(outbox.count_open_shares()) and not self._is_stalled(channel, outbox)
+
+    def _is_stalled(self, channel: Channel, outbox: Outbox) -> bool:
+        since = self._get_attempts(channel).failing_since
+        if since is None or self._is_in_flight(channel):
+            return False
+        has_failed = self._connections.has_failed(outbox.receiver, since)
+        return has_failed or self._clock.is_due(since + self._connections.timeout_s)
+
+    def _redirect(self, channel: Channel, receiver: Contact) -> None:
+        outbox = self._state.outboxes.get(channel)
+        if outbox is not None and outbox.receiver != receiver and receiver.peer_id != self._state.ledger.peer_id:
+            self._writer.write(records.OutboxRedirected(channel, receiver))
+            self._active[channel] = None
+            self._get_attempts(channel).retry_at = self._clock.now
+
+    def _postpone(self, attempts: _Attempts, *, is_local: bool = False) -> None:
+        clock = self._clock
+        if attempts.failing_since is None:
+            attempts.failing_since = clock.now
+        age_s = clock.now - attempts.failing_since
+        remote_interval_s = max(tuning.MAX_REDELIVERY_ROUNDS * clock.period_s, (age_s - self.departure_timeout_s) / 16)
+        max_interval_s = clock.period_s if is_local else remote_interval_s
+        attempts.retry_at = clock.now + min(max(4 * clock.retry_s, age_s / 2), max_interval_s)
+        clock.schedule(attempts.retry_at)
+
+    def _deliver(self, channel: Channel, outbox: Outbox) -> None:
+        connection = self._connections.find(outbox.receiver.peer_id)
+        if connection is not None and channel in connection.requests:
+            return
+        is_addressee = connection is not None and connection.contact.incarnation == channel[1]
+        is_local = channel[1] in self._state.ledger.inboxes and not is_addressee
+        receiver = connection.contact if connection else outbox.receiver
+        acknowledger = self._state.ledger.head.incarnation if is_local else receiver.incarnation
+        number, attempts = _get_next_number(outbox, acknowledger), self._get_attempts(channel)
+        if number > outbox.last_number or not self._clock.is_due(attempts.retry_at):
+            return
+        if connection is None and not is_local:
+            self._connections.connect(outbox.receiver)
+            # If the receiver has left, a former fellow member knows its successor, and is asked once it connects.
+            since, partners = attempts.failing_since, self._state.recent_partners
+            is_overdue = since is not None and self._clock.now - since > 2 * self._connections.timeout_s
+            if partners and is_overdue and not self._connections.is_congested:
+                self._connections.connect(self._rng.choice(partners))
+            self._postpone(attempts)
+            return
+        if connection is not None and not (is_local or connection.can_mix):
+            self._postpone(attempts)
+            return
+        is_overdue = self._clock.local_time - outbox.committed_at > self.departure_timeout_s
+        if is_local and self._is_waiting_for_weight(outbox, number, attempts, is_overdue):
+            self._postpone(attempts, is_local=True)
+            return
+        self.restore_outbox(channel)
+        shares = [] if is_upload_channel(channel) else outbox.list_shares_after(number - 1)
+        if is_local and not shares:
+            self.uploads.settle_upload(self.uploads.build_acknowledgment(channel, number), acknowledger)
+            return
+        if connection is None or is_local:
+            origin = Origin(None, is_direct=False, sender_incarnation=channel[0], is_stale=True, is_overdue=is_overdue)
+            self._postpone(attempts, is_local=True)
+            self._receiver.credit_shares(origin, channel, number, tuple(shares))
+            if self._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) >= (last := number + len(shares) - 1):
+                self._writer.write(records.SharesAcknowledged(channel, last, self._state.ledger.head.incarnation))
+            return
+        self._send_shares(connection, channel, outbox, number, shares[:_MAX_DELIVERY_SHARE_COUNT])
+
+    def _is_waiting_for_weight(self, outbox: Outbox, number: int, attempts: _Attempts, is_overdue: bool) -> bool:
+        """Return whether no share of `outbox` from `number` on can be credited. It is then not read or written."""
+        if not outbox.archived:
+            shares = outbox.list_shares_after(number - 1)
+            weights = [(each.purpose, abs(each.block.scale)) for each in shares if isinstance(each, MassShare)]
+            attempts.waiting_shares = (outbox.last_number, set(weights)) if len(weights) == len(shares) else None
+        if attempts.waiting_shares is None or attempts.waiting_shares[0] != outbox.last_number:
+            return False
+        return all(self.must_wait(purpose, weight, is_overdue) for purpose, weight in attempts.waiting_shares[1])
+
+    def _send_shares(
+        self, connection: Connection, channel: Channel, outbox: Outbox, number: int, shares: list[Share]
+    ) -> None:
+        attempts, relay = self._attempts[channel], self.forwarder.find_forwarder(connection)
+        attempts.committed_number = outbox.last_number
+        delivery = Delivery(
+            channel,
+            number,
+            (),
+            self._clock.to_swarm_time(outbox.waiting_since),
+            self._writer.sequence,
+            swarm_time=self._clock.swarm_time,
+            backlog_count=outbox.last_number - number + 1 - len(shares),
+        )
+        publishes = [share for share in shares if isinstance(share, PublishShare)]
+        is_first_attempt = attempts.forwarded_number < number
+        if relay and is_first_attempt and 0 < len(publishes) == len(shares) and not self.has_unsent(relay.contact):
+            # They do not count as sent, because a message in the tunnel could overtake them.
+            attempts.forwarded_number = number + len(shares) - 1
+            delivery = replace(delivery, shares=tuple(map(replace_data_by_hash, publishes)))
+            self._connections.ask(
+                connection, ForwardedDelivery(connection.contact.peer_id, delivery, False), channel, relay
+            )
+        else:
+            attempts.sent_number = number + len(shares) - 1
+            sent = tuple(self._prepare_share(share, attempts) for share in shares)
+            self._connections.ask(connection, replace(delivery, shares=sent), channel)
+
+    def _prepare_share(self, share: Share, attempts: _Attempts) -> Share:
+        """Return the share as it is sent, and count its bytes."""
+        kind, size_bytes = "handover", 0
+        if isinstance(share, WeightShare):
+            stripes = [self._state.stripes[index] for index in sorted(attempts.missing_stripes)]
+            copies = attach_stripes(self._state, share, stripes).copies
+            share = replace(share, copies={stripe.index: copies[stripe.index] for stripe in stripes})
+            size_bytes = sum(map(len, share.copies.values()))
+        elif isinstance(share, PublishShare):
+            kind, size_bytes = "publish", len(share.publish.data)
+        elif isinstance(share, MassShare):
+            kind = {Purpose.GOSSIP: "gossip", Purpose.RETURN: "handover"}.get(share.purpose, "upload")
+            size_bytes = len(share.block.data) if isinstance(share.block, CodedBlock) else share.block.values.nbytes
+        self._counters[f"{kind}_bytes_sent"] += size_bytes
+        self._counters["payload_bytes_sent"] += size_bytes
+        self._counters["shares_sent"] += 1
+        return share
+
+    def _archive(self, channel: Channel, outbox: Outbox) -> None:
+        shares = detach_shares(self._state, outbox, self._writer.archive.load_blob)
+        blob_name = self._writer.save_blob("outbox", SHARES_SERIALIZER.encode(shares))
+        summaries = tuple(summarize_shares(channel, outbox.first_number, shares))
+        archived = ArchivedShares(blob_name, len(shares), outbox.count_open_shares(), summaries)
+        self._writer.write(records.OutboxArchived(channel, archived))
+
+
+def _get_next_number(outbox: Outbox, receiver_incarnation: int) -> int:
+    """Return the number of the first share that this incarnation has not acknowledged."""
+    has_acknowledged = outbox.acknowledger_incarnation == receiver_incarnation
+    return max(outbox.first_number, outbox.acknowledged_number + 1 if has_acknowledged else 0)

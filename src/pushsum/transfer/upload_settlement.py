@@ -1,0 +1,86 @@
+"""Finding out whether a masked upload was summed. `ledger/masked_uploads.py` has the saved side.
+
+The owner announces the outcome of each batch. If that is lost, the outbox is delivered like any other, to whoever
+answers for the owner, but without its share. The acknowledgment then carries the outcome.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+
+from pushsum.codec.masking import derive_sealing_key
+from pushsum.ledger import records
+from pushsum.ledger.masked_uploads import get_cursor, reverse_channel
+from pushsum.ledger.shares import Channel, MassShare, Purpose, Share, is_empty
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.writer import StateWriter
+from pushsum.wire.messages import Acknowledgment
+
+
+@dataclass(frozen=True, slots=True)
+class Settlement:
+    channel: Channel
+    stripe_index: int
+    # The mass that has become pending, or None if the upload was summed.
+    refund: MassShare | None = None
+    is_stale: bool = False
+    # Whether a leaver had committed the upload.
+    is_inherited: bool = False
+
+
+class UploadSettlement:
+    def __init__(self, writer: StateWriter, clock: Clock, counters: Counter[str]) -> None:
+        self._writer = writer
+        self._state = writer.state
+        self._clock = clock
+        self._counters = counters
+        # The running mixer sets both.
+        self.is_in_open_batch: Callable[[Channel], bool] = lambda channel: False
+        self.on_settled: Callable[[Settlement], None] = lambda settlement: None
+
+    def build_acknowledgment(self, channel: Channel, number: int) -> Acknowledgment:
+        """Return the outcome of the upload `number`, or acknowledge only its predecessors if its batch is open."""
+        if (inbox := self._state.ledger.inboxes.get(channel[1])) is None:
+            return Acknowledgment(channel, None, (), self._writer.sequence)
+        is_open, cursor = self.is_in_open_batch(channel), inbox.cursors.get(channel[0], 0)
+        sealing_key = None if is_open or cursor >= number else derive_sealing_key(inbox.key, channel[0])
+        return Acknowledgment(channel, number - is_open, (), self._writer.sequence, cursor, sealing_key)
+
+    def settle_upload(self, outcome: Acknowledgment, acknowledger_incarnation: int) -> None:
+        """Apply `outcome`, if the outbox of its channel has that upload in memory."""
+        channel, number, summed_number = outcome.channel, outcome.number or 0, outcome.summed_number
+        outbox = self._state.outboxes.get(channel)
+        if outbox is None or outbox.archived or not outbox.first_number <= number <= outbox.last_number:
+            return
+        if outcome.sealing_key and not outbox.sealing_key:
+            self._writer.write(records.UploadUnsealed(channel, outcome.sealing_key))
+            self._counters["exposed_uploads"] += 1
+        share = outbox.shares[number - outbox.first_number] if outbox.sealing_key else None
+        # Without the member's inbox, this disk has lost a fork, and the winner gets the refund.
+        refunded_number = get_cursor(self._state.ledger, reverse_channel(channel))
+        if share is not None and refunded_number is not None:
+            # A copy of the owner's disk refuses what the original has summed.
+            is_reversal = summed_number == refunded_number == number
+            if is_reversal or max(summed_number, refunded_number) < number:
+                self._refund_upload(records.UploadRefunded(channel, number, is_reversal), share)
+            elif summed_number == number and isinstance(share, MassShare):
+                self.on_settled(Settlement(channel, share.block.stripe_index))
+        # A new generation empties the share.
+        is_final = summed_number >= number or all(map(is_empty, outbox.shares))
+        self._writer.write(
+            records.SharesAcknowledged(channel, number, channel[1] if is_final else acknowledger_incarnation)
+        )
+
+    def _refund_upload(self, record: records.UploadRefunded, share: Share) -> None:
+        """Save `record`. If a new generation has emptied `share`, it adds no mass and only advances the cursor."""
+        self._writer.write(record, sync=True)
+        if not isinstance(share, MassShare):
+            return
+        ledger, channel = self._state.ledger, record.channel
+        inbox = ledger.inboxes[reverse_channel(channel)[1]]
+        block = replace(share.block, scale=-share.block.scale) if record.is_reversal else share.block
+        refund = MassShare(Purpose.RETURN, block, share.correction.mark_late())
+        self._writer.record_resumed_mass(ledger.find_holder_depths(inbox), (block,), 0)
+        is_stale = not self._clock.is_recent(self._state.outboxes[channel].waiting_since)
+        self._counters.update(uploads_refunded=1, stale_shares_limited=int(is_stale))
+        self.on_settled(Settlement(channel, block.stripe_index, refund, is_stale, bool(inbox.former_holders)))

@@ -1,0 +1,35 @@
+"""The messages of fleet metrics."""
+
+from dataclasses import dataclass
+
+from pushsum.base.arrays import Buffer
+
+
+@dataclass(frozen=True, slots=True)
+class MetricShare:
+    """A push-sum share of each window that is mixing, as encoded by `WindowMass`. It is not acknowledged."""
+
+    windows: tuple[bytes, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class MetricNames:
+    """Asks for the names whose hashes were in a share, or lists them."""
+
+    names: tuple[str, ...]
+    is_reply: bool
+
+
+@dataclass(frozen=True, slots=True)
+class MetricsRequest:
+    window_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class MetricsReply:
+    """A serialized FleetMetrics, or nothing while the sender is catching up for a client, which then asks again."""
+
+    report: Buffer
+
+
+MetricsMessage = MetricShare | MetricNames | MetricsRequest | MetricsReply
