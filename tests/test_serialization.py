@@ -14,19 +14,19 @@ from pushsum.base.arrays import Array, Buffer
 from pushsum.codec.updates import LoggedUpdate
 from pushsum.ledger.lineage import Lineage, LineageEntry
 from pushsum.ledger.records import Location, Record
-from pushsum.ledger.shares import Block, Contact, Purpose, Share
+from pushsum.ledger.shares import Block, Contact, Share, ShareKind
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.tensors.schema import TensorSchema
-from pushsum.wire.messages import MAX_HEADER_SIZE_BYTES, MESSAGE_SERIALIZER, Goodbye, Message, UnknownMessage
+from pushsum.wire.messages import MAX_HEADER_SIZE_BYTES, MESSAGE_SERIALIZER, DepartureNotice, Message, UnknownMessage
 from tests.fuzzing import fuzz_parser, limit_memory
 
 # In the order of their tags. Append new members; any other change is a new format.
 MEMBER_NAMES = {
     Message: """
-        Hello ModelDescription Ping Progress ForkCheckReply Activation Goodbye Shuffle JoinRecord Delivery
+        Hello ModelDescription Ping Progress ForkCheckReply Activation DepartureNotice Shuffle JoinRecord Delivery
         Acknowledgment LocateRequest LocateReply MemberReport CoordinatorReport Redirect OwnerReport SyncRequest
         GossipOffer GossipDecline GossipMean GossipRefinement EstimateRequest EstimateReply AuditRequest AuditReply
-        Addresses DialBackRequest RouteRequest RouteReply IntroductionRequest Introduction Resignation
+        Addresses DialBackRequest RouteRequest RouteReply IntroductionRequest Introduction LeaveGroup
         ForwardedDelivery PieceInventory PieceRequest PieceReply UploadOffer UploadInvitation MaskedUpload
         UploadOutcome
         ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage
@@ -37,9 +37,9 @@ MEMBER_NAMES = {
         OutboxRedirected OutboxArchived OutboxRestored OutboxExpired RecordsExpired RolledBack PeerObserved
         SequenceObserved JoinsReplicated JoinCopied SavedContacts SavedClock Left LateMassNoted
         GenerationAnnounced PieceSaved GenerationSwitched UploadCommitted UploadUnsealed BatchSummed UploadRefunded
-        StripeDeclassified
+        PrivateBitCleared
         PublicationNoted""",
-    Share: "MassShare PublishShare WeightShare EstateShare StagedShare",
+    Share: "MassShare PublishShare WeightShare RecordsShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",
 }
@@ -110,7 +110,7 @@ def test_every_member_has_its_pinned_tag_and_round_trips(union):
 
 def test_enum_values_are_pinned():
     assert [Location(value).name for value in range(3)] == ["PENDING", "SUM", "ESTIMATE"]
-    assert [Purpose(value).name for value in range(6)] == [
+    assert [ShareKind(value).name for value in range(6)] == [
         "UPLOAD",
         "UPDATE",
         "COARSE_UPDATE",
@@ -140,7 +140,7 @@ def test_appended_fields_are_ignored_in_remote_data_and_refused_in_stored_data()
 @pytest.mark.parametrize(
     ("header", "expected_message"),
     [
-        (b'[[6,[[1,2,"a:1",null,{"new":[]}],7,0,"new"]],[3]]', Goodbye(Contact(1, 2, "a:1"), 7)),
+        (b'[[6,[[1,2,"a:1",null,{"new":[]}],7,0,"new"]],[3]]', DepartureNotice(Contact(1, 2, "a:1"), 7)),
         (b'[[9999,[0,"new"]],[3]]', UnknownMessage()),
     ],
 )
@@ -170,7 +170,7 @@ def test_extension_that_is_not_safe_to_ignore_is_refused(header):
         *((Array, value) for value in (np.ones(2, "i4"), np.ones(2, ">f8"), np.ones((2, 2)), np.ones(4)[::2])),
         *((Buffer, value) for value in ("text", memoryview(np.ones(2)))),
         (Sample, Sample(5, b"")),
-        (Location, Purpose.RETURN),
+        (Location, ShareKind.RETURN),
         (Share, Sample("a", b"")),
     ],
 )

@@ -4,7 +4,7 @@ import numpy as np
 
 from pushsum.codec.vectors import encode_exact
 from pushsum.ledger import records
-from pushsum.ledger.shares import Contact, MassShare, Publish, Purpose, RawBlock, WeightShare
+from pushsum.ledger.shares import Contact, MassShare, Publish, RawBlock, ShareKind, WeightShare
 from pushsum.ledger.state import STATE_SERIALIZER, create_state
 from pushsum.ledger.transitions import apply_record
 from pushsum.results import Receipt
@@ -38,7 +38,7 @@ def create_contact(incarnation, peer_id=None):
     return Contact(peer_id or incarnation, incarnation, f"host{peer_id or incarnation}:1")
 
 
-def create_mass_share(value, stripe_index=0, purpose=Purpose.UPLOAD):
+def create_mass_share(value, stripe_index=0, purpose=ShareKind.UPLOAD):
     return MassShare(purpose, RawBlock(stripe_index, 2.0, np.full(6, value / 2)))
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from pushsum.ledger import records
 from pushsum.ledger.audit import build_ledger_report, compute_audit, compute_running_audit
-from pushsum.ledger.handover_records import Estate, encode_estate
+from pushsum.ledger.handover_records import HandoverRecords, encode_estate
 from pushsum.results import AuditReport
 from tests.ledger.support import UNIT, apply_records, commit_share, create_peer, create_weight_share, credit_share
 
@@ -99,7 +99,7 @@ def test_peer_that_retires_accounts_between_the_passes_makes_the_audit_provision
 def test_outbox_that_the_first_pass_sees_on_neither_disk_makes_the_audit_provisional():
     states = leaver, _, successor = [*create_states(1, 0, 0), create_peer(3, weight=1)]
     early_report = build_ledger_report(successor)
-    commit_share(leaver, 3, estate := encode_estate(Estate(outboxes=leaver.outboxes)))
+    commit_share(leaver, 3, estate := encode_estate(HandoverRecords(outboxes=leaver.outboxes)))
     credit_share(successor, (1, 3), estate)
     apply_records(leaver, records.SharesAcknowledged((1, 3), 1, 3))
     reports = [build_ledger_report(state) for state in states]
@@ -151,7 +151,7 @@ def test_expired_share_is_departed_although_both_ends_are_audited():
 def pass_inboxes(states, leaver_id):
     """Pass a peer's inboxes to the next, which credits a share of peer 1. Yield the credited weight after each step."""
     leaver, successor = states[leaver_id - 1 : leaver_id + 1]
-    commit_share(leaver, leaver_id + 1, estate := encode_estate(Estate(inboxes=leaver.ledger.inboxes)))
+    commit_share(leaver, leaver_id + 1, estate := encode_estate(HandoverRecords(inboxes=leaver.ledger.inboxes)))
     yield 0
     credit_share(successor, (leaver_id, leaver_id + 1), estate)
     assert successor.ledger.inboxes[leaver_id + 1].audit_cursors == {leaver_id: 1}

@@ -3,9 +3,9 @@ from dataclasses import replace
 import pytest
 
 from pushsum.errors import ProtocolError
-from pushsum.ledger.handover_records import Estate, decode_estate, encode_estate
+from pushsum.ledger.handover_records import HandoverRecords, decode_estate, encode_estate
 from pushsum.ledger.ledger import Incarnation, Liability, ResumedMass
-from pushsum.ledger.shares import ArchivedShares, EstateShare, Inbox, Outbox
+from pushsum.ledger.shares import ArchivedShares, Inbox, Outbox, RecordsShare
 from tests.fuzzing import fuzz_parser
 from tests.ledger.support import UNIT, create_contact, create_mass_share, create_peer, credit_share, encode_state
 
@@ -14,7 +14,7 @@ OUTBOX = Outbox(create_contact(3), 1.0, 1, [create_mass_share(1)])
 
 def create_liable_estate(blob_name="mass-1", weight=UNIT):
     chain = [Incarnation(5, 0), Incarnation(2, 0, resumed=[ResumedMass(blob_name, weight, 0)])]
-    return Estate(liabilities={2: Liability(chain)}, blobs={blob_name: b"data"})
+    return HandoverRecords(liabilities={2: Liability(chain)}, blobs={blob_name: b"data"})
 
 
 @pytest.mark.parametrize(
@@ -23,9 +23,9 @@ def create_liable_estate(blob_name="mass-1", weight=UNIT):
         *(create_liable_estate(name) for name in ("../peer.state", "a" * 64, "größe")),
         create_liable_estate(weight=2**200),
         replace(create_liable_estate(), blobs={}),
-        Estate(blobs={"adopted-estimate": b""}),
-        Estate(liabilities={2: Liability([])}),
-        Estate(outboxes={(2, 3): replace(OUTBOX, archived=ArchivedShares("blob", 1, 1))}),
+        HandoverRecords(blobs={"adopted-estimate": b""}),
+        HandoverRecords(liabilities={2: Liability([])}),
+        HandoverRecords(outboxes={(2, 3): replace(OUTBOX, archived=ArchivedShares("blob", 1, 1))}),
     ],
 )
 def test_invalid_estate_is_refused(estate):
@@ -39,11 +39,11 @@ def test_fuzzed_estate_is_credited_or_changes_nothing():
     def credit_estate(data):
         state = create_peer()
         try:
-            credit_share(state, (2, 1), EstateShare(data))
+            credit_share(state, (2, 1), RecordsShare(data))
         except ProtocolError:
             assert encode_state(state) == initial
             raise
         assert encode_state(state) != initial
 
-    estates = [create_liable_estate(), Estate({2: UNIT}, (), {(2, 3): OUTBOX}, {2: Inbox(2, None, {3: 4})})]
+    estates = [create_liable_estate(), HandoverRecords({2: UNIT}, (), {(2, 3): OUTBOX}, {2: Inbox(2, None, {3: 4})})]
     fuzz_parser(credit_estate, [encode_estate(estate).data for estate in estates], ProtocolError, case_count=500)

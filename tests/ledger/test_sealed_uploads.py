@@ -7,10 +7,10 @@ import pytest
 from pushsum.codec.vectors import decode_vector, encode_rounded
 from pushsum.errors import ProtocolError
 from pushsum.ledger.masked_uploads import seal_share, unseal_share
-from pushsum.ledger.shares import CodedBlock, MassShare, Purpose
+from pushsum.ledger.shares import CodedBlock, MassShare, ShareKind
 
 BOUNDS, KEY = (0, 64), bytes(range(32))
-SHARE = MassShare(Purpose.UPDATE, CodedBlock(0, 1.0, bytes(encode_rounded(np.ones(64), BOUNDS, np.array([0.25])))))
+SHARE = MassShare(ShareKind.UPDATE, CodedBlock(0, 1.0, bytes(encode_rounded(np.ones(64), BOUNDS, np.array([0.25])))))
 
 
 def replace_block(share, **changes):

@@ -7,7 +7,7 @@ import pytest
 from pushsum.errors import ProtocolError
 from pushsum.ledger import records
 from pushsum.ledger.audit import build_ledger_report, compute_audit
-from pushsum.ledger.handover_records import Estate, encode_estate
+from pushsum.ledger.handover_records import HandoverRecords, encode_estate
 from pushsum.ledger.ledger import Account, Incarnation, Liability
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.records import Location
@@ -132,7 +132,7 @@ def test_committing_pending_mass_includes_sums_and_skips_zero_stripes():
         *(PublishShare(create_publish(1.0, step), UNIT) for step in (-1.0, np.nan, 1e200, np.float32(1))),
         PublishShare(replace(create_publish(1.0), grid_steps=np.ones(2)), UNIT),
         WeightShare(UNIT, (0, 0), {1: create_publish(1.0).data, 0: b"\xff"}),
-        encode_estate(Estate(joins={5: -1})),
+        encode_estate(HandoverRecords(joins={5: -1})),
     ],
 )
 def test_invalid_share_changes_nothing(share):
@@ -156,10 +156,10 @@ def test_estate_moves_every_record_to_the_successor():
     commit_share(leaver, 3, create_mass_share(4))
     credit_share(leaver, (3, 11), create_mass_share(1))
     leaver.staged[3, 40], leaver.ledger.liabilities[7] = StagedMass("blob", 0, 1), Liability([Incarnation(7, 0)])
-    inherited = Estate(
+    inherited = HandoverRecords(
         {1: UNIT}, (), leaver.outboxes, leaver.ledger.inboxes, leaver.staged, leaver.ledger.liabilities, {"blob": b""}
     )
-    for estate in (inherited, Estate(liabilities={11: Liability(leaver.ledger.chain)})):
+    for estate in (inherited, HandoverRecords(liabilities={11: Liability(leaver.ledger.chain)})):
         assert leaver.ledger.head.resumed
         commit_share(leaver, 2, share := encode_estate(estate))
         credit_share(successor, (11, 2), share)
@@ -179,7 +179,7 @@ def test_estate_moves_every_record_to_the_successor():
 
 def create_estate(numbers):
     outbox = Outbox(create_contact(3), 0.0, numbers[0], [create_mass_share(number) for number in numbers])
-    return encode_estate(Estate(outboxes={(5, 3): outbox}, inboxes={5: Inbox(5, None, {3: numbers[-1]})}))
+    return encode_estate(HandoverRecords(outboxes={(5, 3): outbox}, inboxes={5: Inbox(5, None, {3: numbers[-1]})}))
 
 
 @pytest.mark.parametrize("order", [1, -1])

@@ -9,7 +9,7 @@ import pytest
 
 from pushsum.base import tuning
 from pushsum.ledger.records import Location, OutboxExpired
-from pushsum.ledger.shares import Inbox, PublishShare, Purpose
+from pushsum.ledger.shares import Inbox, PublishShare, ShareKind
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.effects import Effects
@@ -41,7 +41,7 @@ class FakeConnections(list):
     def __init__(self, clock):
         self.clock, self.sent, self.connect, self.has_failed = clock, [], Mock(), Mock(return_value=False)
 
-    def find(self, peer_id):
+    def get_by_peer_id(self, peer_id):
         return next((each for each in self if each.contact.peer_id == peer_id), None)
 
     def find_carrier(self, connection):
@@ -50,11 +50,11 @@ class FakeConnections(list):
     def send(self, connection, message):
         self.sent.append(message)
 
-    def ask(self, connection, message, key):
+    def send_request(self, connection, message, key):
         connection.requests[key] = self.clock.now
         self.send(connection, message)
 
-    def fulfil(self, connection, key):
+    def complete_request(self, connection, key):
         return self.clock.now - connection.requests.pop(key) if key in connection.requests else None
 
 
@@ -217,7 +217,7 @@ def test_later_shares_count_as_old_unless_the_receiver_has_promptly_caught_up(nu
 
 def test_bytes_are_counted_by_kind_and_only_updates_measure_the_link():
     sender = Sender().connect_to()
-    purposes = [Purpose.GOSSIP, Purpose.UPDATE, Purpose.UPDATE, Purpose.RETURN]
+    purposes = [ShareKind.GOSSIP, ShareKind.UPDATE, ShareKind.UPDATE, ShareKind.RETURN]
     shares = [PublishShare(create_publish(1.0), UNIT), *(create_mass_share(1, purpose=each) for each in purposes)]
     for number, share in enumerate(shares, 1):
         sender.transfers.commit(RECEIVER, share)

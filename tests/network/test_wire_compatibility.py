@@ -17,13 +17,13 @@ from numpy.typing import NDArray
 from pushsum.base.arrays import Buffer
 from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.ledger.audit import LedgerReport
-from pushsum.ledger.handover_records import Estate
+from pushsum.ledger.handover_records import HandoverRecords
 from pushsum.wire.messages import Message
 from pushsum.wire.versions import PROTOCOL_VERSION
 
 SNAPSHOT_PATH = Path(__file__).with_name(f"protocol_{PROTOCOL_VERSION}.json")
 # Messages carry these in serialized form.
-PAYLOAD_TYPES = (Estate, LedgerReport, FleetMetrics)
+PAYLOAD_TYPES = (HandoverRecords, LedgerReport, FleetMetrics)
 
 
 def describe_type(annotation):

@@ -103,12 +103,12 @@ def find_coordinator(swarm, name):
 
 def get_contact(swarm, observer, name):
     """Return the peer `name` as `observer`, which must be connected to it, knows it."""
-    return get_router(swarm, observer).connections.find(swarm.devices[name].state.ledger.peer_id).contact
+    return get_router(swarm, observer).connections.get_by_peer_id(swarm.devices[name].state.ledger.peer_id).contact
 
 
 def send_message(swarm, sender, receiver, message):
     connections = get_router(swarm, sender).connections
-    connection = connections.find(swarm.devices[receiver].state.ledger.peer_id)
+    connection = connections.get_by_peer_id(swarm.devices[receiver].state.ledger.peer_id)
     swarm.devices[sender].call(lambda core, now: connections.send(connection, message))
 
 

@@ -7,9 +7,9 @@ from pushsum.wire.messages import (
     CoordinatorReport,
     GossipMean,
     GossipOffer,
+    LeaveGroup,
     Progress,
     Redirect,
-    Resignation,
     Shuffle,
 )
 from tests.protocol.support import (
@@ -31,7 +31,7 @@ def test_other_traffic_does_not_keep_a_former_member_in_its_group():
     swarm = create_swarm("abc")
     coordinator = find_coordinator(swarm, "a")
     member = min(set("abc") - {coordinator})
-    swarm.network.intercept = lambda _, __, message: None if isinstance(message, Resignation | Shuffle) else message
+    swarm.network.intercept = lambda _, __, message: None if isinstance(message, LeaveGroup | Shuffle) else message
     swarm.devices[member].call(lambda core, now: get_router(swarm, member).mixer.formation.restart())
     for _ in range(12):
         send_message(swarm, member, coordinator, Progress())
@@ -122,7 +122,7 @@ def test_a_new_owner_does_not_gossip_before_the_previous_owner_can_forward_its_s
 
 
 def test_two_connected_peers_that_are_both_unreachable_form_a_group(monkeypatch):
-    monkeypatch.setattr("pushsum.node.protocol_node.Router.is_reachable", False)
+    monkeypatch.setattr("pushsum.node.protocol_node.ProtocolNode.is_reachable", False)
     swarm = create_swarm("ab")
     submit_update(swarm, "a", 2.0)
     assert_converges_to(swarm, 2.0)

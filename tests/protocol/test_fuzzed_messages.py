@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from pushsum.ledger.handover_records import decode_estate, encode_estate
-from pushsum.ledger.shares import EstateShare
+from pushsum.ledger.shares import RecordsShare
 from pushsum.storage.store import read_state
 from pushsum.testing.simulator.oracle import Oracle
 from pushsum.wire.messages import MESSAGE_SERIALIZER, Delivery
@@ -18,7 +18,7 @@ from tests.protocol.support import add_peer, create_swarm, sum_counter
 
 def mutate_value(value, rng):
     """Return `value` with one part changed, and of the same type."""
-    if isinstance(value, EstateShare) and value.data:
+    if isinstance(value, RecordsShare) and value.data:
         estate = decode_estate(value)
         name = rng.choice([each.name for each in dataclasses.fields(estate) if getattr(estate, each.name)] or ["joins"])
         return encode_estate(dataclasses.replace(estate, **{name: mutate_value(getattr(estate, name), rng)}))
@@ -58,7 +58,7 @@ def test_mutated_messages_never_stop_a_peer(seed, monkeypatch):
 
     def mutate_message(sender, receiver, message):
         sent[type(message)] = message
-        has_estate = isinstance(message, Delivery) and any(isinstance(each, EstateShare) for each in message.shares)
+        has_estate = isinstance(message, Delivery) and any(isinstance(each, RecordsShare) for each in message.shares)
         # What the serializer refuses never reaches the core.
         with contextlib.suppress(ValueError, TypeError, IndexError):
             if rng.random() < (0.8 if has_estate else 0.04):

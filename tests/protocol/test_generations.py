@@ -7,7 +7,7 @@ import pytest
 from pushsum.base import tuning
 from pushsum.errors import StaleUpdateError
 from pushsum.ledger.generations import decode_generation, encode_model
-from pushsum.ledger.shares import EstateShare, WeightShare
+from pushsum.ledger.shares import RecordsShare, WeightShare
 from pushsum.testing.simulator.convergence import ConvergenceConfig, simulate_convergence
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from pushsum.wire.messages import Delivery, PieceReply
@@ -68,7 +68,7 @@ def test_two_peers_that_return_together_do_not_bring_the_old_model_back():
     assert_converges_to(swarm, MODEL_VALUE + 1)
 
 
-@pytest.mark.parametrize(("share_type", "is_permanent"), [(WeightShare, False), (EstateShare, True)])
+@pytest.mark.parametrize(("share_type", "is_permanent"), [(WeightShare, False), (RecordsShare, True)])
 def test_share_in_doubt_counts_for_its_weight_times_the_new_model(share_type, is_permanent):
     swarm = create_swarm("abcd")
     submit_update(swarm, "d", POISON)

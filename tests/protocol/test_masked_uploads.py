@@ -4,7 +4,7 @@ import pytest
 from pushsum.codec.rotation import rotate_segment
 from pushsum.errors import InvalidInputError
 from pushsum.ledger.masked_uploads import is_upload_channel
-from pushsum.ledger.shares import MassShare, Purpose, RawBlock
+from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.ledger.totals import DiskTotals
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
@@ -184,7 +184,7 @@ def test_remainder_that_a_successor_gets_does_not_reveal_the_update_modulo_the_s
         submit_update(swarm, name, updates[name])
     complete_handover(swarm, members[0], is_permanent=True)
     step = next(message.formats[1].step for _, _, message in sent if isinstance(message, UploadInvitation))
-    shares = [each for each in list_mass_shares(sent) if each.purpose is Purpose.RETURN]
+    shares = [each for each in list_mass_shares(sent) if each.purpose is ShareKind.RETURN]
     (values,) = (each.block.values for each in shares if isinstance(each.block, RawBlock))
     phases = 2 * np.pi * rotate_segment(swarm.schema.split(values)["w"] - updates[members[0]]) / step
     print(np.cos(phases).mean())

@@ -11,7 +11,7 @@ from pushsum.codec.masking import BatchCodec
 from pushsum.codec.vectors import decode_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger.handover_records import decode_estate
-from pushsum.ledger.shares import CodedBlock, EstateShare, RawBlock, WeightShare, read_block
+from pushsum.ledger.shares import CodedBlock, RawBlock, RecordsShare, WeightShare, read_block
 from pushsum.node.core import PeerCore
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.training import corpus, next_word
@@ -70,7 +70,7 @@ class Recording:
         return []
 
     def _list_share_blocks(self, share):
-        if isinstance(share, EstateShare):
+        if isinstance(share, RecordsShare):
             shares = [each for outbox in decode_estate(share).outboxes.values() for each in outbox.shares]
             return [block for each in shares for block in self._list_share_blocks(each)]
         if isinstance(share, WeightShare):
@@ -81,7 +81,7 @@ class Recording:
 def find_role(message):
     """Return the role in which a peer receives `message`."""
     if isinstance(message, messages.Delivery) and any(
-        isinstance(each, EstateShare) and each.data for each in message.shares
+        isinstance(each, RecordsShare) and each.data for each in message.shares
     ):
         return "successor"
     roles = {

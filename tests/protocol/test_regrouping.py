@@ -38,4 +38,4 @@ def test_a_merge_for_weight_is_not_split_before_its_last_member_arrives():
     swarm.network._transmit = delay_reports
     heavy.start()
     swarm.run_rounds(20)
-    assert not get_router(swarm, "x").mixer.configuration.is_starved
+    assert not get_router(swarm, "x").mixer.configuration.has_insufficient_weight

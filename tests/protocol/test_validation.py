@@ -6,7 +6,7 @@ import random
 import numpy as np
 import pytest
 
-from pushsum.ledger.shares import CodedBlock, MassShare, Purpose, RawBlock
+from pushsum.ledger.shares import CodedBlock, MassShare, RawBlock, ShareKind
 from pushsum.storage.store import read_state
 from pushsum.testing.simulator.oracle import Oracle
 from pushsum.wire.messages import MESSAGE_SERIALIZER, Delivery, Hello, Shuffle
@@ -96,7 +96,7 @@ def test_an_overflowing_clock_is_refused_before_it_is_saved():
 def test_an_invalid_payload_is_refused_before_it_is_saved(block):
     swarm = create_swarm("ab")
     assert swarm.devices["a"].state.stripes[0].size == 68
-    shares = (MassShare(Purpose.UPLOAD, block),)
+    shares = (MassShare(ShareKind.UPLOAD, block),)
     swarm.network.intercept = lambda sender, receiver, message: (
         dataclasses.replace(message, shares=shares) if isinstance(message, Delivery) else message
     )

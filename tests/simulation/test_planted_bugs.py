@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from pushsum.ledger import generation_transitions, records
-from pushsum.ledger.local_mass import Holding
+from pushsum.ledger.local_mass import LocalMass
 from pushsum.ledger.shares import get_weight
 from pushsum.mixing.member.pending_weight import PendingWeight
 from pushsum.mixing.member.upload import Uploader
@@ -108,7 +108,7 @@ BUGS = {
         "honest restart",
     ),
     "retried update applied twice": (skip_function(updates, "get_receipt"), ("update",), "saved"),
-    "mass rounded to float32": (wrap_function(Holding, "add_to_sum", drop_rounding_error), ("update",), "mass"),
+    "mass rounded to float32": (wrap_function(LocalMass, "add_to_sum", drop_rounding_error), ("update",), "mass"),
     "state changed without a record": (
         wrap_function(StateWriter, "write", skip_acknowledgment_record),
         CRASHES,

@@ -330,7 +330,7 @@ def test_accounting_imports_no_peer_code():
     packages = {
         node.module.split(".")[1] for node in ast.walk(tree) if getattr(node, "module", "").startswith("pushsum")
     }
-    assert packages == {"arrays", "results", "testing"}
+    assert packages == {"base", "results", "testing"}
 
 
 def test_incomplete_last_line_is_discarded_on_reopening(history_path, records, tmp_path):

@@ -55,7 +55,7 @@ class MetricsHistory:
             window_count = min((clock.now - self._caught_up_at) / window_duration_s + 2, MAX_WINDOW_COUNT)
             self._asked, self._asked_at = neighbors[:_NEIGHBOR_COUNT], clock.now
             for connection in self._asked:
-                self._connections.ask(connection, MetricsRequest(int(window_count)), _REQUEST)
+                self._connections.send_request(connection, MetricsRequest(int(window_count)), _REQUEST)
         is_waiting = any(_REQUEST in each.requests for each in self._asked)
         return not is_waiting or clock.is_due(self._asked_at + _CATCH_UP_TIMEOUT_S)
 
@@ -71,7 +71,7 @@ class MetricsHistory:
         return MetricsReply(b"".join(_SERIALIZER.encode(self.get_metrics(request.window_count))))
 
     def handle_reply(self, connection: Connection, reply: MetricsReply) -> None:
-        if self._connections.fulfil(connection, _REQUEST) is not None:
+        if self._connections.complete_request(connection, _REQUEST) is not None:
             windows = decode_metrics(reply.report).windows
             self.add_windows(tuple(each for each in windows if each.end_round_index <= self._clock.swarm_round))
             if windows:

@@ -115,10 +115,10 @@ class ModelExchange:
         partner = self._partners[connection]
         partner.inventory = inventory
         if inventory.piece_mask >> partner.upload_index & 1:
-            self._connections.fulfil(connection, _UPLOAD)
+            self._connections.complete_request(connection, _UPLOAD)
 
     def handle_request(self, connection: Connection, request: PieceRequest) -> None:
-        self._connections.fulfil(connection, _UPLOAD)
+        self._connections.complete_request(connection, _UPLOAD)
         blob_name = self._state.list_piece_blobs().get((request.generation_number, request.piece_index))
         upload_count = sum(_UPLOAD in each.requests for each in self._partners)
         if blob_name is None or upload_count >= tuning.MAX_PIECE_UPLOAD_COUNT:
@@ -127,11 +127,13 @@ class ModelExchange:
         data = self._writer.archive.load_blob(blob_name)
         self._counters.update(generation_bytes_sent=len(data), payload_bytes_sent=len(data))
         self._partners[connection].upload_index = request.piece_index
-        self._connections.ask(connection, PieceReply(request.generation_number, request.piece_index, data), _UPLOAD)
+        self._connections.send_request(
+            connection, PieceReply(request.generation_number, request.piece_index, data), _UPLOAD
+        )
 
     def handle_reply(self, connection: Connection, reply: PieceReply) -> None:
         download, partner = self._state.download, self._partners[connection]
-        self._connections.fulfil(connection, _DOWNLOAD)
+        self._connections.complete_request(connection, _DOWNLOAD)
         if not reply.data:
             partner.retry_at = self._clock.now + self._rng.uniform(2, 6) * self._clock.retry_s
         elif download is not None and download.generation.number == reply.generation_number:
@@ -169,7 +171,7 @@ class ModelExchange:
             self._rng.shuffle(indexes)
             index = min(indexes, key=lambda i: sum(mask >> i & 1 for mask in masks.values()))
             self._partners[connection].download_index = index
-            self._connections.ask(connection, PieceRequest(generation.number, index), _DOWNLOAD)
+            self._connections.send_request(connection, PieceRequest(generation.number, index), _DOWNLOAD)
             requested.append(index)
             if len(requested) == tuning.MAX_PIECE_DOWNLOAD_COUNT:
                 break

@@ -7,9 +7,9 @@ from pushsum.ledger.handover_records import decode_estate
 from pushsum.ledger.shares import (
     Channel,
     ChannelSummary,
-    EstateShare,
     Inbox,
     Outbox,
+    RecordsShare,
     Share,
     ShareId,
     get_weight,
@@ -33,7 +33,7 @@ def summarize_shares(
     for number, share in enumerate(shares, first_number):
         if is_audited(share):
             weights[channel, number] = get_weight(share)
-            if isinstance(share, EstateShare):
+            if isinstance(share, RecordsShare):
                 estate = decode_estate(share)
                 yield from summarize_channels(estate.outboxes, estate.inboxes, (channel, number))
     if weights:

@@ -13,10 +13,10 @@ from pushsum.base.arrays import Buffer
 from pushsum.codec.vectors import decode_vector
 from pushsum.errors import CorruptDataError
 from pushsum.ledger import records
-from pushsum.ledger.handover_records import Estate, decode_estate, encode_estate
+from pushsum.ledger.handover_records import HandoverRecords, decode_estate, encode_estate
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation
-from pushsum.ledger.local_mass import Holding
-from pushsum.ledger.shares import EMPTY_SHARE, EstateShare, Share, StagedShare, WeightShare
+from pushsum.ledger.local_mass import LocalMass
+from pushsum.ledger.shares import EMPTY_SHARE, RecordsShare, Share, StagedShare, WeightShare
 from pushsum.ledger.state import Download, PeerState
 
 
@@ -32,11 +32,11 @@ def switch_generation(state: PeerState, record: records.GenerationSwitched) -> N
     state.set_generation(_get_download(state).generation)
     state.download, state.counted, state.publications = None, (), {}
     state.has_adopted = state.has_late_mass = False
-    state.holding = Holding(np.empty(state.schema.size, state.schema.estimate_dtype), state.holding.weight)
+    state.holding = LocalMass(np.empty(state.schema.size, state.schema.estimate_dtype), state.holding.weight)
     for stripe, data in zip(state.stripes, record.pieces, strict=True):
         stripe.select(state.holding.estimate)[:] = state.holding.cast_values(decode_vector(data, stripe.bounds))
     _convert_chain(state.ledger.chain)
-    own = Estate(outboxes=state.outboxes, staged=state.staged, liabilities=state.ledger.liabilities)
+    own = HandoverRecords(outboxes=state.outboxes, staged=state.staged, liabilities=state.ledger.liabilities)
     _convert_estate(state, own, record.pieces)
 
 
@@ -44,7 +44,7 @@ def convert_share(state: PeerState, share: Share, pieces: tuple[Buffer, ...]) ->
     """Return `share` in the generation that `state` has just switched to, whose model is `pieces`."""
     if isinstance(share, WeightShare):
         return WeightShare(share.weight, tuple(map(state.holding.get_digest, state.stripes)), dict(enumerate(pieces)))
-    if isinstance(share, EstateShare) and share.data:
+    if isinstance(share, RecordsShare) and share.data:
         estate = replace(decode_estate(share), blobs={})
         _convert_estate(state, estate, pieces)
         return encode_estate(estate)
@@ -52,7 +52,7 @@ def convert_share(state: PeerState, share: Share, pieces: tuple[Buffer, ...]) ->
     return share if isinstance(share, StagedShare) else EMPTY_SHARE
 
 
-def _convert_estate(state: PeerState, estate: Estate, pieces: tuple[Buffer, ...]) -> None:
+def _convert_estate(state: PeerState, estate: HandoverRecords, pieces: tuple[Buffer, ...]) -> None:
     """Convert the entries of `estate` in place."""
     for outbox in estate.outboxes.values():
         outbox.shares = [convert_share(state, share, pieces) for share in outbox.shares]

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pushsum.base.arrays import Buffer
 from pushsum.errors import ProtocolError
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Liability, PeerObservation
-from pushsum.ledger.shares import Channel, EstateShare, Inbox, Outbox
+from pushsum.ledger.shares import Channel, Inbox, Outbox, RecordsShare
 from pushsum.ledger.state import StagedMass
 from pushsum.ledger.weights import MAX_UNITS
 from pushsum.serialization import DecodeError, Serializer
@@ -14,7 +14,7 @@ _MAX_HEADER_SIZE_BYTES = 4 * 2**20
 
 
 @dataclass(frozen=True, slots=True)
-class Estate:
+class HandoverRecords:
     """Each field is the entries that move out of the leaver's field of that name. The first two are only copied."""
 
     joins: dict[int, int] = field(default_factory=dict)
@@ -27,17 +27,17 @@ class Estate:
     blobs: dict[str, Buffer] = field(default_factory=dict)
 
 
-_SERIALIZER: Serializer[Estate] = Serializer(Estate, _MAX_HEADER_SIZE_BYTES)
+_SERIALIZER: Serializer[HandoverRecords] = Serializer(HandoverRecords, _MAX_HEADER_SIZE_BYTES)
 
 
-def encode_estate(estate: Estate) -> EstateShare:
-    return EstateShare(b"".join(_SERIALIZER.encode(estate)))
+def encode_estate(estate: HandoverRecords) -> RecordsShare:
+    return RecordsShare(b"".join(_SERIALIZER.encode(estate)))
 
 
-def decode_estate(share: EstateShare) -> Estate:
+def decode_estate(share: RecordsShare) -> HandoverRecords:
     """Return the estate in `share`, or raise ProtocolError."""
     try:
-        estate = _SERIALIZER.decode(share.data) if share.data else Estate()
+        estate = _SERIALIZER.decode(share.data) if share.data else HandoverRecords()
     except DecodeError as error:
         raise ProtocolError(f"invalid estate: {error}") from error
     chains = [liability.chain for liability in estate.liabilities.values()]

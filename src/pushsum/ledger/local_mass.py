@@ -19,7 +19,7 @@ from pushsum.tensors.stripes import Stripe
 
 
 @dataclass
-class Holding:
+class LocalMass:
     # float32 if that holds every dtype of the model, and otherwise float64. It never contains -0.0.
     estimate: Array
     weight: int
@@ -50,7 +50,7 @@ class Holding:
             _add_to_stripe(self.pending, stripe, values, scale)
             self.changed_stripes.add(stripe.index)
 
-    def declassify_stripe(self, index: int) -> None:
+    def clear_private_bit(self, index: int) -> None:
         self.private_stripe_bits &= ~(1 << index)
 
     def add_to_sum(self, stripe: Stripe, values: Array, scale: float) -> None:
@@ -91,7 +91,7 @@ class Holding:
 
     def merge_pending(self, stripe: Stripe) -> None:
         self.release_sum(stripe)
-        self.declassify_stripe(stripe.index)
+        self.clear_private_bit(stripe.index)
         if (pending := self.pending.get(stripe.index)) is not None:
             self.rebase(stripe, stripe.select(self.estimate) + pending / to_float(self.weight))
 

@@ -266,7 +266,7 @@ class UploadRefunded:
 
 
 @dataclass(frozen=True, slots=True)
-class StripeDeclassified:
+class PrivateBitCleared:
     """What is pending of the peer's updates on the stripe is a fine remainder, or has been exposed already."""
 
     stripe_index: int
@@ -317,6 +317,6 @@ Record = (
     | UploadUnsealed
     | BatchSummed
     | UploadRefunded
-    | StripeDeclassified
+    | PrivateBitCleared
     | PublicationNoted
 )

@@ -16,22 +16,22 @@ from pushsum.base.arrays import Buffer, Float64Array
 from pushsum.codec.vectors import MAX_MAGNITUDE, decode_vector, encode_exact, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger import records
-from pushsum.ledger.handover_records import Estate, decode_estate
+from pushsum.ledger.handover_records import HandoverRecords, decode_estate
 from pushsum.ledger.ledger import Liability
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import (
     Channel,
     Contact,
-    EstateShare,
     Inbox,
     MassShare,
     Outbox,
     Publish,
     PublishShare,
-    Purpose,
     RawBlock,
+    RecordsShare,
     Share,
+    ShareKind,
     WeightShare,
     get_stripe,
     get_weight,
@@ -53,7 +53,7 @@ def commit_share(state: PeerState, record: records.ShareCommitted) -> None:
         account = state.ledger.get_account(state.ledger.head.incarnation, record.receiver.incarnation)
         account.debited += share.weight
         account.unacknowledged += share.weight
-    elif isinstance(share, EstateShare):
+    elif isinstance(share, RecordsShare):
         _remove_estate(state, decode_estate(share), record.receiver)
     append_share(state, record.receiver, share)
 
@@ -64,7 +64,7 @@ def commit_pending(state: PeerState, record: records.PendingCommitted) -> None:
         state.holding.release_sum(stripe)
         if (values := state.holding.pending.pop(stripe.index, None)) is not None and values.any():
             block = RawBlock(stripe.index, record.scale, np.divide(values, record.scale, out=values))
-            append_share(state, record.receiver, MassShare(Purpose.RETURN, block))
+            append_share(state, record.receiver, MassShare(ShareKind.RETURN, block))
 
 
 def publish_stripe(state: PeerState, record: records.StripePublished) -> None:
@@ -84,7 +84,7 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
     add = holding.add_to_sum if record.destination is Location.SUM else holding.add_pending
     if isinstance(share, MassShare):
         add(*read_block(share.block, state.stripes))
-        if share.purpose is Purpose.WITHHELD and record.destination is Location.PENDING:
+        if share.purpose is ShareKind.WITHHELD and record.destination is Location.PENDING:
             holding.private_stripe_bits |= 1 << share.block.stripe_index
     elif isinstance(share, PublishShare):
         stripe, change = _read_publish(state, share.publish)
@@ -95,7 +95,7 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
             add(stripe, change, to_float(share.counted_weight))
     elif isinstance(share, WeightShare):
         _credit_weight_share(state, record.channel, share)
-    elif isinstance(share, EstateShare):
+    elif isinstance(share, RecordsShare):
         _add_estate(state, decode_estate(share), sender, inbox.holder_incarnation)
     elif (staged := state.staged.pop((sender, share.number), None)) is not None:
         for block in record.staged_blocks:
@@ -190,7 +190,7 @@ def _credit_weight(state: PeerState, channel: Channel, weight: int) -> None:
     ledger.get_account(holder, sender if holder == receiver else 0).credited += weight
 
 
-def _remove_estate(state: PeerState, estate: Estate, successor: Contact) -> None:
+def _remove_estate(state: PeerState, estate: HandoverRecords, successor: Contact) -> None:
     ledger = state.ledger
     for channel in estate.outboxes:
         del state.outboxes[channel]
@@ -205,7 +205,7 @@ def _remove_estate(state: PeerState, estate: Estate, successor: Contact) -> None
                 entry.resumed = []
 
 
-def _add_estate(state: PeerState, estate: Estate, leaver_incarnation: int, holder_incarnation: int) -> None:
+def _add_estate(state: PeerState, estate: HandoverRecords, leaver_incarnation: int, holder_incarnation: int) -> None:
     ledger, now = state.ledger, state.clock.local_time
 
     def list_holders(entry: Inbox | Liability) -> dict[int, int]:

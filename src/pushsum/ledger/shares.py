@@ -54,7 +54,7 @@ Block = CodedBlock | RawBlock
 BLOCKS_SERIALIZER: Serializer[tuple[Block, ...]] = Serializer(tuple[Block, ...])
 
 
-class Purpose(enum.Enum):
+class ShareKind(enum.Enum):
     UPLOAD = 0
     # Uploads with a new update, rounded finely, or coarsely because another is expected.
     UPDATE = 1
@@ -69,7 +69,7 @@ class Purpose(enum.Enum):
 
     @property
     def has_update(self) -> bool:
-        return self in (Purpose.UPDATE, Purpose.COARSE_UPDATE)
+        return self in (ShareKind.UPDATE, ShareKind.COARSE_UPDATE)
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,7 +100,7 @@ class Correction:
 class MassShare:
     """Mass without weight. The block's scale is the weight that it is meant for."""
 
-    purpose: Purpose
+    purpose: ShareKind
     block: Block
     correction: Correction = Correction()
 
@@ -135,8 +135,8 @@ class WeightShare:
 
 
 @dataclass(frozen=True, slots=True)
-class EstateShare:
-    """A serialized `Estate`: records that a leaver passes to a successor."""
+class RecordsShare:
+    """A serialized `HandoverRecords`: records that a leaver passes to a successor."""
 
     data: Buffer
 
@@ -149,7 +149,7 @@ class StagedShare:
     weight: int
 
 
-Share = MassShare | PublishShare | WeightShare | EstateShare | StagedShare
+Share = MassShare | PublishShare | WeightShare | RecordsShare | StagedShare
 SHARES_SERIALIZER: Serializer[list[Share]] = Serializer(list[Share])
 
 
@@ -227,13 +227,13 @@ class Inbox:
 
 
 # It carries nothing, but its outbox makes the sender keep trying to reach the receiver.
-EMPTY_SHARE = EstateShare(b"")
+EMPTY_SHARE = RecordsShare(b"")
 
 
 def is_empty(share: Share) -> bool:
     if isinstance(share, PublishShare):
         return share.counted_weight == 0
-    return isinstance(share, EstateShare) and not share.data
+    return isinstance(share, RecordsShare) and not share.data
 
 
 def get_weight(share: Share) -> int:
@@ -241,7 +241,7 @@ def get_weight(share: Share) -> int:
 
 
 def is_audited(share: Share) -> bool:
-    return bool(share.data if isinstance(share, EstateShare) else get_weight(share))
+    return bool(share.data if isinstance(share, RecordsShare) else get_weight(share))
 
 
 def get_stripe(stripes: Sequence[Stripe], index: int) -> Stripe:

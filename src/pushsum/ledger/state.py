@@ -11,7 +11,7 @@ from pushsum.base.arrays import Array, Buffer, Float64Array
 from pushsum.errors import CorruptDataError
 from pushsum.ledger.generations import Generation
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Ledger
-from pushsum.ledger.local_mass import Holding
+from pushsum.ledger.local_mass import LocalMass
 from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.shares import (
     BLOCKS_SERIALIZER,
@@ -119,7 +119,7 @@ class PeerState:
     stripe_count: int
     # The `weight` argument of the join, which multiplies every update.
     joined_weight: int
-    holding: Holding
+    holding: LocalMass
     ledger: Ledger
     is_joining: bool
     has_adopted: bool = False
@@ -252,7 +252,7 @@ def create_state(
     """Return the state of a new peer. One that adopts has no weight until it has fetched an estimate."""
     units = to_units(weight)
     initial_weight = 0 if adopt else units
-    holding = Holding(np.zeros(schema.size, schema.estimate_dtype), initial_weight)
+    holding = LocalMass(np.zeros(schema.size, schema.estimate_dtype), initial_weight)
     stripe_count = stripe_count or choose_stripe_count(schema.size)
     state = PeerState(swarm_id, schema, stripe_count, units, holding, Ledger(initial_weight), adopt)
     for stripe in state.stripes:

@@ -7,10 +7,10 @@ import numpy as np
 
 from pushsum.base.arrays import Buffer, Float64Array
 from pushsum.codec.masking import derive_sealing_key
-from pushsum.ledger.handover_records import Estate, decode_estate
+from pushsum.ledger.handover_records import HandoverRecords, decode_estate
 from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, unseal_share
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import Block, Channel, EstateShare, Inbox, Outbox, Share, StagedShare, get_weight
+from pushsum.ledger.shares import Block, Channel, Inbox, Outbox, RecordsShare, Share, StagedShare, get_weight
 from pushsum.ledger.state import PeerState, StagedMass
 
 
@@ -41,7 +41,7 @@ class DiskTotals:
         # An estate in flight holds inboxes and outboxes, which decide what else is in flight.
         opened: set[tuple[Channel, int]] = set()
         while estates := {
-            key: share for key, share in self._list_in_flight() if isinstance(share, EstateShare) and key not in opened
+            key: share for key, share in self._list_in_flight() if isinstance(share, RecordsShare) and key not in opened
         }:
             opened.update(estates)
             for estate in map(decode_estate, estates.values()):
@@ -73,7 +73,7 @@ class DiskTotals:
         for key, each in staged.items():
             self._staged[key] = self._first.load_mass(each.blob_name, each.weight, load_blob), each.weight
 
-    def _load_estate_blob(self, estate: Estate, name: str) -> Buffer:
+    def _load_estate_blob(self, estate: HandoverRecords, name: str) -> Buffer:
         return estate.blobs[name] if name in estate.blobs else self._load_piece(name)
 
     def _list_in_flight(self) -> list[tuple[tuple[Channel, int], Share]]:

@@ -91,7 +91,7 @@ def _sum_pending(state: PeerState, record: records.PendingSummed) -> None:
     holding.add_to_sum(stripe, pending, record.fraction)
     holding.add_pending(stripe, pending, 1 - record.fraction)
     if record.fraction == 1:
-        holding.declassify_stripe(stripe.index)
+        holding.clear_private_bit(stripe.index)
 
 
 def _rebase_stripe(state: PeerState, record: records.StripeRebased) -> None:
@@ -228,7 +228,7 @@ _TRANSITIONS: dict[type, Callable[[PeerState, Any], object]] = {
     records.UploadUnsealed: masked_uploads.unseal_upload,
     records.BatchSummed: masked_uploads.sum_batch,
     records.UploadRefunded: masked_uploads.refund_upload,
-    records.StripeDeclassified: lambda state, record: state.holding.declassify_stripe(record.stripe_index),
+    records.PrivateBitCleared: lambda state, record: state.holding.clear_private_bit(record.stripe_index),
     records.PublicationNoted: lambda state, record: state.publications.update(
         {record.stripe_index: record.publication}
     ),

@@ -97,7 +97,7 @@ class LateMass:
         return self._heaviest
 
     @property
-    def is_group_at_risk(self) -> bool:
+    def has_dominant_peer(self) -> bool:
         """Whether one peer's update can be over half of the group's mean, so that counting it twice magnifies it."""
         return self._may_withhold and 2 * self.find_heaviest().weight > to_float(self._configuration.weight)
 

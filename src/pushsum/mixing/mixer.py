@@ -335,7 +335,7 @@ class Mixer:
         """After a pause the configuration may count members that have gone elsewhere."""
         now, timeout_s = self._clock.now, self._connections.min_timeout_s
         was_paused, self._advanced_at = now - self._advanced_at > timeout_s, now
-        if was_paused and len(self.configuration.members) > 1 and self._late_mass.is_group_at_risk:
+        if was_paused and len(self.configuration.members) > 1 and self._late_mass.has_dominant_peer:
             self._gossip_at = self._publish_at = now + tuning.DROP_TIMEOUTS * timeout_s
 
     def _count_backlog_rounds(self, connection: Connection) -> float:
@@ -392,7 +392,7 @@ class Mixer:
             self._gossip_at = max(self._gossip_at, self._clock.now + self._connections.timeout_s / 4)
         # Until a timeout, the previous group of a new member may count it too, and gossip in its name.
         new_weight = sum(each.weight for each in new.members if each.contact.peer_id not in old.by_peer_id)
-        if new_weight > tuning.STALE_WEIGHT_FRACTION * new.weight and self._late_mass.is_group_at_risk:
+        if new_weight > tuning.STALE_WEIGHT_FRACTION * new.weight and self._late_mass.has_dominant_peer:
             self._gossip_at = self._clock.now + tuning.DROP_TIMEOUTS * self._connections.min_timeout_s
         has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
         if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):

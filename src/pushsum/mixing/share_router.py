@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 
 from pushsum.base import tuning
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import Contact, Correction, MassShare, PublishShare, Purpose
+from pushsum.ledger.shares import Contact, Correction, MassShare, PublishShare, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import UNITS_PER_WEIGHT, to_float
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION, HeavyShares
@@ -58,12 +58,12 @@ class ShareRouter:
         self.counters["stale_shares_limited"] += origin.is_stale
         if isinstance(share, PublishShare):
             correction = Correction(abs(block.scale), base_digest=share.publish.base_digest)
-            share = MassShare(Purpose.RETURN, block, correction)
-        elif share.purpose is Purpose.RETURN and sender is not None:
+            share = MassShare(ShareKind.RETURN, block, correction)
+        elif share.purpose is ShareKind.RETURN and sender is not None:
             self.uploader.record_return(block.stripe_index, sender)
         is_limited = origin.is_stale and not is_leaving
         parts = self._divide_share(share.purpose, abs(block.scale), is_overdue=origin.is_overdue, is_limited=is_limited)
-        if share.purpose is Purpose.WITHHELD and sum(parts.values()) < 1:
+        if share.purpose is ShareKind.WITHHELD and sum(parts.values()) < 1:
             self.pending_weight.record_mass(min(int(block.scale * UNITS_PER_WEIGHT), self.configuration.weight))
         if parts:
             credit(location)
@@ -71,7 +71,7 @@ class ShareRouter:
         else:
             self._take_whole(origin, share, credit, location)
 
-    def must_wait(self, purpose: Purpose, weight: float, is_overdue: bool) -> bool:
+    def must_wait(self, purpose: ShareKind, weight: float, is_overdue: bool) -> bool:
         """Return whether too little weight is connected for a share that was meant for `weight`.
 
         `is_overdue` says whether the share has waited for the departure timeout.
@@ -80,9 +80,9 @@ class ShareRouter:
 
     def _take_whole(self, origin: Origin, share: MassShare, credit: _Credit, location: Location) -> None:
         sender, index, correction = origin.deliverer, share.block.stripe_index, share.correction
-        if sender is None or share.purpose in (Purpose.RETURN, Purpose.WITHHELD):
+        if sender is None or share.purpose in (ShareKind.RETURN, ShareKind.WITHHELD):
             credit(location)
-        elif share.purpose is Purpose.GOSSIP:
+        elif share.purpose is ShareKind.GOSSIP:
             credit(location := Location.SUM)
             is_in_time = self.gossip.handle_share(origin.sender_incarnation, index)
             correction = Correction() if is_in_time else correction.mark_late()
@@ -92,13 +92,13 @@ class ShareRouter:
         else:
             # Without its sender's weight, this group could magnify the upload.
             credit(Location.PENDING)
-            self.transfers.commit(sender, MassShare(Purpose.RETURN, share.block, correction.mark_late()))
+            self.transfers.commit(sender, MassShare(ShareKind.RETURN, share.block, correction.mark_late()))
             return
         self._record_credit(origin, index, correction, location)
 
     def _pass_on(self, origin: Origin, share: MassShare, parts: dict[Contact, float], location: Location) -> None:
         block, correction = share.block, share.correction.mark_late()
-        purpose = Purpose.WITHHELD if share.purpose is Purpose.WITHHELD else Purpose.RETURN
+        purpose = ShareKind.WITHHELD if share.purpose is ShareKind.WITHHELD else ShareKind.RETURN
         for receiver, fraction in parts.items():
             part = MassShare(purpose, replace(block, scale=fraction * block.scale), correction * fraction)
             self.transfers.commit(receiver, part, location)
@@ -114,15 +114,15 @@ class ShareRouter:
             self.replica.invalidate_stripe(index)
 
     def _divide_share(
-        self, purpose: Purpose, weight: float, *, is_overdue: bool, is_limited: bool = False
+        self, purpose: ShareKind, weight: float, *, is_overdue: bool, is_limited: bool = False
     ) -> dict[Contact, float]:
         """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""
         group = self.configuration
-        if purpose is Purpose.UPLOAD or purpose.has_update:
+        if purpose is ShareKind.UPLOAD or purpose.has_update:
             return {}
         # The configuration may still count weight that this peer has just handed over.
         released_weight = max(0, group.by_peer_id[self.state.ledger.peer_id].weight - self.state.holding.weight)
-        if purpose is Purpose.WITHHELD:
+        if purpose is ShareKind.WITHHELD:
             # It has one peer's updates, so it is not divided among other peers.
             max_weight = to_float(group.weight - released_weight) * (MAX_MAGNIFICATION if is_overdue else 1)
             if weight > max_weight:

@@ -75,7 +75,7 @@ class Adoption:
             if connections and clock.is_due(self._retry_at):
                 self._retry_at = clock.now + 2 * clock.retry_s
                 needs_current = not self._state.is_joining or clock.now < self._needs_current_until
-                self._connections.ask(self._rng.choice(connections), EstimateRequest(needs_current), _ESTIMATE)
+                self._connections.send_request(self._rng.choice(connections), EstimateRequest(needs_current), _ESTIMATE)
 
     def handle_request(self, connection: Connection, *, is_suitable: bool, is_current: bool) -> None:
         clock, stripes = self._clock, self._copy_estimate() if is_suitable else ()
@@ -93,7 +93,11 @@ class Adoption:
 
     def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:
         state = self._state
-        if self._connections.fulfil(connection, _ESTIMATE) is None or not self._is_requested or not reply.stripes:
+        if (
+            self._connections.complete_request(connection, _ESTIMATE) is None
+            or not self._is_requested
+            or not reply.stripes
+        ):
             return
         if len(reply.stripes) != state.stripe_count:
             raise ProtocolError(f"expected an estimate of {state.stripe_count} stripes, got {len(reply.stripes)}")

@@ -22,7 +22,7 @@ from pushsum.ledger.weights import to_float, to_units
 from pushsum.mixing.member.step_scale import StepScaler
 from pushsum.node import updates
 from pushsum.node.handover import Throttle
-from pushsum.node.protocol_node import Router
+from pushsum.node.protocol_node import ProtocolNode
 from pushsum.overlay.audit_routing import route_audit_message
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.effects import Archive, Effects
@@ -59,7 +59,7 @@ class PeerCore:
         self._archive = archive
         self._address = address
         self._clock = Clock(state.clock, settings, now, wall_time)
-        self._router = Router(
+        self._router = ProtocolNode(
             state,
             settings,
             settings_version,
@@ -291,7 +291,7 @@ class PeerCore:
                 each.address,
                 self._clock.local_time - each.seen_at,
                 each.has_left,
-                self._router.connections.find(key) is not None,
+                self._router.connections.get_by_peer_id(key) is not None,
             )
             for key, each in self.state.ledger.observations.items()
         )
@@ -357,12 +357,12 @@ class PeerCore:
     def _build_estimate(self, values: Array, round_index: int, is_current: bool) -> Estimate:
         return Estimate(self.state.schema.unflatten(values), round_index, is_current, self.state.generation_number)
 
-    def _set_time(self, now: float) -> Router:
+    def _set_time(self, now: float) -> ProtocolNode:
         clock = self._clock
         stall_s, clock.now = now - max(clock.now, clock.deadline), now
         if stall_s <= tuning.MIN_TIMEOUT_S / 8:
             return self._router
-        self._router.connections.excuse_stall(stall_s)
+        self._router.connections.extend_deadlines(stall_s)
         # What has waited in the sockets for that long must not count as recent contact.
         if stall_s > max(clock.staleness_limit_s / 2, self._router.connections.timeout_s):
             self._router.connections.close_all()

@@ -15,7 +15,7 @@ from itertools import islice
 from pushsum.base import tuning
 from pushsum.base.arrays import Buffer
 from pushsum.errors import PeerStateError
-from pushsum.ledger.handover_records import Estate, encode_estate
+from pushsum.ledger.handover_records import HandoverRecords, encode_estate
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
 from pushsum.ledger.masked_uploads import is_upload_channel, seal_outbox
 from pushsum.ledger.records import Left, PendingCommitted
@@ -27,7 +27,7 @@ from pushsum.overlay.connections import Connections
 from pushsum.overlay.membership import Membership
 from pushsum.overlay.writer import StateWriter
 from pushsum.transfer.transfers import Transfers
-from pushsum.wire.messages import Goodbye
+from pushsum.wire.messages import DepartureNotice
 
 # Each batch of join records goes to a random member. With one successor for all of them, they would collect on ever
 # fewer peers (journal/resource-bounds.md).
@@ -210,7 +210,9 @@ class Handover:
         if not (uploader.is_idle or mixer.is_waiting_for_weight):
             return "an owner of its group has not taken its pending mass"
         self._rng.shuffle(staying)
-        staying.sort(key=lambda each: (self._connections.find(each.contact.peer_id) is not None, each.capability))
+        staying.sort(
+            key=lambda each: (self._connections.get_by_peer_id(each.contact.peer_id) is not None, each.capability)
+        )
         self._successors = [each.contact for each in staying]
         return None
 
@@ -257,37 +259,37 @@ class Handover:
             liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
         for key, liability in liabilities.items():
             names = {mass.blob_name for entry in liability.chain for mass in entry.resumed if mass.blob_name}
-            estates.append(Estate(liabilities={key: liability}, blobs=self._load_blobs(names)))
-        estates.append(Estate(observations=tuple(ledger.observations.values())))
+            estates.append(HandoverRecords(liabilities={key: liability}, blobs=self._load_blobs(names)))
+        estates.append(HandoverRecords(observations=tuple(ledger.observations.values())))
         # The inboxes follow all evidence of forks, which decides between two copies of one.
         staged_blobs = self._load_blobs({each.blob_name for each in state.staged.values()})
-        estates.append(Estate(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
+        estates.append(HandoverRecords(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
         # A masked upload is refunded through its sender's inbox.
         estates += map(self._detach_outbox, filter(is_upload_channel, channels))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
-        estates.append(Estate(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
+        estates.append(HandoverRecords(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
         self._transfers.write_commits(PendingCommitted(successor, self._pending_scale), [successor])
         for estate in estates:
             self._transfers.commit(successor, encode_estate(estate))
         while batch := dict(islice(joins, JOIN_BATCH_SIZE)):
-            self._transfers.commit(self._rng.choice(self._successors), encode_estate(Estate(joins=batch)))
+            self._transfers.commit(self._rng.choice(self._successors), encode_estate(HandoverRecords(joins=batch)))
 
     def _load_blobs(self, names: set[str]) -> dict[str, Buffer]:
         return {name: self._writer.archive.load_blob(name) for name in sorted(names - {MODEL_MASS_NAME})}
 
-    def _detach_outbox(self, channel: Channel) -> Estate:
+    def _detach_outbox(self, channel: Channel) -> HandoverRecords:
         outbox = self._state.outboxes[channel]
         shares = detach_shares(self._state, outbox, self._writer.archive.load_blob)
         waiting_since = outbox.waiting_since - self._clock.local_time
         detached = replace(outbox, shares=shares, archived=None, waiting_since=waiting_since)
-        return Estate(outboxes={channel: seal_outbox(detached)})
+        return HandoverRecords(outboxes={channel: seal_outbox(detached)})
 
     def _finish(self) -> None:
         self._stage = _Stage.FINISHED
         self._writer.write(Left() if self._is_permanent else self._clock.build_record(), sync=True)
         self._before_goodbye()
         self._connections.broadcast(
-            Goodbye(self._successors[-1] if self._is_permanent else None, self._writer.sequence)
+            DepartureNotice(self._successors[-1] if self._is_permanent else None, self._writer.sequence)
         )
         if self._goal is _Goal.DORMANCY:
             self._stop_mixing()

@@ -17,10 +17,10 @@ from pushsum.errors import ProtocolError
 from pushsum.fleet.metrics import MetricsAggregator
 from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.ledger import records
-from pushsum.ledger.handover_records import Estate, decode_estate
+from pushsum.ledger.handover_records import HandoverRecords, decode_estate
 from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import EstateShare, MassShare, PublishShare, Share, WeightShare
+from pushsum.ledger.shares import MassShare, PublishShare, RecordsShare, Share, WeightShare
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.member.step_scale import StepScaler
 from pushsum.mixing.mixer import Mixer
@@ -53,7 +53,7 @@ _BACKGROUND_TYPES = (messages.Ping, messages.UnknownMessage, *get_args(MetricsMe
 _Handlers = dict[type, Callable[[Connection, Any], object]]
 
 
-class Router:
+class ProtocolNode:
     def __init__(
         self,
         state: PeerState,
@@ -131,7 +131,7 @@ class Router:
             messages.Progress: lambda connection, _: connections.record_progress(connection, is_inbound=False),
             messages.ForkCheckReply: forks.handle_reply,
             messages.Activation: lambda connection, _: transfers.resume_with(connection),
-            messages.Goodbye: self._handle_goodbye,
+            messages.DepartureNotice: self._handle_departure_notice,
             messages.Shuffle: self._handle_shuffle,
             messages.JoinRecord: self.joins.handle_record,
             messages.Delivery: self._handle_delivery,
@@ -321,7 +321,7 @@ class Router:
             messages.MemberReport: mixer.formation.handle_member_report,
             messages.CoordinatorReport: mixer.formation.handle_coordinator_report,
             messages.Redirect: mixer.formation.handle_redirect,
-            messages.Resignation: lambda connection, _: mixer.formation.remove_member(connection.contact.peer_id),
+            messages.LeaveGroup: lambda connection, _: mixer.formation.remove_member(connection.contact.peer_id),
             messages.OwnerReport: mixer.handle_owner_report,
             messages.SyncRequest: mixer.publisher.handle_sync_request,
             messages.GossipOffer: mixer.handle_gossip_offer,
@@ -401,15 +401,15 @@ class Router:
         if isinstance(last_message, messages.ForkCheckReply) and last_message.conflicting_lineage is not None:
             self.forks.check_evidence(last_message.conflicting_lineage)
 
-    def _handle_goodbye(self, connection: Connection, goodbye: messages.Goodbye) -> None:
+    def _handle_departure_notice(self, connection: Connection, notice: messages.DepartureNotice) -> None:
         contact = connection.contact
         if self.mixer is not None:
             self.mixer.formation.remove_member(contact.peer_id)
-        if goodbye.successor is not None and (observation := self._state.ledger.observations.get(contact.peer_id)):
-            self.writer.write(records.PeerObserved(replace(observation, has_left=True, successor=goodbye.successor)))
+        if notice.successor is not None and (observation := self._state.ledger.observations.get(contact.peer_id)):
+            self.writer.write(records.PeerObserved(replace(observation, has_left=True, successor=notice.successor)))
             self.membership.remove_leaver(contact)
-            self.transfers.redirect_to_successor(contact.peer_id, goodbye.successor)
-        self.connections.close(connection, "it has suspended" if goodbye.successor is None else "it has left")
+            self.transfers.redirect_to_successor(contact.peer_id, notice.successor)
+        self.connections.close(connection, "it has suspended" if notice.successor is None else "it has left")
 
     def _complete_shuffle(self, shuffle: messages.Shuffle, request: messages.Shuffle | None) -> messages.Shuffle:
         shuffle = replace(shuffle, announcements=self.forks.list_announcements())
@@ -432,7 +432,7 @@ class Router:
         self._receiver.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
 
     def _handle_forwarded(self, connection: Connection, message: messages.ForwardedDelivery) -> None:
-        owner = self.connections.find(message.peer_id)
+        owner = self.connections.get_by_peer_id(message.peer_id)
         if not message.is_complete:
             self.transfers.forwarder.forward(connection, message)
         elif owner is not None and owner.contact.incarnation == message.delivery.channel[0]:
@@ -441,7 +441,7 @@ class Router:
     def _handle_share(self, origin: Origin, share: Share, credit: Callable[[Location], None]) -> None:
         if isinstance(share, MassShare | PublishShare) and self.mixer is not None:
             self.mixer.handle_share(origin, share, credit)
-        elif isinstance(share, EstateShare):
+        elif isinstance(share, RecordsShare):
             estate = decode_estate(share)
             # Both sides of a fork have a copy of an inbox, and the rollback decides which one is kept.
             if not (estate.inboxes.keys() & self._state.ledger.inboxes.keys() and self.forks.list_local_evidence()):
@@ -456,7 +456,7 @@ class Router:
             if origin.deliverer is not None:
                 self.joins.keep_join(origin.deliverer.peer_id)
 
-    def _accept_estate(self, estate: Estate) -> None:
+    def _accept_estate(self, estate: HandoverRecords) -> None:
         check_estate(estate, self._state.stripe_count)
         # Earlier shares of a channel can only be put before ones that are in memory.
         for channel in estate.outboxes:

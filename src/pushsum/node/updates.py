@@ -10,7 +10,7 @@ from pushsum.codec.updates import encode_update
 from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, StaleUpdateError, UpdateConflictError
 from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.records import UpdateSaved
-from pushsum.node.protocol_node import Router
+from pushsum.node.protocol_node import ProtocolNode
 from pushsum.results import Receipt
 
 MAX_UPDATE_ID_LENGTH = 256
@@ -18,7 +18,7 @@ _DIGEST_CHUNK_SIZE = 32_768
 
 
 def save_update(
-    router: Router,
+    router: ProtocolNode,
     delta: Array,
     update_id: str,
     base_round_index: int | None,
@@ -64,7 +64,7 @@ def get_receipt(receipts: Receipts, update_id: str) -> Receipt | None:
     return receipts.recent.get(update_id)
 
 
-def _scale_step(router: Router, step_weight: int) -> float:
+def _scale_step(router: ProtocolNode, step_weight: int) -> float:
     mixer, steps, max_group_size = router.mixer, router.steps, router.settings.group_size
     steps.record_step(step_weight)
     if mixer is not None and len(mixer.configuration.members) > 1:
@@ -74,7 +74,7 @@ def _scale_step(router: Router, step_weight: int) -> float:
     return steps.estimate_scale(step_weight, max_group_size)
 
 
-def _describe_staleness(router: Router, base_round_index: int | None, generation: int | None) -> str | None:
+def _describe_staleness(router: ProtocolNode, base_round_index: int | None, generation: int | None) -> str | None:
     """Return why an update is stale, or None if it is not."""
     own_generation, limit_rounds = router.writer.state.generation_number, router.settings.staleness_limit_rounds
     if generation not in (None, own_generation):

@@ -22,7 +22,7 @@ def route_audit_message(
             connections.send(previous, AuditReply(message.report, path[:-1]))
     elif not message.route:
         connections.send(source, AuditReply(b"".join(LEDGER_REPORT_SERIALIZER.encode(build_report())), path))
-    elif len(path) < MAX_ROUTE_LENGTH and (following := connections.find(message.route[0])) is not None:
+    elif len(path) < MAX_ROUTE_LENGTH and (following := connections.get_by_peer_id(message.route[0])) is not None:
         connections.send(following, AuditRequest(message.route[1:], (*path, source.connection_id)))
     else:
         connections.send(source, AuditReply(b"", path))

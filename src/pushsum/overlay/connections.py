@@ -182,7 +182,7 @@ class Connections:
     def get(self, connection_id: int) -> Connection | None:
         return self._by_id.get(connection_id)
 
-    def find(self, peer_id: int) -> Connection | None:
+    def get_by_peer_id(self, peer_id: int) -> Connection | None:
         return self._by_peer_id.get(peer_id)
 
     def find_carrier(self, tunnel: Connection) -> Connection | None:
@@ -295,13 +295,15 @@ class Connections:
         for connection in (*self, *(dials if includes_dials else ())):
             self.send(connection, message)
 
-    def ask(self, connection: Connection, message: Message, key: Hashable, via: Connection | None = None) -> None:
-        """Send a request. `key` stays in `connection.requests` until `fulfil`, or until the request is found lost."""
+    def send_request(
+        self, connection: Connection, message: Message, key: Hashable, via: Connection | None = None
+    ) -> None:
+        """Send `message`. `key` stays in `connection.requests` until `complete_request`, or until it is found lost."""
         self._start_waiting(connection)
         connection.requests[key] = self._clock.now
         self.send(via or connection, message)
 
-    def fulfil(self, connection: Connection, key: Hashable) -> float | None:
+    def complete_request(self, connection: Connection, key: Hashable) -> float | None:
         """End a request and return its duration, or None if the reply is a duplicate or comes too late."""
         if (sent_at := connection.requests.pop(key, None)) is None:
             return None
@@ -383,7 +385,7 @@ class Connections:
     def record_failure(self, address_or_peer_id: str | int, reason: str) -> None:
         self._record_outcome(address_or_peer_id, DialOutcome(self._clock.now, None, reason))
 
-    def excuse_stall(self, duration_s: float) -> None:
+    def extend_deadlines(self, duration_s: float) -> None:
         """Hold nobody's silence against it for a time in which this peer did not run."""
         self._observe_round_trip(min(duration_s, self.timeout_s / 2))
         self._resumed_at = self._clock.now

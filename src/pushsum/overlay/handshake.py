@@ -29,7 +29,7 @@ _UNRESTRICTED_MESSAGES = (
     | messages.Progress
     | messages.ForkCheckReply
     | messages.Activation
-    | messages.Goodbye
+    | messages.DepartureNotice
     | messages.JoinRecord
     | messages.LocateRequest
     | messages.LocateReply

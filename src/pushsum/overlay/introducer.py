@@ -44,7 +44,7 @@ class Introducer:
                 self.extend_chain(token, chain)
 
     def handle_request(self, sender: Connection, request: IntroductionRequest) -> None:
-        target, chain = self._connections.find(request.peer_id), request.chain
+        target, chain = self._connections.get_by_peer_id(request.peer_id), request.chain
         if chain is None:
             if (
                 target is not None
@@ -62,9 +62,9 @@ class Introducer:
 
     def extend_chain(self, token: int, chain: RelayChain) -> None:
         """Complete `chain` if its target is a neighbor. Otherwise pass it to an unvisited neighbor, or backtrack."""
-        connections, target = self._connections, self._connections.find(chain.target.peer_id)
+        connections, target = self._connections, self._connections.get_by_peer_id(chain.target.peer_id)
         request = IntroductionRequest(chain.target.peer_id, token, True, chain)
-        previous = connections.find(chain.path[-1]) if chain.path else None
+        previous = connections.get_by_peer_id(chain.path[-1]) if chain.path else None
         if previous is not None and target is not None and target is not previous and self.can_relay(previous, target):
             self._introduce_peers(previous, target, request)
         elif chain.remaining_count and (neighbor := self._choose_next_hop(chain)):
@@ -79,7 +79,7 @@ class Introducer:
 
     def forward_introduction(self, sender: Connection, introduction: Introduction) -> None:
         """Relay between `sender` and the last peer of `introduction.return_path`, and pass it on to that peer."""
-        receiver = self._connections.find(introduction.return_path[-1])
+        receiver = self._connections.get_by_peer_id(introduction.return_path[-1])
         if receiver is not None and receiver is not sender and self.can_relay(receiver, sender):
             self._connections.start_relay(introduction.token, receiver, sender)
             self._connections.send(receiver, replace(introduction, return_path=introduction.return_path[:-1]))
@@ -114,7 +114,7 @@ class Introducer:
     def _choose_next_hop(self, chain: RelayChain) -> Connection | None:
         connections, target = self._connections, chain.target
         excluded_ids = {target.peer_id, *chain.path, *chain.visited_ids}
-        tunnel = connections.find(target.peer_id)
+        tunnel = connections.get_by_peer_id(target.peer_id)
         carrier = None if tunnel is None else connections.find_carrier(tunnel)
 
         def rank_neighbor(neighbor: Connection) -> tuple[float, ...]:

@@ -105,7 +105,7 @@ class Membership:
         if self._view and clock.now >= self._dial_at and not self._connections.is_congested:
             contact, _ = max(self._view.values(), key=lambda entry: entry[1])
             self._view[contact.peer_id] = (contact, 0)
-            if self._connections.find(contact.peer_id) is None:
+            if self._connections.get_by_peer_id(contact.peer_id) is None:
                 # Public peers may be few, and every other peer dials only them.
                 rounds = tuning.IDLE_TIMEOUT_ROUNDS * self._connections.dials_from_punch_port
                 period_s = tuning.MIN_FULL_VIEW_DIAL_PERIOD_S if self._is_full else tuning.MIN_SHUFFLE_DIAL_PERIOD_S
@@ -137,7 +137,7 @@ class Membership:
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         received = list(shuffle.contacts[: tuning.SHUFFLE_SIZE])
         if shuffle.is_reply:
-            self._connections.fulfil(connection, _SHUFFLE)
+            self._connections.complete_request(connection, _SHUFFLE)
         else:
             self._send_shuffle(connection, request=shuffle, is_reconnect=shuffle.is_reconnect)
         if connection.contact.address in self._lost:
@@ -216,7 +216,7 @@ class Membership:
 
     def _shuffle_with(self, address: str | None, peer_id: int | None = None) -> None:
         peer_id = self._get_answerer(address) if peer_id is None else peer_id
-        if peer_id is not None and (connection := self._connections.find(peer_id)) is not None:
+        if peer_id is not None and (connection := self._connections.get_by_peer_id(peer_id)) is not None:
             self._send_shuffle(connection)
         elif address is not None:
             self._dialed.add(address)
@@ -229,7 +229,7 @@ class Membership:
         self._sent_ids = self._rng.sample(others, min(tuning.SHUFFLE_SIZE - (request is None), len(others)))
         shuffle = Shuffle(tuple(self._view[peer_id] for peer_id in self._sent_ids), request is not None, is_reconnect)
         if request is None:
-            self._connections.ask(connection, self._complete_shuffle(shuffle, None), _SHUFFLE)
+            self._connections.send_request(connection, self._complete_shuffle(shuffle, None), _SHUFFLE)
             # The partner takes a fresh entry for this peer, so this peer gives up its entry for the partner.
             self._sent_ids.append(connection.contact.peer_id)
         else:

@@ -70,12 +70,12 @@ class Reachability:
     def handle_probe(self, connection: Connection, hello: Hello) -> None:
         """An inbound probe is a dial-back, or shows a neighbor's IPv6 address."""
         if self._dial_back is not None and self._dial_back[0] == hello.lineage.peer_id:
-            if (asked := self._connections.find(hello.lineage.peer_id)) is not None:
-                self._connections.fulfil(asked, _DIAL_BACK)
+            if (asked := self._connections.get_by_peer_id(hello.lineage.peer_id)) is not None:
+                self._connections.complete_request(asked, _DIAL_BACK)
             self._dial_back, self._failed_dial_back_count = None, 0
             self._dial_back_at = self._clock.now + tuning.DIAL_BACK_ROUNDS * self._clock.period_s
             self._set_public(True)
-        elif (neighbor := self._connections.find(hello.lineage.peer_id)) is not None:
+        elif (neighbor := self._connections.get_by_peer_id(hello.lineage.peer_id)) is not None:
             kept = [address for address in neighbor.punch_addresses if not is_ipv6(address)]
             neighbor.punch_addresses = (*kept, *filter(is_ipv6, connection.punch_addresses))
 
@@ -93,7 +93,7 @@ class Reachability:
 
     def _advance_dial_back(self, port: int) -> None:
         clock = self._clock
-        asked = self._dial_back and self._connections.find(self._dial_back[0])
+        asked = self._dial_back and self._connections.get_by_peer_id(self._dial_back[0])
         # The request has no reply, so it stays open until a ping shows that it has been read.
         if asked is not None and _DIAL_BACK in asked.requests:
             self._dial_back = asked.contact.peer_id, clock.now + self._connections.timeout_s
@@ -109,17 +109,17 @@ class Reachability:
             connection = dialed[-1]
             self._dial_back = connection.contact.peer_id, clock.now + self._connections.timeout_s
             clock.schedule(self._dial_back[1])
-            self._connections.ask(connection, DialBackRequest(port), _DIAL_BACK)
+            self._connections.send_request(connection, DialBackRequest(port), _DIAL_BACK)
 
     def _keep_rendezvous(self) -> None:
         clock, connections, connection = self._clock, self._connections, self._rendezvous
-        if connection is not None and connections.find(connection.contact.peer_id) is connection:
+        if connection is not None and connections.get_by_peer_id(connection.contact.peer_id) is connection:
             if clock.is_due(self._keepalive_at):
                 self._keepalive_at = clock.now + min(
                     max(2 * clock.period_s, tuning.MIN_IDLE_TIMEOUT_S / 3), tuning.KEEPALIVE_S
                 )
                 clock.schedule(self._keepalive_at)
-                connections.ask(connection, RouteRequest(0), _KEEPALIVE)
+                connections.send_request(connection, RouteRequest(0), _KEEPALIVE)
         elif dialed := self._list_dialed():
             self._set_rendezvous(
                 min(dialed, key=lambda each: (each.dialed_address != self._membership.rendezvous, each.load))

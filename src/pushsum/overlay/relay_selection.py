@@ -84,7 +84,7 @@ class RelaySelection:
         )
         idle = [each for each in others if each.used_at < self._clock.now - 2 * connections.min_timeout_s]
         for relay in filter(None, (connections.find_carrier(tunnel), *idle)):
-            connections.ask(relay, RouteRequest(0), ("route", 0))
+            connections.send_request(relay, RouteRequest(0), ("route", 0))
 
     def _list_member_ids(self) -> set[int]:
         return {each.contact.peer_id for each in self._state.counted}

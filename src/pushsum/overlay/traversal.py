@@ -110,7 +110,9 @@ class Traversal:
         clock = self._clock
         if self._attempts or not clock.is_due(self._test_at):
             return
-        if candidates := [each for each in contacts if not (each.address or self._connections.find(each.peer_id))]:
+        if candidates := [
+            each for each in contacts if not (each.address or self._connections.get_by_peer_id(each.peer_id))
+        ]:
             untried = [each for each in candidates if each.peer_id not in self._unpunchable_ids]
             self._test_count += 1
             # A host gets few attempts until one has succeeded, so a repeat waits longer.
@@ -126,7 +128,7 @@ class Traversal:
         self._advance_dials()
         self._introducer.advance()
         for peer_id, attempt in list(self._attempts.items()):
-            connection = self._connections.find(peer_id)
+            connection = self._connections.get_by_peer_id(peer_id)
             if connection is not attempt.replaced:
                 attempt.replaced = None
             is_opening = attempt.connection is not None and self._connections.is_opening(attempt.connection)
@@ -141,13 +143,13 @@ class Traversal:
                 self._end_stage(attempt)
 
     def handle_route_request(self, connection: Connection, request: RouteRequest) -> None:
-        target = self._connections.find(request.peer_id)
+        target = self._connections.get_by_peer_id(request.peer_id)
         can_relay = target is not None and self._introducer.can_relay(connection, target)
         reply = RouteReply(request.peer_id, target is not None, can_relay, self.load, self._connections.relay_count)
         self._connections.send(connection, reply)
 
     def handle_route_reply(self, connection: Connection, reply: RouteReply) -> None:
-        self._connections.fulfil(connection, ("route", reply.peer_id))
+        self._connections.complete_request(connection, ("route", reply.peer_id))
         connection.load, connection.relay_count = reply.load, reply.relay_count
         if (attempt := self._attempts.get(reply.peer_id)) is not None:
             attempt.replies[connection.contact.peer_id] = reply
@@ -180,7 +182,7 @@ class Traversal:
                 return
             attempt = self._attempts[contact.peer_id] = _Attempt(contact, _Stage.PUNCHING, 0.0, is_initiator=False)
             # The other end has lost this connection, and a punch needs the same two ports.
-            previous = connections.find(contact.peer_id)
+            previous = connections.get_by_peer_id(contact.peer_id)
             if previous is not None and not (introduction.is_relayed or previous.is_relayed):
                 connections.close(previous)
         self._set_stage(attempt, _Stage.TUNNELING if introduction.is_relayed else _Stage.PUNCHING)
@@ -191,7 +193,7 @@ class Traversal:
         """Start the search for a relay to each public peer whose dial has failed or stalled. The dial continues."""
         connections = self._connections
         for peer_id, dial in list(self._dials.items()):
-            if connections.find(peer_id) is not None or peer_id in self._attempts:
+            if connections.get_by_peer_id(peer_id) is not None or peer_id in self._attempts:
                 del self._dials[peer_id]
             elif dial.contact.address and connections.incompatible.is_blocked(dial.contact.address):
                 del self._dials[peer_id]
@@ -266,7 +268,9 @@ class Traversal:
     def _ask_for_route(self, attempt: _Attempt, connection: Connection) -> None:
         if connection.contact.peer_id not in attempt.replies:
             attempt.replies[connection.contact.peer_id] = None
-            self._connections.ask(connection, RouteRequest(attempt.contact.peer_id), ("route", attempt.contact.peer_id))
+            self._connections.send_request(
+                connection, RouteRequest(attempt.contact.peer_id), ("route", attempt.contact.peer_id)
+            )
 
     def _advance_search(self, attempt: _Attempt) -> None:
         is_relayed, carrier = attempt.stage is _Stage.FINDING_RELAY, self._find_replaced_carrier(attempt)
@@ -275,7 +279,7 @@ class Traversal:
             for peer_id, reply in attempt.replies.items()
             if reply
             and (reply.can_relay if is_relayed else reply.can_introduce)
-            and (connection := self._connections.find(peer_id))
+            and (connection := self._connections.get_by_peer_id(peer_id))
             and (carrier is None or not is_relayed or self._selection.is_better(connection, carrier, attempt.contact))
         ]
         # Public peers are few, so a relay that is one of them is compared with the other end's rendezvous.

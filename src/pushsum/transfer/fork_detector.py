@@ -106,7 +106,7 @@ class ForkDetector:
         evidence = known.lineage if known is not None and known.lineage.ends_before(lineage) else conflict
         if hello.is_unconfirmed or evidence is not None:
             self._connections.send(connection, ForkCheckReply(evidence))
-        other = self._connections.find(lineage.peer_id)
+        other = self._connections.get_by_peer_id(lineage.peer_id)
         if other is not None and other.contact.incarnation != lineage.head.incarnation:
             self._connections.send(other, ForkCheckReply(lineage))
             # The new connection replaces `other`, which may close before that reply is sent.

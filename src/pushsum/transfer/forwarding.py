@@ -39,7 +39,7 @@ class PublishForwarder:
         return relay if is_member else None
 
     def forward(self, source: Connection, message: ForwardedDelivery) -> None:
-        target, shares = self._connections.find(message.peer_id), []
+        target, shares = self._connections.get_by_peer_id(message.peer_id), []
         for share in message.delivery.shares:
             data = self._publishes.get(share.publish.stripe_index) if isinstance(share, PublishShare) else None
             if (

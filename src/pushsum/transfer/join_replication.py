@@ -32,7 +32,7 @@ class JoinReplication:
         candidates = [each for each in self._connections if each.contact.peer_id not in holders][:missing_count]
         for connection in candidates:
             if _JOIN not in connection.requests:
-                self._connections.ask(connection, JoinRecord(is_reply=False), _JOIN)
+                self._connections.send_request(connection, JoinRecord(is_reply=False), _JOIN)
         if self._count_missing(tuning.MIN_JOIN_COPY_COUNT) > len(candidates):
             for contact in self._membership.list_contacts():
                 if contact.peer_id not in self._dialed_ids and len(self._dialed_ids) < tuning.MAX_JOIN_COPY_COUNT:
@@ -44,7 +44,10 @@ class JoinReplication:
         if not record.is_reply:
             self.keep_join(peer_id)
             self._connections.send(connection, JoinRecord(is_reply=True))
-        elif self._connections.fulfil(connection, _JOIN) is not None and peer_id not in self._ledger.join_holders:
+        elif (
+            self._connections.complete_request(connection, _JOIN) is not None
+            and peer_id not in self._ledger.join_holders
+        ):
             self._writer.write(JoinCopied(peer_id))
 
     def keep_join(self, peer_id: int) -> None:

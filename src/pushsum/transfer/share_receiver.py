@@ -57,7 +57,7 @@ class ShareReceiver:
                 contacts[incarnation] = Contact(ledger.peer_id, ledger.head.incarnation, None)
             elif incarnation in ledger.inbox_successors:
                 contacts[incarnation] = self._follow_successors(ledger.inbox_successors[incarnation][0])
-            elif (other := by_incarnation.get(incarnation) or self._connections.find(peer_id)) is not None:
+            elif (other := by_incarnation.get(incarnation) or self._connections.get_by_peer_id(peer_id)) is not None:
                 contacts[incarnation] = other.contact
             elif (observation := ledger.observations.get(peer_id)) is not None and observation.successor is not None:
                 contacts[incarnation] = self._follow_successors(observation.successor)
@@ -114,7 +114,7 @@ class ShareReceiver:
         observations, visited_ids = self._state.ledger.observations, set()
         while contact.peer_id not in visited_ids:
             visited_ids.add(contact.peer_id)
-            if (connection := self._connections.find(contact.peer_id)) is not None:
+            if (connection := self._connections.get_by_peer_id(contact.peer_id)) is not None:
                 return connection.contact
             if (observation := observations.get(contact.peer_id)) is not None:
                 contact = observation.successor or contact

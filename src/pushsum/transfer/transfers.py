@@ -27,8 +27,8 @@ from pushsum.ledger.shares import (
     MassShare,
     Outbox,
     PublishShare,
-    Purpose,
     Share,
+    ShareKind,
     WeightShare,
 )
 from pushsum.ledger.state import load_shares
@@ -60,7 +60,7 @@ class _Attempts:
     # An incarnation that has said that it does not answer for the receiver.
     refuser_incarnation: int | None = None
     # For an outbox of mass shares to this disk: its last number, and the purposes and weights of its shares.
-    waiting_shares: tuple[int, set[tuple[Purpose, float]]] | None = None
+    waiting_shares: tuple[int, set[tuple[ShareKind, float]]] | None = None
 
 
 class Transfers:
@@ -85,7 +85,7 @@ class Transfers:
         self.forwarder = PublishForwarder(writer.state, connections, counters)
         self.uploads = UploadSettlement(writer, clock, counters)
         # The running mixer sets it to `ShareRouter.must_wait`.
-        self.must_wait: Callable[[Purpose, float, bool], bool] = lambda *_: False
+        self.must_wait: Callable[[ShareKind, float, bool], bool] = lambda *_: False
         self._attempts: dict[Channel, _Attempts] = {}
         # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
         self._active = dict.fromkeys(writer.state.outboxes)
@@ -212,7 +212,7 @@ class Transfers:
 
     def handle_acknowledgment(self, connection: Connection, acknowledgment: Acknowledgment) -> None:
         channel, number = acknowledgment.channel, acknowledgment.number
-        duration_s, outbox = self._connections.fulfil(connection, channel), self._state.outboxes.get(channel)
+        duration_s, outbox = self._connections.complete_request(connection, channel), self._state.outboxes.get(channel)
         if duration_s is None or outbox is None or outbox.archived:
             return
         attempts, incarnation = self._get_attempts(channel), connection.contact.incarnation
@@ -254,11 +254,11 @@ class Transfers:
 
     def _is_relayed(self, channel: Channel) -> bool:
         outbox = self._state.outboxes.get(channel)
-        connection = self._connections.find(outbox.receiver.peer_id) if outbox else None
+        connection = self._connections.get_by_peer_id(outbox.receiver.peer_id) if outbox else None
         return connection is not None and connection.is_relayed
 
     def _is_in_flight(self, channel: Channel) -> bool:
-        connection = self._connections.find(self._state.outboxes[channel].receiver.peer_id)
+        connection = self._connections.get_by_peer_id(self._state.outboxes[channel].receiver.peer_id)
         return connection is not None and channel in connection.requests
 
     def is_delivering_on(self, channel: Channel) -> bool:
@@ -290,7 +290,7 @@ class Transfers:
         clock.schedule(attempts.retry_at)
 
     def _deliver(self, channel: Channel, outbox: Outbox) -> None:
-        connection = self._connections.find(outbox.receiver.peer_id)
+        connection = self._connections.get_by_peer_id(outbox.receiver.peer_id)
         if connection is not None and channel in connection.requests:
             return
         is_addressee = connection is not None and connection.contact.incarnation == channel[1]
@@ -360,13 +360,13 @@ class Transfers:
             # They do not count as sent, because a message in the tunnel could overtake them.
             attempts.forwarded_number = number + len(shares) - 1
             delivery = replace(delivery, shares=tuple(map(replace_data_by_hash, publishes)))
-            self._connections.ask(
+            self._connections.send_request(
                 connection, ForwardedDelivery(connection.contact.peer_id, delivery, False), channel, relay
             )
         else:
             attempts.sent_number = number + len(shares) - 1
             sent = tuple(self._prepare_share(share, attempts) for share in shares)
-            self._connections.ask(connection, replace(delivery, shares=sent), channel)
+            self._connections.send_request(connection, replace(delivery, shares=sent), channel)
 
     def _prepare_share(self, share: Share, attempts: _Attempts) -> Share:
         """Return the share as it is sent, and count its bytes."""
@@ -379,7 +379,7 @@ class Transfers:
         elif isinstance(share, PublishShare):
             kind, size_bytes = "publish", len(share.publish.data)
         elif isinstance(share, MassShare):
-            kind = {Purpose.GOSSIP: "gossip", Purpose.RETURN: "handover"}.get(share.purpose, "upload")
+            kind = {ShareKind.GOSSIP: "gossip", ShareKind.RETURN: "handover"}.get(share.purpose, "upload")
             size_bytes = len(share.block.data) if isinstance(share.block, CodedBlock) else share.block.values.nbytes
         self._counters[f"{kind}_bytes_sent"] += size_bytes
         self._counters["payload_bytes_sent"] += size_bytes

@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.ledger import records
 from pushsum.ledger.masked_uploads import get_cursor, reverse_channel
-from pushsum.ledger.shares import Channel, MassShare, Purpose, Share, is_empty
+from pushsum.ledger.shares import Channel, MassShare, Share, ShareKind, is_empty
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.writer import StateWriter
 from pushsum.wire.messages import Acknowledgment
@@ -79,7 +79,7 @@ class UploadSettlement:
         ledger, channel = self._state.ledger, record.channel
         inbox = ledger.inboxes[reverse_channel(channel)[1]]
         block = replace(share.block, scale=-share.block.scale) if record.is_reversal else share.block
-        refund = MassShare(Purpose.RETURN, block, share.correction.mark_late())
+        refund = MassShare(ShareKind.RETURN, block, share.correction.mark_late())
         self._writer.record_resumed_mass(ledger.find_holder_depths(inbox), (block,), 0)
         is_stale = not self._clock.is_recent(self._state.outboxes[channel].waiting_since)
         self._counters.update(uploads_refunded=1, stale_shares_limited=int(is_stale))

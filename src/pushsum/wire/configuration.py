@@ -155,7 +155,7 @@ class GroupConfiguration:
         return len(merged) > 1 and 0 < self.weight < 2 * sum(merged)
 
     @cached_property
-    def is_starved(self) -> bool:
+    def has_insufficient_weight(self) -> bool:
         return not all(self.can_take_updates(each.weight, each.joined_weight) for each in self.members)
 
     @cached_property
@@ -182,7 +182,7 @@ class GroupConfiguration:
         )
 
     @cached_property
-    def essentials(self) -> object:
+    def broadcast_fields(self) -> object:
         """What members act on. A change of anything else is not worth a broadcast."""
         members = [
             (
@@ -213,14 +213,14 @@ class GroupConfiguration:
             return False
         can_add_weight = other.weight > other.joined_weight > 0 or other.weight > 2 * max(0, own.weight)
         has_most_weight = 2 * other.weight > other.joined_weight > 0
-        if has_most_weight and own.size + other.size <= get_max_starved_size(max_size):
+        if has_most_weight and own.size + other.size <= get_max_unsplit_size(max_size):
             needed_weight = max(each.joined_weight for each in self.members)
             can_add_weight |= own.weight + other.weight >= needed_weight or other.weight >= other.joined_weight
         is_as_current = other.is_current >= own.is_current or own.capability <= Capability.LEAVING
         is_more_capable = (
             other.capability > own.capability and is_as_current
         ) or other.joined_weight > own.joined_weight == 0
-        return is_more_capable or (self.is_starved and can_add_weight)
+        return is_more_capable or (self.has_insufficient_weight and can_add_weight)
 
     def count_moves_to(self, other: GroupSummary, max_size: int) -> int:
         """Return how many dependent members to send to `other`, to even out their number for each public member."""
@@ -239,7 +239,7 @@ def get_min_size(max_size: int) -> int:
     return (max_size + 1) // 2 - max_size // 12
 
 
-def get_max_starved_size(max_size: int) -> int:
+def get_max_unsplit_size(max_size: int) -> int:
     """Return the size above which a group splits even if a half then lacks weight."""
     return 2 * max_size + tuning.VIEW_SIZE
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from pushsum.base.arrays import Array, Buffer, Float32Array, Float64Array
 from pushsum.codec.batch_plan import SegmentDeclaration, SegmentFormat
 from pushsum.ledger.lineage import Lineage
-from pushsum.ledger.shares import Channel, Contact, Correction, Purpose, Share
+from pushsum.ledger.shares import Channel, Contact, Correction, Share, ShareKind
 from pushsum.ledger.state import HeaviestPeer
 from pushsum.serialization import Serializer
 from pushsum.tensors.schema import TensorSchema
@@ -94,7 +94,7 @@ class Activation:
 
 
 @dataclass(frozen=True, slots=True)
-class Goodbye:
+class DepartureNotice:
     """The sender has suspended or, if it names a successor, left."""
 
     successor: Contact | None
@@ -209,7 +209,7 @@ class Redirect:
 
 
 @dataclass(frozen=True, slots=True)
-class Resignation:
+class LeaveGroup:
     """The sender is no longer a member of the receiver's group."""
 
 
@@ -434,7 +434,7 @@ class UploadOffer:
     """Asks a stripe's owner to include the sender in a batch of masked uploads. It replaces any earlier one."""
 
     stripe_index: int
-    purpose: Purpose
+    purpose: ShareKind
     declarations: tuple[SegmentDeclaration, ...]
     public_key: bytes
     # Whether the sender is handing over.
@@ -530,7 +530,7 @@ Message = (
     | Progress
     | ForkCheckReply
     | Activation
-    | Goodbye
+    | DepartureNotice
     | Shuffle
     | JoinRecord
     | Delivery
@@ -556,7 +556,7 @@ Message = (
     | RouteReply
     | IntroductionRequest
     | Introduction
-    | Resignation
+    | LeaveGroup
     | ForwardedDelivery
     | PieceInventory
     | PieceRequest

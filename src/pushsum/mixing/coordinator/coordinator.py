@@ -22,7 +22,7 @@ from pushsum.wire.configuration import (
     Member,
     assign_owners,
     assign_target_weights,
-    get_max_starved_size,
+    get_max_unsplit_size,
     list_eligible,
     split_members,
 )
@@ -113,7 +113,7 @@ class Coordinator:
         settled = [each.member for each in self._entries.values() if each.joined_at < now - 2 * timeout_s]
         movable = [each for each in settled if each.is_dependent and each.is_merged]
         for member in movable[: max(0, self._configuration.count_moves_to(other, self._max_size))]:
-            if (connection := self._connections.find(member.contact.peer_id)) is not None:
+            if (connection := self._connections.get_by_peer_id(member.contact.peer_id)) is not None:
                 self._shed_at = now + timeout_s
                 self._connections.send(connection, Redirect(other.coordinator))
 
@@ -149,7 +149,7 @@ class Coordinator:
         clock.schedule(self._check_at)
         self._is_changed |= self._ineligible_since is not None or self._split_at is not None
         for peer_id, entry in list(self._entries.items()):
-            connection, silence_s = self._connections.find(peer_id), clock.now - entry.reported_at
+            connection, silence_s = self._connections.get_by_peer_id(peer_id), clock.now - entry.reported_at
             # A payload delays reports and pings alike, so a member that answers only pings is in another group.
             if entry.ping_count > _CHECKS_PER_TIMEOUT or (connection is None and silence_s > timeout_s):
                 self.remove_member(peer_id)
@@ -185,7 +185,7 @@ class Coordinator:
                 del self._entries[member.contact.peer_id]
                 self._sender.remove_member(member.contact.peer_id)
         configuration = self._build(self._group_id, members, is_current)
-        if self._configuration is not None and configuration.essentials == self._configuration.essentials:
+        if self._configuration is not None and configuration.broadcast_fields == self._configuration.broadcast_fields:
             return self._configuration
         self._owner_ids = list(configuration.owner_ids)
         return self._announce(configuration)
@@ -211,13 +211,13 @@ class Coordinator:
 
         A split waits for one timeout, because the member that needs the weight may be the last of its group to arrive.
         """
-        if not halves or len(members) > get_max_starved_size(self._max_size):
+        if not halves or len(members) > get_max_unsplit_size(self._max_size):
             self._split_at = None
             return bool(halves)
         lacks_weight = any(
             2 * each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
         )
-        lacks_weight |= any(GroupConfiguration(0, 0, tuple(half), (), False).is_starved for half in halves)
+        lacks_weight |= any(GroupConfiguration(0, 0, tuple(half), (), False).has_insufficient_weight for half in halves)
         split_at = self._split_at or self._clock.now + self._connections.min_timeout_s
         is_due = not lacks_weight and self._clock.now >= split_at
         self._split_at = None if lacks_weight or is_due else split_at
@@ -239,7 +239,7 @@ class Coordinator:
         # By the id of its update. The driver encodes each message once.
         reports: dict[int, CoordinatorReport] = {}
         for member in members:
-            if (connection := self._connections.find(member.contact.peer_id)) is None:
+            if (connection := self._connections.get_by_peer_id(member.contact.peer_id)) is None:
                 continue
             update: ConfigurationUpdate = configuration
             if configuration is not None and configuration.group_id == self._group_id:

@@ -18,7 +18,7 @@ from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
 from pushsum.overlay.writer import StateWriter
 from pushsum.wire.configuration import Capability, GroupConfiguration, GroupSummary, Member, get_min_size
-from pushsum.wire.messages import CoordinatorReport, MemberReport, Redirect, Resignation
+from pushsum.wire.messages import CoordinatorReport, LeaveGroup, MemberReport, Redirect
 
 _REPORT = "report"
 _MAX_FAILOVER_TIMEOUTS = 4
@@ -85,7 +85,7 @@ class Formation:
             return
         # An unreachable coordinator is a fallback for connected peers that have found no reachable one.
         has_searched = self._clock.now > self._coordinated_at + self._connections.min_timeout_s
-        if not (summary.capability or (has_searched and self._connections.find(summary.coordinator.peer_id))):
+        if not (summary.capability or (has_searched and self._connections.get_by_peer_id(summary.coordinator.peer_id))):
             return
         summary = replace(summary, coordinator=connection.resolve(summary.coordinator))
         if self._merge_candidate is None:
@@ -121,7 +121,7 @@ class Formation:
         self._connections.send(connection, Redirect(leader))
 
     def handle_coordinator_report(self, connection: Connection, report: CoordinatorReport) -> None:
-        self._connections.fulfil(connection, _REPORT)
+        self._connections.complete_request(connection, _REPORT)
         if not self._is_leader(connection):
             return
         self._answered_at, self._leader_digest, self._failover_at = self._clock.now, report.estimate_digest, None
@@ -140,7 +140,7 @@ class Formation:
             self._follow(new.coordinator)
 
     def handle_redirect(self, connection: Connection, redirect: Redirect) -> None:
-        duration_s = self._connections.fulfil(connection, _REPORT) or 0.0
+        duration_s = self._connections.complete_request(connection, _REPORT) or 0.0
         if not self._is_leader(connection):
             return
         # The time that the request spent behind a payload does not count.
@@ -170,19 +170,19 @@ class Formation:
     def _is_leader(self, connection: Connection) -> bool:
         return isinstance(self._leader, Contact) and self._leader.peer_id == connection.contact.peer_id
 
-    def _resign(self) -> None:
+    def _leave_group(self) -> None:
         """Tell the previous coordinator, so that two groups do not count this peer's weight until a timeout."""
-        if isinstance(self._leader, Contact) and (connection := self._connections.find(self._leader.peer_id)):
-            self._connections.send(connection, Resignation())
+        if isinstance(self._leader, Contact) and (connection := self._connections.get_by_peer_id(self._leader.peer_id)):
+            self._connections.send(connection, LeaveGroup())
 
     def _follow(self, contact: Contact) -> None:
-        self._resign()
+        self._leave_group()
         self._leader, self._leader_digest, self._merge_candidate = contact, None, None
         self._followed_at = self._answered_at = self._report_at = self._clock.now
         self._clock.schedule(self._clock.now)
 
     def _coordinate(self, others: list[Member], owner_ids: list[int | None]) -> None:
-        self._resign()
+        self._leave_group()
         self._leader = Coordinator(
             self._writer,
             self._clock,
@@ -248,7 +248,7 @@ class Formation:
             clock.swarm_time,
         )
         self._merge_candidate = None
-        self._connections.ask(connection, report, _REPORT)
+        self._connections.send_request(connection, report, _REPORT)
 
     def _send_excess_weight(self, leader: Contact) -> None:
         coordinator, own = self.configuration.members[0], self.configuration.by_peer_id[self._own_id]
@@ -292,7 +292,9 @@ class Formation:
         clock, group = self._clock, self.configuration
         leaving_ids = (each.contact.peer_id for each in group.members if each.capability is Capability.LEAVING)
         self._leaving_since = {each: self._leaving_since.get(each, clock.now) for each in leaving_ids}
-        can_take_weight = group.is_current and group.summary.capability > Capability.LEAVING and not group.is_starved
+        can_take_weight = (
+            group.is_current and group.summary.capability > Capability.LEAVING and not group.has_insufficient_weight
+        )
         deadline = max(self._leaving_since.values(), default=-math.inf) + tuning.HANDOVER_ROUNDS * clock.period_s
         return can_take_weight and not clock.is_due(deadline)
 
@@ -309,13 +311,13 @@ class Formation:
             self._merge_candidate = None
             if configuration.should_merge_into(candidate, self._max_size):
                 for member in configuration.members:
-                    if (connection := self._connections.find(member.contact.peer_id)) is not None:
+                    if (connection := self._connections.get_by_peer_id(member.contact.peer_id)) is not None:
                         self._connections.send(connection, Redirect(candidate.coordinator))
                 self._follow(candidate.coordinator)
                 return
         is_small = len(configuration.members) < max(2, get_min_size(self._max_size))
         # The interval doubles, and regular shuffles take over: a small swarm has only one small group.
-        if (is_small or configuration.is_starved) and clock.is_due(self._sample_at):
+        if (is_small or configuration.has_insufficient_weight) and clock.is_due(self._sample_at):
             self._sample_interval_s = max(2 * self._sample_interval_s, 2 * clock.retry_s)
             if len(configuration.members) == 1 and not self._connections:
                 self._sample_interval_s = min(self._sample_interval_s, clock.period_s)

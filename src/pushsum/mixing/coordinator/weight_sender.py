@@ -46,7 +46,7 @@ class WeightSender:
     def send_weight(self, receiver: Member, weight: int, receiver_digest: int) -> bool:
         """Commit a share of `weight`, or return False if it is better to wait."""
         clock, contact = self._clock, receiver.contact
-        connection = self._connections.find(contact.peer_id)
+        connection = self._connections.get_by_peer_id(contact.peer_id)
         if connection is None or connection.contact.incarnation != contact.incarnation or not self._is_ready():
             return False
         if receiver_digest != self.compute_digest():

@@ -13,7 +13,7 @@ import numpy as np
 from pushsum.base import tuning
 from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.codec.batch_plan import Rounding, SegmentDeclaration
-from pushsum.ledger.shares import Purpose
+from pushsum.ledger.shares import ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.precision import MIN_COARSE_SIZE
 from pushsum.tensors.arithmetic import compute_rms
@@ -54,7 +54,7 @@ def coarsen_offer(offer: UploadOffer, bounds: Bounds) -> UploadOffer:
 
 def is_group_streaming(offers: Collection[UploadOffer]) -> bool:
     """Return whether most members expect another update soon, and none is handing over."""
-    coarse_count = sum(each.purpose is Purpose.COARSE_UPDATE for each in offers)
+    coarse_count = sum(each.purpose is ShareKind.COARSE_UPDATE for each in offers)
     return 2 * coarse_count > len(offers) and not any(each.is_urgent for each in offers)
 
 

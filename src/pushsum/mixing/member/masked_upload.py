@@ -20,8 +20,8 @@ from pushsum.codec.random_bits import draw_secret_words
 from pushsum.codec.rotation import rotate_segment
 from pushsum.codec.vectors import STEP_EXACT, STEP_FLOAT32, STEP_OMITTED, encode_rounded
 from pushsum.ledger.masked_uploads import build_upload_channel
-from pushsum.ledger.records import StripeDeclassified, UploadCommitted
-from pushsum.ledger.shares import Channel, CodedBlock, Contact, Correction, MassShare, Purpose
+from pushsum.ledger.records import PrivateBitCleared, UploadCommitted
+from pushsum.ledger.shares import Channel, CodedBlock, Contact, Correction, MassShare, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.member.masked_deferral import compute_tensor_ratios, measure_pending_tensors
@@ -42,7 +42,7 @@ _COARSE_PEAK_RATIO = 2.2
 _UNROTATED_STEP_RATIOS = {STEP_EXACT: 2.0**-56, STEP_FLOAT32: 2.0**-24}
 
 
-def is_worth_waiting(state: PeerState, settings: SwarmSettings) -> bool:
+def can_fill_batch(state: PeerState, settings: SwarmSettings) -> bool:
     """Return whether more offers may come. In a large swarm, a small group is about to merge."""
     max_group_size = 1 if settings.mixing == "pairs" else min(settings.group_size, len(state.ledger.observations) + 1)
     return max_group_size >= settings.min_aggregation_count or settings.small_batch_policy == "hold"
@@ -52,7 +52,7 @@ class _SentOffer(NamedTuple):
     # None if this peer owns the stripe.
     connection: Connection | None
     # The offer is replaced when any of these changes: the update count, `purpose`, `due_round` and `may_defer`.
-    version: tuple[int, Purpose, int | None, bool]
+    version: tuple[int, ShareKind, int | None, bool]
     sent_at: float
 
 
@@ -99,7 +99,7 @@ class MaskedSender:
 
     def needs_invitation(self, index: int, member_count: int) -> bool:
         """Masks need two members other than the owner, so a smaller group can only wait to grow."""
-        return self.is_private(index) and (member_count > 2 or is_worth_waiting(self._state, self._settings))
+        return self.is_private(index) and (member_count > 2 or can_fill_batch(self._state, self._settings))
 
     def is_in_doubt(self, index: int, owner: Contact) -> bool:
         """Return whether the outcome of the stripe's last masked upload to `owner` is unknown."""
@@ -112,14 +112,14 @@ class MaskedSender:
         self,
         stripe: Stripe,
         owner: Contact,
-        purpose: Purpose,
+        purpose: ShareKind,
         due_round: int | None,
         may_defer: bool,
         compute_fine_steps: Callable[[Stripe], Float64Array],
     ) -> None:
         """Offer the stripe, unless the same offer is recent. An owner may drop one without notice."""
         clock, is_own = self._clock, owner.peer_id == self._state.ledger.peer_id
-        connection, previous = self._connections.find(owner.peer_id), self._offers.get(stripe.index)
+        connection, previous = self._connections.get_by_peer_id(owner.peer_id), self._offers.get(stripe.index)
         if not is_own and (connection is None or connection.contact.incarnation != owner.incarnation):
             return
         sent = _SentOffer(connection, (self._state.receipts.count, purpose, due_round, may_defer), clock.now)
@@ -168,7 +168,7 @@ class MaskedSender:
         # Whoever knew the dither could tell from a remainder what was rounded.
         indexes = codec.round_values(pending if fraction == 1 else fraction * pending, invitation.limits, self._rng)
         block = CodedBlock(stripe.index, scale, codec.encode_plain(indexes, 1 / scale))
-        share = MassShare(Purpose.UPDATE, block, correction)
+        share = MassShare(ShareKind.UPDATE, block, correction)
         self._writer.write(UploadCommitted(connection.contact, share, invitation.sealing_key), sync=True)
         seeds = self._keys.derive_seeds(batch_id, invitation.previous_key, invitation.next_key)
         data = codec.encode_masked(indexes, seeds)
@@ -184,16 +184,16 @@ class MaskedSender:
         max_remainders = [each.step * (1 + 2.0 ** (each.bit_count - 48)) for each in invitation.formats]
         is_complete = bool((compute_rms(pending, stripe.bounds) <= max_remainders).all())
         if is_complete and fraction == 1:
-            self.declassify_stripe(stripe.index)
+            self.clear_private_bit(stripe.index)
         return is_complete
 
     def count_upload(self, invitation: UploadInvitation) -> None:
         if self.is_private(invitation.stripe_index):
             self._counters["exposed_uploads" if invitation.is_exposed else "aggregated_uploads"] += 1
 
-    def declassify_stripe(self, index: int) -> None:
+    def clear_private_bit(self, index: int) -> None:
         if self.is_private(index):
-            self._writer.write(StripeDeclassified(index))
+            self._writer.write(PrivateBitCleared(index))
 
     def handle_outcome(self, connection: Connection, outcome: UploadOutcome) -> None:
         channel = self.get_channel(outcome.stripe_index, connection.contact)
@@ -210,7 +210,7 @@ class MaskedSender:
             steps = np.where(self._precision.find_exact_segments(stripe), STEP_OMITTED, fine_steps)
             noise = signs * fine_steps.repeat(np.diff(stripe.bounds))
             if data := encode_rounded(noise, stripe.bounds, steps, factor=1 / scale):
-                self._transfers.commit(receiver, MassShare(Purpose.RETURN, CodedBlock(stripe.index, scale, data)))
+                self._transfers.commit(receiver, MassShare(ShareKind.RETURN, CodedBlock(stripe.index, scale, data)))
 
     def _compute_tensor_ratios(self, stripe: Stripe) -> tuple[float, ...]:
         state = self._state
@@ -220,7 +220,7 @@ class MaskedSender:
         return compute_tensor_ratios(self._tensor_magnitudes[stripe.tensor_range], magnitudes)
 
     def _declare_segments(
-        self, stripe: Stripe, purpose: Purpose, fine_steps: Float64Array
+        self, stripe: Stripe, purpose: ShareKind, fine_steps: Float64Array
     ) -> tuple[SegmentDeclaration, ...]:
         pending, declarations = self._state.holding.pending[stripe.index], []
         magnitudes = compute_rms(pending, stripe.bounds)
@@ -228,7 +228,7 @@ class MaskedSender:
         for (start, end), magnitude, step in zip(pairwise(stripe.bounds), magnitudes, codings.tolist(), strict=True):
             if step in _UNROTATED_STEP_RATIOS:
                 rounding, peak = Rounding.UNROTATED, compute_max_magnitude(pending[start:end])
-            elif purpose is Purpose.COARSE_UPDATE and end - start >= MIN_COARSE_SIZE:
+            elif purpose is ShareKind.COARSE_UPDATE and end - start >= MIN_COARSE_SIZE:
                 rounding, peak = Rounding.COARSE, _COARSE_PEAK_RATIO * magnitude
             else:
                 rounding, peak = Rounding.FINE, compute_max_magnitude(rotate_segment(pending[start:end]))

@@ -15,7 +15,7 @@ import math
 import numpy as np
 
 from pushsum.base.arrays import Array, Float64Array
-from pushsum.ledger.shares import MassShare, Purpose, RawBlock
+from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
@@ -111,7 +111,7 @@ class PendingWeight:
             withheld = mass * np.repeat(is_withheld, np.diff(stripe.bounds))
             if not self._find_remainders(stripe, withheld, units).all():
                 block = RawBlock(index, weight, withheld / weight)
-                self._transfers.commit(state.own_contact, MassShare(Purpose.WITHHELD, block))
+                self._transfers.commit(state.own_contact, MassShare(ShareKind.WITHHELD, block))
                 self._publication.record_withholding(index)
         self.units = units
 

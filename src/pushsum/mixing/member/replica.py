@@ -133,7 +133,9 @@ class Replica:
 
     def confirm_uncounted(self) -> bool:
         """Return whether no connected owner counts any weight for this peer, and otherwise ask those that did."""
-        owner_ids = [key for key, weight in self._counted_weights.items() if weight and self._connections.find(key)]
+        owner_ids = [
+            key for key, weight in self._counted_weights.items() if weight and self._connections.get_by_peer_id(key)
+        ]
         for owner_id in owner_ids:
             self._request(owner_id)
         return not owner_ids
@@ -150,7 +152,7 @@ class Replica:
         """Return the stripes that the report confirms."""
         owner_id, confirmed = connection.contact.peer_id, []
         if report.included_number is None:
-            self._connections.fulfil(connection, _SYNC)
+            self._connections.complete_request(connection, _SYNC)
             self._retry_at[owner_id] = self._clock.now + self._clock.retry_s
         for status in report.stripes:
             index = status.stripe_index
@@ -182,7 +184,7 @@ class Replica:
         return True
 
     def _request(self, owner_id: int) -> None:
-        connection, state = self._connections.find(owner_id), self._state
+        connection, state = self._connections.get_by_peer_id(owner_id), self._state
         if connection is None or _SYNC in connection.requests:
             return
         if owner_id in self._retry_at and not self._clock.is_due(self._retry_at[owner_id]):
@@ -200,12 +202,12 @@ class Replica:
             else np.zeros(0)
             for index in indexes[:MAX_SYNC_STRIPE_COUNT]
         }
-        self._connections.ask(connection, SyncRequest(samples), _SYNC)
+        self._connections.send_request(connection, SyncRequest(samples), _SYNC)
 
     def _connect_to_owners(self) -> None:
         clock, configuration, own_id = self._clock, self._configuration, self._state.ledger.peer_id
         missing_ids = [
-            key for key in configuration.stripes_by_owner if key != own_id and not self._connections.find(key)
+            key for key in configuration.stripes_by_owner if key != own_id and not self._connections.get_by_peer_id(key)
         ]
         self._disconnected_since = {key: self._disconnected_since.get(key, clock.now) for key in missing_ids}
         for owner_id, since in self._disconnected_since.items():

@@ -7,7 +7,7 @@ Nobody dials for this. The two ends meet anyway, because each has a share for th
 """
 
 from pushsum.ledger.masked_uploads import is_upload_channel
-from pushsum.ledger.shares import MassShare, Purpose
+from pushsum.ledger.shares import MassShare, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.member.publication import PublicationTracker
 from pushsum.overlay.clock import Clock
@@ -56,7 +56,7 @@ class SumRelease:
         """Send the requests and replies that are due. Return the releases of sums that this peer itself had."""
         for (connection, owner_id), request in list(self._open_requests.items()):
             member_id = connection.contact.peer_id
-            if self._connections.find(member_id) is not connection:
+            if self._connections.get_by_peer_id(member_id) is not connection:
                 del self._open_requests[connection, owner_id]
             elif self._has_released(member_id, request, group):
                 del self._open_requests[connection, owner_id]
@@ -75,7 +75,9 @@ class SumRelease:
             request = ReleaseRequest(owner_id, self._epoch, moved)
             if holder_id == own_id and self._has_released(own_id, request, group):
                 releases += [(owner_id, index) for index in indexes]
-            elif (connection := self._connections.find(holder_id)) and not self._has_open_upload(holder_id, moved):
+            elif (connection := self._connections.get_by_peer_id(holder_id)) and not self._has_open_upload(
+                holder_id, moved
+            ):
                 self._connections.send(connection, request)
         return releases
 
@@ -103,9 +105,9 @@ class SumRelease:
                 if isinstance(share, MassShare) and share.block.stripe_index in request.stripe_indexes
             }
             # The part of an absent member is absent with its weight, so the others' mean is complete without it.
-            is_returning = Purpose.RETURN in kinds and self._transfers.is_delivering_on(channel)
+            is_returning = ShareKind.RETURN in kinds and self._transfers.is_delivering_on(channel)
             is_for_member = outbox.receiver.peer_id == member_id and outbox.count_open_shares() > 0
-            if Purpose.SUM in kinds or is_returning or is_for_member:
+            if ShareKind.SUM in kinds or is_returning or is_for_member:
                 return False
         return True
 

@@ -12,7 +12,7 @@ from pushsum.base import tuning
 from pushsum.base.arrays import Float64Array
 from pushsum.codec.vectors import encode_rounded
 from pushsum.ledger.records import PendingSummed
-from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, Purpose
+from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, ShareKind
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
@@ -67,7 +67,7 @@ class Uploader:
         pending_weight: PendingWeight,
         counters: Counter[str],
         configuration: GroupConfiguration,
-        on_own_upload: Callable[[Purpose], None],
+        on_own_upload: Callable[[ShareKind], None],
     ) -> None:
         self._writer = writer
         self._state = writer.state
@@ -271,7 +271,7 @@ class Uploader:
         # Updates add up in pending mass at no cost, whereas uploads to an overloaded owner would queue without bound.
         backlogged = {index for index in due if self._transfers.count_unacknowledged(self._get_owner(index))}
         for index in sorted(due):
-            stripe, owner, purpose = self._state.stripes[index], self._get_owner(index), self._choose_purpose(index)
+            stripe, owner, purpose = self._state.stripes[index], self._get_owner(index), self._choose_share_kind(index)
             is_urgent = self._is_urgent(index)
             has_due_update = purpose.has_update and index not in backlogged
             is_due = is_urgent or has_due_update or index in self._rebased or not self._is_streaming
@@ -306,21 +306,21 @@ class Uploader:
     def _get_owner(self, index: int) -> Contact:
         return self._configuration.by_peer_id[self._configuration.owner_ids[index]].contact
 
-    def _choose_purpose(self, index: int) -> Purpose:
+    def _choose_share_kind(self, index: int) -> ShareKind:
         uploads = self._stripes[index]
         if not (self._publication.has_new_update(index) or uploads.has_refund):
-            return Purpose.UPLOAD
-        return Purpose.COARSE_UPDATE if self._is_streaming else Purpose.UPDATE
+            return ShareKind.UPLOAD
+        return ShareKind.COARSE_UPDATE if self._is_streaming else ShareKind.UPDATE
 
     def _upload(self, stripe: Stripe, invitation: UploadInvitation) -> None:
         state, uploads, owner = self._state, self._stripes[stripe.index], self._get_owner(stripe.index)
         is_own = owner.peer_id == state.ledger.peer_id
-        connection = self._connections.find(owner.peer_id)
+        connection = self._connections.get_by_peer_id(owner.peer_id)
         # A commit is final, so it must not go to an owner that has vanished since it was last heard.
         is_connected = connection is not None and connection.contact.incarnation == owner.incarnation
         if not is_own and not (connection is not None and is_connected and self._connections.confirm_alive(connection)):
             return
-        purpose, fraction = self._choose_purpose(stripe.index), self._take_installment(uploads)
+        purpose, fraction = self._choose_share_kind(stripe.index), self._take_upload_fraction(uploads)
         correction = self._late_mass.take_pending(stripe.index, fraction)
         # Only after the departure timeout does a group take an update that outweighs it.
         if (
@@ -339,11 +339,11 @@ class Uploader:
         elif is_masked and connection is not None:
             is_unclipped = self._masking.send_upload(connection, invitation, fraction, self.scale, correction)
             self._late_mass.add_pending(stripe.index, correction.mark_late() * (not is_unclipped))
-            is_whole &= is_unclipped or purpose is Purpose.COARSE_UPDATE
+            is_whole &= is_unclipped or purpose is ShareKind.COARSE_UPDATE
             uploads.steps = np.maximum(self._compute_fine_steps(stripe), [each.step for each in invitation.formats])
         elif stripe.index in state.holding.pending:
             self._commit_rounded(stripe, owner, purpose, fraction, correction)
-            self._masking.declassify_stripe(stripe.index)
+            self._masking.clear_private_bit(stripe.index)
         if fraction < 1 or (is_masked and is_whole and purpose.has_update):
             self._turn.discard(stripe.index)
         if not is_whole:
@@ -357,7 +357,7 @@ class Uploader:
             uploads.merge_number = number
         self._publication.record_upload(stripe.index, owner.peer_id, number, has_update=purpose.has_update)
 
-    def _take_installment(self, uploads: _StripeUploads) -> float:
+    def _take_upload_fraction(self, uploads: _StripeUploads) -> float:
         """Return the fraction of the stripe's pending mass that may go up now."""
         now, previous = self._clock.now, uploads.installment_at
         if previous is None or now >= self._stale_until or self.is_flushing:
@@ -367,7 +367,7 @@ class Uploader:
         return (now - previous) / (self._stale_until - previous)
 
     def _commit_rounded(
-        self, stripe: Stripe, owner: Contact, purpose: Purpose, fraction: float, correction: Correction
+        self, stripe: Stripe, owner: Contact, purpose: ShareKind, fraction: float, correction: Correction
     ) -> None:
         uploads, pending = self._stripes[stripe.index], self._state.holding.pending[stripe.index]
         magnitudes, fine_steps = compute_rms(pending, stripe.bounds), self._compute_fine_steps(stripe)
@@ -375,7 +375,7 @@ class Uploader:
         if uploads.steps is not None:
             is_near = (fine_steps < _STEP_HYSTERESIS * uploads.steps) & (uploads.steps < _STEP_HYSTERESIS * fine_steps)
             fine_steps = np.where(is_near, uploads.steps, fine_steps)
-        is_coarse = purpose is Purpose.COARSE_UPDATE or fraction < 1
+        is_coarse = purpose is ShareKind.COARSE_UPDATE or fraction < 1
         uploads.steps = self._precision.choose_steps(stripe, magnitudes, fine_steps, math.inf if is_coarse else 0.0)
         codings = self._precision.select_codings(stripe, uploads.steps, magnitudes <= thresholds)
         # A coarse remainder goes up later, so it need not be random. The seed survives a restart, as remainders do.
@@ -385,7 +385,7 @@ class Uploader:
             self._transfers.commit(owner, MassShare(purpose, block, correction))
             self._budget.spend(len(data))
             # Remainders must not use up the turn of an update that is about to be saved.
-            if purpose is not Purpose.UPLOAD:
+            if purpose is not ShareKind.UPLOAD:
                 self._turn.discard(stripe.index)
 
     def _compute_fine_steps(self, stripe: Stripe) -> Float64Array:

@@ -19,13 +19,13 @@ from pushsum.base import tuning
 from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.codec import lattice, sketch
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, Purpose
+from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.owner.gossip_coding import PartnerMean, Selection, check_segment_values
-from pushsum.mixing.owner.swarm_size import Census
+from pushsum.mixing.owner.swarm_size import SwarmSizeEstimator
 from pushsum.mixing.precision import Precision
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
@@ -95,7 +95,7 @@ class Gossip:
         self._counters = counters
         self._rng = rng
         self._configuration = configuration
-        self._census = Census(clock)
+        self._swarm_size = SwarmSizeEstimator(clock)
         self._swarm: tuple[float, float] | None = None
         self._owned: dict[int, _OwnedStripe] = {}
         # The swarm time until which some group expects more updates.
@@ -114,13 +114,13 @@ class Gossip:
 
     def measure_swarm(self) -> tuple[float, float]:
         """Return the weight and the number of the connected peers."""
-        self._swarm = self._swarm or self._census.estimate_swarm(self._configuration)
+        self._swarm = self._swarm or self._swarm_size.estimate_swarm(self._configuration)
         return self._swarm
 
-    def record_upload(self, purpose: Purpose) -> None:
+    def record_upload(self, purpose: ShareKind) -> None:
         """After an update the next publish is coarse, and after a coarse one so are those until its remainder is in."""
         if purpose.has_update:
-            last_round = self._clock.swarm_round + 1 + tuning.STREAMING_ROUNDS * (purpose is Purpose.COARSE_UPDATE)
+            last_round = self._clock.swarm_round + 1 + tuning.STREAMING_ROUNDS * (purpose is ShareKind.COARSE_UPDATE)
             self._busy_until = max(self._busy_until, (last_round + tuning.UPLOAD_END_PHASE) * self._clock.period_s)
 
     def resume_stripe(self, index: int) -> None:
@@ -138,7 +138,7 @@ class Gossip:
         previous, self._configuration, self._swarm = self._configuration, configuration, None
         has_split = len(previous.members) >= 1.5 * len(configuration.members)
         if previous.group_id != configuration.group_id and not has_split:
-            self._census.retire_group(previous.group_id)
+            self._swarm_size.retire_group(previous.group_id)
         indexes = configuration.stripes_by_owner.get(self._state.ledger.peer_id, ())
         self._owned = {index: self._owned.get(index) or _OwnedStripe() for index in indexes}
         # A member that has restarted keeps its peer id, but its previous incarnation's part leaves the sum.
@@ -272,7 +272,7 @@ class Gossip:
     def _drop_relayed_partners(self, owned: _OwnedStripe) -> None:
         """A relay doubles an exchange's bytes, and between groups it is usually one of the few public peers."""
         for peer_id in list(owned.partners):
-            connection = self._connections.find(peer_id)
+            connection = self._connections.get_by_peer_id(peer_id)
             if connection is not None and connection.is_relayed and len(owned.partners) >= tuning.SAMPLE_COUNT:
                 del owned.partners[peer_id]
 
@@ -292,7 +292,7 @@ class Gossip:
         if owned.exchange is None or not (owned.exchange.exchange_id or counts_dial):
             return False
         timeout_s = max(_EXCHANGE_TIMEOUT_FRACTION * self._connections.timeout_s, 3 * self._reply_duration_s)
-        connection = self._connections.find(owned.exchange.partner.peer_id)
+        connection = self._connections.get_by_peer_id(owned.exchange.partner.peer_id)
         progressed_at = connection.progressed_at if connection else -math.inf
         # A second exchange would share the link with the first one's payload, and make both late.
         if connection is not None and owned.exchange.exchange_id:
@@ -302,7 +302,7 @@ class Gossip:
     def _find_exchange(
         self, connection: Connection, message: GossipDecline | GossipMean | GossipRefinement
     ) -> _OwnedStripe | None:
-        if (duration_s := self._connections.fulfil(connection, message.exchange_id)) is not None:
+        if (duration_s := self._connections.complete_request(connection, message.exchange_id)) is not None:
             self._reply_duration_s = max(min(duration_s, self._connections.uptime_s), 0.9 * self._reply_duration_s)
         owned = self._owned.get(message.stripe_index)
         is_open = owned is not None and owned.exchange is not None and owned.exchange.exchange_id == message.exchange_id
@@ -323,14 +323,14 @@ class Gossip:
             summary,
             sketch.compute_sketch(self._compute_mean(stripe), stripe.bounds, exchange_id),
             thresholds,
-            _EMPTY if owned.started_count else self._census.build_table(self._configuration),
+            _EMPTY if owned.started_count else self._swarm_size.build_table(self._configuration),
             self._busy_until,
             clock.swarm_time,
         )
         owned.exchange = _Exchange(connection.contact, clock.now, exchange_id, summary=summary)
         owned.started_count, owned.offered_at = owned.started_count + 1, clock.now
         owned.start_at = clock.now + self._draw_pause()
-        self._connections.ask(connection, offer, exchange_id)
+        self._connections.send_request(connection, offer, exchange_id)
         clock.schedule(owned.start_at)
 
     def _send_mean(self, connection: Connection, offer: GossipOffer, owned: _OwnedStripe) -> None:
@@ -370,7 +370,7 @@ class Gossip:
             exact.gather(mean),
             data,
             self._rng.choice(list(owned.partners.values())) if len(offer.census) and owned.partners else None,
-            self._census.build_table(self._configuration) if len(offer.census) else _EMPTY,
+            self._swarm_size.build_table(self._configuration) if len(offer.census) else _EMPTY,
             self._busy_until,
             self._clock.swarm_time,
         )
@@ -382,7 +382,9 @@ class Gossip:
     ) -> None:
         index, exchange_id = partner.message.stripe_index, partner.message.exchange_id
         if request := partner.refinement_request:
-            self._connections.ask(connection, GossipRefinement(index, exchange_id, False, request), exchange_id)
+            self._connections.send_request(
+                connection, GossipRefinement(index, exchange_id, False, request), exchange_id
+            )
             return
         offered = owned.exchange.summary if owned.exchange else None
         owned.exchange, owned.start_at = None, self._clock.now + self._draw_pause()
@@ -391,7 +393,7 @@ class Gossip:
         is_as_offered = offered and own.weight == offered.weight > 0 and own.late_weight <= offered.late_weight
         if offered and is_as_offered and (data := partner.encode_difference(own_mean)):
             correction = Correction(own.weight, own.late_weight) * (other.weight / (own.weight + other.weight))
-            share = MassShare(Purpose.GOSSIP, CodedBlock(index, correction.weight, data), correction)
+            share = MassShare(ShareKind.GOSSIP, CodedBlock(index, correction.weight, data), correction)
             self._transfers.commit(connection.contact, share, Location.SUM)
             self._late_mass.start_exchange(index)
             self._late_mass.record_average(index, offered, other, was_equal=False)
@@ -407,7 +409,7 @@ class Gossip:
 
     def _observe(self, connection: Connection, message: GossipOffer | GossipMean) -> None:
         self._busy_until = max(self._busy_until, message.busy_until)
-        self._census.merge_table(message.census)
+        self._swarm_size.merge_table(message.census)
         self._late_mass.observe_heaviest(message.summary.heaviest)
         if message.stripe_index in self._owned and message.summary.weight >= message.summary.heaviest.weight:
             self._owned[message.stripe_index].heavy_partner_id = connection.contact.peer_id

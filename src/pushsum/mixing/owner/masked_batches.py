@@ -21,10 +21,10 @@ from pushsum.codec.batch_plan import check_declarations, plan_batch
 from pushsum.codec.masking import BatchCodec, derive_sealing_key
 from pushsum.ledger.masked_uploads import build_upload_channel, get_cursor
 from pushsum.ledger.records import BatchSummed
-from pushsum.ledger.shares import Channel, CodedBlock, Correction, Purpose
+from pushsum.ledger.shares import Channel, CodedBlock, Correction, ShareKind
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.masked_deferral import coarsen_offer, is_group_streaming, should_defer
-from pushsum.mixing.member.masked_upload import is_worth_waiting
+from pushsum.mixing.member.masked_upload import can_fill_batch
 from pushsum.mixing.owner.gossip import Gossip
 from pushsum.mixing.owner.publish import Publisher
 from pushsum.overlay.clock import Clock
@@ -51,7 +51,7 @@ class _Batch:
     codec: BatchCodec
     opened_at: float
     is_exposed: bool
-    purposes: list[Purpose]
+    purposes: list[ShareKind]
     # None for a member whose upload is missing.
     arrivals: dict[Connection, _Arrival | None]
     residues: list[Array] = field(default_factory=list)
@@ -126,7 +126,7 @@ class BatchCollector:
             queue.offers[connection] = offer
 
     def handle_upload(self, connection: Connection, upload: MaskedUpload) -> None:
-        duration_s = self._connections.fulfil(connection, upload.batch_id) or 0.0
+        duration_s = self._connections.complete_request(connection, upload.batch_id) or 0.0
         batch = self._batches.get(upload.batch_id)
         if batch is None or connection not in batch.arrivals:
             self._send_outcome(connection, upload.stripe_index, upload.number, duration_s)
@@ -200,10 +200,10 @@ class BatchCollector:
         queue.offers = offers = {
             each: queue.offers[each]
             for each in sorted(queue.offers, key=lambda each: each.contact.peer_id)
-            if self._connections.find(each.contact.peer_id) is each
+            if self._connections.get_by_peer_id(each.contact.peer_id) is each
             and self._publisher.accepts_upload(each.contact, index)
         }
-        is_exposed = not self._hides_updates(queue.list_offers())
+        is_exposed = not self._meets_min_aggregation_count(queue.list_offers())
         if is_exposed and not self._has_waited(index, queue, configuration):
             return
         queue.offers = {}
@@ -228,7 +228,7 @@ class BatchCollector:
             self._deferred_since[index] = since
         return index in self._deferred_since
 
-    def _hides_updates(self, offers: list[UploadOffer]) -> bool:
+    def _meets_min_aggregation_count(self, offers: list[UploadOffer]) -> bool:
         """Remainders hide each other, but not a new update."""
         return (sum(each.purpose.has_update for each in offers) or len(offers)) >= self._min_count
 
@@ -240,16 +240,16 @@ class BatchCollector:
         if sum(each.is_training for each in configuration.members) >= self._min_count:
             wait_rounds = tuning.TRAINING_AGGREGATION_WAIT_ROUNDS
         has_timed_out = self._clock.now - queue.waiting_since >= wait_rounds * self._clock.period_s
-        return has_timed_out or self._has_overdue_offer(queue) or not is_worth_waiting(self._state, self._settings)
+        return has_timed_out or self._has_overdue_offer(queue) or not can_fill_batch(self._state, self._settings)
 
     def _separate_slow_members(self, offers: _Offers) -> list[_Offers]:
         """A batch takes as long as its slowest member, so as few others as possible share one with slow members."""
         slow = {connection: offer for connection, offer in offers.items() if offer.is_slow}
         fast = {connection: offer for connection, offer in offers.items() if not offer.is_slow}
         for connection in list(fast) if slow else ():
-            if not self._hides_updates(list(slow.values())):
+            if not self._meets_min_aggregation_count(list(slow.values())):
                 slow[connection] = fast.pop(connection)
-        return [slow, fast] if slow and self._hides_updates(list(fast.values())) else [offers]
+        return [slow, fast] if slow and self._meets_min_aggregation_count(list(fast.values())) else [offers]
 
     def _open_batch(self, index: int, offers: _Offers, is_exposed: bool) -> None:
         formats, limits = plan_batch([each.declarations for each in offers.values()])
@@ -266,7 +266,7 @@ class BatchCollector:
             invitation = UploadInvitation(
                 index, is_exposed, batch_id, formats, limits[position], *neighbor_keys, sealing_key
             )
-            self._connections.ask(connection, invitation, batch_id)
+            self._connections.send_request(connection, invitation, batch_id)
             self._open_channels.add(channel)
 
     def _sum_batch(self, batch: _Batch) -> None:

@@ -16,7 +16,7 @@ from pushsum.base.arrays import Float64Array
 from pushsum.codec.vectors import STEP_EXACT, STEP_OMITTED, check_magnitude, encode_exact, encode_rounded, take_samples
 from pushsum.errors import ProtocolError
 from pushsum.ledger.records import Location, MembersCounted, StripePublished, SumReleased
-from pushsum.ledger.shares import EMPTY_SHARE, CodedBlock, Contact, MassShare, Publish, Purpose
+from pushsum.ledger.shares import EMPTY_SHARE, CodedBlock, Contact, MassShare, Publish, ShareKind
 from pushsum.ledger.state import CountedMember
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.late_mass import LateMass
@@ -81,16 +81,16 @@ class Publisher:
             return False
         return self._configuration.weight >= self._configuration.by_peer_id[sender.peer_id].pending_weight
 
-    def record_upload(self, purpose: Purpose) -> None:
+    def record_upload(self, purpose: ShareKind) -> None:
         self.unpublished_upload_count += 1
         self._gossip.record_upload(purpose)
 
     def record_rebase(self, index: int) -> None:
         """Returning a sum costs a copy for each member, so it is forwarded wherever that cannot magnify an update."""
-        if index in self._state.holding.sums and self._late_mass.is_group_at_risk:
-            self._dissolve_sum(self._state.stripes[index])
+        if index in self._state.holding.sums and self._late_mass.has_dominant_peer:
+            self._return_sum_to_members(self._state.stripes[index])
 
-    def record_masked_upload(self, sender: Contact, purpose: Purpose) -> None:
+    def record_masked_upload(self, sender: Contact, purpose: ShareKind) -> None:
         """`sender` takes the next report to include its upload, so it must not get one of an earlier publish."""
         self._unreported = {key: each for key, each in self._unreported.items() if key.peer_id != sender.peer_id}
         self.record_upload(purpose)
@@ -112,7 +112,7 @@ class Publisher:
         ]
         old_ids = {member.contact.peer_id for member in state.counted}
         for index in [index for index in state.holding.sums if configuration.owner_ids[index] not in old_ids]:
-            self._dissolve_sum(state.stripes[index])
+            self._return_sum_to_members(state.stripes[index])
         lost = _find_lost_weight(state.counted, counted)
         if removed:
             # That weight has left with the removed members. From its former holder, its part would come straight back.
@@ -133,7 +133,7 @@ class Publisher:
             self._published_round = max(self._published_round + 1, clock.swarm_round)
             clock.schedule(clock.get_time(self._published_round + 1) + slack_s)
             self.unpublished_upload_count = 0
-            if may_publish and self._owned_stripes and configuration.weight > 0 and self._take_turn():
+            if may_publish and self._owned_stripes and configuration.weight > 0 and self._acquire_publish_slot():
                 self._publish_round()
             elif not self._owned_stripes:
                 self.is_awaiting_gossip = False
@@ -144,7 +144,10 @@ class Publisher:
     def send_reports(self) -> None:
         """Tell each member of the last publish, once its shares are on their way."""
         for contact in [contact for contact in self._unreported if not self._transfers.has_unsent(contact)]:
-            included_number, connection = self._unreported.pop(contact), self._connections.find(contact.peer_id)
+            included_number, connection = (
+                self._unreported.pop(contact),
+                self._connections.get_by_peer_id(contact.peer_id),
+            )
             if connection is not None:
                 self._connections.send(connection, self._build_report(connection.contact, included_number, {}))
 
@@ -169,7 +172,7 @@ class Publisher:
     def _owned_stripes(self) -> list[int]:
         return self._configuration.stripes_by_owner.get(self._state.ledger.peer_id, [])
 
-    def _take_turn(self) -> bool:
+    def _acquire_publish_slot(self) -> bool:
         """Return whether to publish in this round. If most members lag, this peer's own link is full."""
         members = [each for each in self._configuration.members if each.contact.peer_id != self._state.ledger.peer_id]
         is_overloaded = self._configuration.members_per_owner >= tuning.OVERLOAD_MEMBER_COUNT
@@ -256,10 +259,10 @@ class Publisher:
             weights, counted_weight = [to_float(member.weight) for member in members], self._get_counted_weight()
             corrections = self._late_mass.take_from_sum(stripe.index, [each / counted_weight for each in weights])
             for member, weight, correction in zip(members, weights, corrections, strict=True):
-                share = MassShare(Purpose.RETURN, CodedBlock(stripe.index, weight, data), correction)
+                share = MassShare(ShareKind.RETURN, CodedBlock(stripe.index, weight, data), correction)
                 self._transfers.commit(member.contact, share, Location.SUM)
 
-    def _dissolve_sum(self, stripe: Stripe) -> None:
+    def _return_sum_to_members(self, stripe: Stripe) -> None:
         """Return a sum whose members must rebase. In one pending vector, their parts and their rebases cancel."""
         state = self._state
         others = [each for each in state.counted if each.weight and each.contact.peer_id != state.ledger.peer_id]
@@ -269,14 +272,14 @@ class Publisher:
 
     def _forward_sum(self, stripe: Stripe) -> None:
         """Pass a sum to the stripe's new owner, which counts the same members."""
-        connection = self._connections.find(self._configuration.owner_ids[stripe.index])
+        connection = self._connections.get_by_peer_id(self._configuration.owner_ids[stripe.index])
         if connection is None or not self._connections.confirm_alive(connection):
             return
         counted_weight = sum(member.weight for member in self._state.counted)
         data = self._encode_outflow(stripe, self._state.joined_weight, counted_weight)
         (correction,) = self._late_mass.take_from_sum(stripe.index)
         if data:
-            share = MassShare(Purpose.SUM, CodedBlock(stripe.index, self._get_counted_weight(), data), correction)
+            share = MassShare(ShareKind.SUM, CodedBlock(stripe.index, self._get_counted_weight(), data), correction)
             self._transfers.commit(connection.contact, share, Location.SUM)
         self._writer.write(SumReleased(stripe.index))
         self._clock.schedule(self._clock.now)

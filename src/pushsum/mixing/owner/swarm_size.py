@@ -20,7 +20,7 @@ _EXPIRY_ROUNDS = 16
 _SAMPLE_DISCOUNT = 0.75
 
 
-class Census:
+class SwarmSizeEstimator:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         # Group id -> (swarm time, size, weight)

@@ -13,7 +13,7 @@ import numpy as np
 from pushsum.base.arrays import Buffer
 from pushsum.base.tuning import VIEW_SIZE
 from pushsum.ledger.ledger import Account, Incarnation, Ledger
-from pushsum.ledger.local_mass import Holding
+from pushsum.ledger.local_mass import LocalMass
 from pushsum.ledger.shares import BLOCKS_SERIALIZER, EMPTY_SHARE, Inbox, Outbox, RawBlock, StagedShare
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, HeaviestPeer, PeerState, SavedClock, SavedContacts, StagedMass
 from pushsum.ledger.weights import to_float
@@ -33,7 +33,7 @@ def convert_state(old: format1.State, old_blobs: BlobLoaders) -> tuple[PeerState
         old.schema,
         choose_stripe_count(old.schema.size),
         old.joined_weight,
-        Holding(np.zeros(old.schema.size, old.schema.estimate_dtype), 0),
+        LocalMass(np.zeros(old.schema.size, old.schema.estimate_dtype), 0),
         _convert_ledger(old.ledger),
         bool(old.is_joining),
         old.has_adopted,

@@ -12,7 +12,7 @@ from pushsum.errors import InvalidInputError, PushsumError
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport, build_ledger_report
 from pushsum.ledger.handover_records import decode_estate
 from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, unseal_share
-from pushsum.ledger.shares import EMPTY_SHARE, Channel, EstateShare, Inbox, Outbox, Share, get_weight
+from pushsum.ledger.shares import EMPTY_SHARE, Channel, Inbox, Outbox, RecordsShare, Share, get_weight
 from pushsum.ledger.state import PeerState, load_shares
 from pushsum.serialization import DecodeError
 from pushsum.storage.files import LocalDirectory
@@ -56,7 +56,7 @@ class DiskReader:
                         share = share if outbox.sealing_key else self._unseal(channel, number, share, data_directory)
                     mass = state.sum_blocks(state.list_share_blocks(share))
                     channels.committed[share_id] = project_amount(mass, get_weight(share))
-                    if isinstance(share, EstateShare):
+                    if isinstance(share, RecordsShare):
                         estate = decode_estate(share)
                         channels.estates[share_id] = read_channels(estate.outboxes, estate.inboxes)
             for receiver, inbox in inboxes.items():
@@ -86,7 +86,7 @@ class DiskReader:
         self._inbox_keys |= {receiver: inbox.key for receiver, inbox in inboxes.items()}
         for outbox in outboxes.values():
             for share in load_shares(outbox, partial(read_blob, files)):
-                if isinstance(share, EstateShare):
+                if isinstance(share, RecordsShare):
                     estate = decode_estate(share)
                     self._keep_keys(estate.outboxes, estate.inboxes, files)
 

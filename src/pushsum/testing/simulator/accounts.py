@@ -13,7 +13,7 @@ from pushsum.codec.vectors import decode_vector
 from pushsum.ledger import records
 from pushsum.ledger.handover_records import decode_estate
 from pushsum.ledger.masked_uploads import build_upload_channel, reverse_channel
-from pushsum.ledger.shares import Channel, EstateShare, MassShare, RawBlock, Share, WeightShare
+from pushsum.ledger.shares import Channel, MassShare, RawBlock, RecordsShare, Share, WeightShare
 from pushsum.ledger.state import PeerState
 from pushsum.testing.simulator.history import (
     UNITS_PER_WEIGHT,
@@ -61,7 +61,7 @@ class BatchAccountant:
             case records.ShareCommitted(receiver=receiver, share=share):
                 if isinstance(share, WeightShare):
                     share = self._find_next_share(receiver.incarnation) or share
-                estate = self._remove_estate(share) if isinstance(share, EstateShare) and share.data else None
+                estate = self._remove_estate(share) if isinstance(share, RecordsShare) and share.data else None
                 self._debit_share(receiver.incarnation, self._measure_share(share), estate)
             case records.UploadCommitted(receiver=receiver, share=share):
                 self._debit_share(receiver.incarnation, self._measure_share(share), None, share.block.stripe_index)
@@ -261,7 +261,7 @@ class BatchAccountant:
             if self._is_held(extend_holders(holders)):
                 own.liabilities[key] = extend_holders(holders), chain
 
-    def _remove_estate(self, share: EstateShare) -> Obligations:
+    def _remove_estate(self, share: RecordsShare) -> Obligations:
         """The product chooses which entries move. Their contents are the oracle's."""
         estate, own, chain = decode_estate(share), self._obligations, self._version.chain
         outbox = {share_id for share_id in own.outbox if share_id[0] in estate.outboxes}

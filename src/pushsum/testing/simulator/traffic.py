@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from pushsum.ledger.shares import CodedBlock, MassShare, PublishShare, Purpose, Share, WeightShare
+from pushsum.ledger.shares import CodedBlock, MassShare, PublishShare, Share, ShareKind, WeightShare
 from pushsum.wire import messages
 
 TRAFFIC_KINDS = ("upload", "gossip", "publish", "sync", "handover", "relay", "control")
@@ -38,6 +38,6 @@ def _measure_share(share: Share) -> tuple[str, int]:
     if isinstance(share, PublishShare):
         return "publish", len(share.publish.data)
     if isinstance(share, MassShare):
-        kind = {Purpose.GOSSIP: "gossip", Purpose.RETURN: "handover"}.get(share.purpose, "upload")
+        kind = {ShareKind.GOSSIP: "gossip", ShareKind.RETURN: "handover"}.get(share.purpose, "upload")
         return kind, len(share.block.data) if isinstance(share.block, CodedBlock) else share.block.values.nbytes
     return "handover", sum(map(len, share.copies.values())) if isinstance(share, WeightShare) else 0
