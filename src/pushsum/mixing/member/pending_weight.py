@@ -14,6 +14,7 @@ import math
 
 import numpy as np
 
+from pushsum.base import tuning
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.ledger.state import PeerState

@@ -171,7 +171,7 @@ class PublicationTracker:
             progress, saved = self._stripes[index], self._get_saved(index)
             uploaded_count = min(progress.settled_count, saved.published_count)
             self._stripes[index] = _StripeProgress(uploaded_count, progress.settled_count)
-            released = [saved.in_doubt[peer_id] for peer_id in progress.releases]
+            released = [each for peer_id, each in saved.in_doubt.items() if peer_id in progress.releases]
             for updates in ((saved.published_count, saved.sent_count), *released):
                 saved = self._add_doubt(index, saved, saved.owner_id, updates)
             self._save(index, saved)
