@@ -119,18 +119,28 @@ def encode_exact(values: Array, bounds: Bounds, reference_samples: Array | None 
     Given `take_samples` of a nearby reference, it may cost only their low bits. The receiver then decodes against that
     reference, and must verify the result.
     """
-    parts: list[bytes] = []
     stride = _get_sample_stride(len(values))
     differences = np.zeros(0) if reference_samples is None else np.abs(take_samples(values) - reference_samples)
-    for start, end in pairwise(bounds):
+    sampled = (differences[-(-start // stride) : -(-end // stride)] for start, end in pairwise(bounds))
+    radii = [
+        _SAMPLE_MARGIN * float(each.max()) if len(each) >= _MIN_SEGMENT_SAMPLE_COUNT else math.inf for each in sampled
+    ]
+    return encode_residues(values, bounds, radii)
+
+
+def encode_residues(values: Array, bounds: Bounds, radii: Sequence[float]) -> bytes:
+    """Encode `values` for a reference that differs from each segment by at most its entry in `radii`.
+
+    Against a more distant reference the result decodes to other values, so the receiver must verify them.
+    """
+    parts: list[bytes] = []
+    for (start, end), radius in zip(pairwise(bounds), radii, strict=True):
         on_grid = _find_grid(values[start:end])
         if on_grid is None:
             parts += _encode_planes(values[start:end])
             continue
         indexes, step = on_grid
-        sampled = differences[-(-start // stride) : -(-end // stride)]
-        is_sampled = len(sampled) >= _MIN_SEGMENT_SAMPLE_COUNT
-        modulus = 2 * _SAMPLE_MARGIN * float(sampled.max()) / step + 3 if is_sampled else math.inf
+        modulus = 2 * radius / step + 3
         if modulus <= _MAX_MODULUS:
             radix = int(modulus)
             parts += [_CODING.pack(_Coding.RESIDUES), _STEP.pack(step), _MODULUS.pack(radix)]

@@ -49,6 +49,7 @@ def commit_share(state: PeerState, record: records.ShareCommitted) -> None:
         stripe, values, scale = read_block(share.block, state.stripes)
         (holding.add_to_sum if record.source is Location.SUM else holding.add_pending)(stripe, values, -scale)
     elif isinstance(share, WeightShare):
+        _add_excess(state, share, -to_float(share.weight))
         holding.weight -= share.weight
         account = state.ledger.get_account(state.ledger.head.incarnation, record.receiver.incarnation)
         account.debited += share.weight
@@ -94,7 +95,8 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
         else:
             add(stripe, change, to_float(share.counted_weight))
     elif isinstance(share, WeightShare):
-        _credit_weight_share(state, record.channel, share)
+        _add_excess(state, share, to_float(share.weight))
+        _credit_weight(state, record.channel, share.weight)
     elif isinstance(share, RecordsShare):
         _add_estate(state, decode_estate(share), sender, inbox.holder_incarnation)
     elif (staged := state.staged.pop((sender, share.number), None)) is not None:
@@ -171,15 +173,15 @@ def _read_publish(state: PeerState, publish: Publish) -> tuple[Stripe, Float64Ar
     return stripe, read_vector(publish.data, stripe.bounds)
 
 
-def _credit_weight_share(state: PeerState, channel: Channel, share: WeightShare) -> None:
+def _add_excess(state: PeerState, share: WeightShare, scale: float) -> None:
+    """Add `scale * (share.copies - estimate)` to the pending mass. A change of the weight moves the rest."""
     stripes = [get_stripe(state.stripes, index) for index in share.copies]
     # The first pass only validates, since keeping the decoded stripes would take a model's worth of memory.
     for stripe in stripes:
         decode_vector(share.copies[stripe.index], stripe.bounds)
     for stripe in stripes:
         excess = decode_vector(share.copies[stripe.index], stripe.bounds) - stripe.select(state.holding.estimate)
-        state.holding.add_pending(stripe, excess, to_float(share.weight))
-    _credit_weight(state, channel, share.weight)
+        state.holding.add_pending(stripe, excess, scale)
 
 
 def _credit_weight(state: PeerState, channel: Channel, weight: int) -> None:

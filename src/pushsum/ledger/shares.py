@@ -126,11 +126,15 @@ class PublishShare:
 
 @dataclass(frozen=True, slots=True)
 class WeightShare:
-    """Weight, with the mass `weight * estimate`. Only the stripes that the receiver lacks need to be sent."""
+    """Push-sum's share: `weight`, and the mass `weight * values`. One record debits both, and one credits both.
+
+    The values are the sender's estimate, exact or rounded. Only the stripes that the receiver lacks need to be sent.
+    """
 
     weight: int
+    # Of each stripe of the values.
     digests: tuple[int, ...]
-    # Coded stripes of that estimate. In an outbox, these are the stripes that the sender has changed since.
+    # Coded stripes of the values. In an outbox, a stripe without an entry equals the sender's present estimate.
     copies: dict[int, Buffer]
 
 

@@ -2,12 +2,15 @@
 
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
+from pushsum.base.arrays import Buffer
+from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.ledger import records
+from pushsum.ledger.local_mass import compute_digest
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import Channel, Contact, Share, StagedShare, WeightShare, is_empty
+from pushsum.ledger.shares import Channel, Contact, Share, StagedShare, WeightShare, get_stripe, is_empty
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.writer import StateWriter
@@ -74,7 +77,10 @@ class ShareReceiver:
             inbox_age_s = 0.0 if inbox.ended_at is None else self._clock.local_time - inbox.ended_at
             age_s = max(inbox_age_s, self._clock.swarm_time - delivery.committed_at)
             origin = Origin(connection.contact, is_direct, channel[0], age_s > self._clock.staleness_limit_s)
-            missing_stripes = self.credit_shares(origin, channel, delivery.first_number, delivery.shares)
+            shares = delivery.shares
+            if delivery.residues and shares and isinstance(shares[0], WeightShare):
+                shares = (self._decode_residues(shares[0], delivery.residues), *shares[1:])
+            missing_stripes = self.credit_shares(origin, channel, delivery.first_number, shares)
             number = inbox.cursors.get(channel[0], 0)
             if any(isinstance(share, StagedShare) for share in delivery.shares):
                 number = min(number, delivery.first_number + len(delivery.shares) - 1)
@@ -108,6 +114,16 @@ class ShareReceiver:
             if self._writer.sequence == sequence:
                 break
         return []
+
+    def _decode_residues(self, share: WeightShare, residues: dict[int, Buffer]) -> WeightShare:
+        """Return `share` with a self-contained copy of each stripe in `residues` that decodes to its digest."""
+        holding, copies = self._state.holding, dict(share.copies)
+        for index, data in residues.items():
+            stripe = get_stripe(self._state.stripes, index)
+            values = holding.cast_values(decode_vector(data, stripe.bounds, stripe.select(holding.estimate)))
+            if compute_digest(values) == share.digests[index]:
+                copies[index] = encode_exact(values, stripe.bounds)
+        return replace(share, copies=copies)
 
     def _follow_successors(self, contact: Contact) -> Contact:
         """Return the latest known contact of the peer that answers for `contact`."""

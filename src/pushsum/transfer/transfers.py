@@ -10,9 +10,10 @@ it is acknowledged or its retention ends. Meanwhile it is in nobody's estimate a
 import random
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from pushsum.base import tuning
+from pushsum.base.arrays import Buffer
 from pushsum.ledger import records
 from pushsum.ledger.channel_summaries import summarize_shares
 from pushsum.ledger.masked_uploads import is_upload_channel
@@ -57,6 +58,8 @@ class _Attempts:
     committed_number: int = 0
     forwarded_number: int = 0
     missing_stripes: frozenset[int] = frozenset()
+    # For the next delivery only. See `Delivery.residues`.
+    residues: dict[int, Buffer] = field(default_factory=dict)
     # An incarnation that has said that it does not answer for the receiver.
     refuser_incarnation: int | None = None
     # For an outbox of mass shares to this disk: its last number, and the purposes and weights of its shares.
@@ -119,6 +122,10 @@ class Transfers:
         """Save a record that commits shares to `receivers`. The next `advance` sends them."""
         self._writer.write(record, sync=True)
         self._active.update((self._get_channel(receiver), None) for receiver in receivers)
+
+    def attach_residues(self, receiver: Contact, residues: dict[int, Buffer]) -> None:
+        """Send `residues` with the next delivery to `receiver`, whose only unacknowledged share they encode."""
+        self._get_attempts(self._get_channel(receiver)).residues = residues
 
     def schedule_delivery(self, channels: Iterable[Channel]) -> None:
         """Make the next `advance` deliver outboxes that an estate has added."""
@@ -366,7 +373,10 @@ class Transfers:
         else:
             attempts.sent_number = number + len(shares) - 1
             sent = tuple(self._prepare_share(share, attempts) for share in shares)
-            self._connections.send_request(connection, replace(delivery, shares=sent), channel)
+            residues, attempts.residues = attempts.residues, {}
+            for name in ("gossip_bytes_sent", "payload_bytes_sent") if residues else ():
+                self._counters[name] += sum(map(len, residues.values()))
+            self._connections.send_request(connection, replace(delivery, shares=sent, residues=residues), channel)
 
     def _prepare_share(self, share: Share, attempts: _Attempts) -> Share:
         """Return the share as it is sent, and count its bytes."""

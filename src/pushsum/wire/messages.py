@@ -145,6 +145,8 @@ class Delivery:
     swarm_time: float = 0.0
     # The committed shares that did not fit.
     backlog_count: int = 0
+    # By index, stripes of the first share, a weight share, that are coded against the receiver's estimate.
+    residues: dict[int, Buffer] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,7 +16,8 @@ def list_payloads(message: messages.Message) -> list[tuple[str, int]]:
     """Return the kind and the size in bytes of each part of `message` that grows with the model."""
     match message:
         case messages.Delivery():
-            return [_measure_share(share) for share in message.shares]
+            residues = [("gossip", len(data)) for data in message.residues.values()]
+            return [*map(_measure_share, message.shares), *residues]
         case messages.ForwardedDelivery(is_complete=True):
             return list_payloads(message.delivery)
         case messages.MaskedUpload():
