@@ -13,6 +13,7 @@ from pushsum.ledger.shares import Inbox, PublishShare, ShareKind
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.effects import Effects
+from pushsum.overlay.timeouts import Timeouts
 from pushsum.overlay.writer import StateWriter
 from pushsum.settings import SwarmSettings
 from pushsum.transfer.share_receiver import ShareReceiver
@@ -35,7 +36,7 @@ ROUND_PERIOD_S = 10
 
 
 class FakeConnections(list):
-    timeout_s = 8
+    timeouts = Timeouts(ROUND_PERIOD_S)
     is_congested = False
 
     def __init__(self, clock):
@@ -127,7 +128,7 @@ def test_unreachable_receiver_blocks_for_one_timeout_and_is_dialed_ever_less_oft
     sender.advance_time(5)
     while (age_s := sender.clock.now - 5) < 5000:
         intervals_s[age_s] = sender.clock.deadline - sender.clock.now
-        assert sender.transfers.is_delivering == (age_s < sender.connections.timeout_s)
+        assert sender.transfers.is_delivering == (age_s < sender.connections.timeouts.failure_s)
         sender.advance_time(intervals_s[age_s] + 1e-9)
     assert sender.connections.connect.call_count == len(intervals_s) + 1
     for age_s, interval_s in intervals_s.items():

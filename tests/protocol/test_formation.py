@@ -44,7 +44,7 @@ def test_a_member_stays_in_its_group_after_a_partition_has_raised_its_timeout():
     member = min(set("abc") - {find_coordinator(swarm, "a")})
     swarm.network.set_offline(member, True)
     swarm.run_rounds(60)
-    assert get_router(swarm, member).connections.timeout_s > 100
+    assert get_router(swarm, member).connections.timeouts.failure_s > 100
     swarm.network.heal()
     wait_until(swarm, lambda: len(get_router(swarm, member).mixer.configuration.members) == 3, max_rounds=20)
     swarm.run_rounds(1)
@@ -137,4 +137,4 @@ def test_a_pause_during_a_dial_does_not_count_as_a_round_trip():
     device.node.resume()
     swarm.run_rounds(0.002)
     connections = get_router(swarm, "b").connections
-    assert connections.timeout_s <= 2 * connections.min_timeout_s
+    assert connections.timeouts.failure_s <= 2 * connections.timeouts.base_s

@@ -81,7 +81,7 @@ def test_a_pause_before_a_reply_does_not_lengthen_later_timeouts(request_type, s
     submit_update(swarm, "b", 4.0)
     node.resume()
     swarm.run_rounds(0.1)
-    assert connections.timeout_s <= 2 * connections.min_timeout_s
+    assert connections.timeouts.failure_s <= 2 * connections.timeouts.base_s
     assert assert_converges_to(swarm, 3.0) <= 15
 
 

@@ -6,6 +6,7 @@ Invariant: joined weight + credits - debits - retired outflow equals the weight 
 from dataclasses import dataclass, field, replace
 from itertools import dropwhile
 
+from pushsum.base.limits import put_bounded
 from pushsum.ledger.lineage import SHARE_INCREMENT, Lineage, LineageEntry
 from pushsum.ledger.shares import Contact, Inbox
 
@@ -160,10 +161,7 @@ class Ledger:
         return self.joined_weight + inflow - self.retired_outflow
 
     def add_observation(self, observation: PeerObservation) -> None:
-        self.observations.pop(observation.lineage.peer_id, None)
-        self.observations[observation.lineage.peer_id] = observation
-        if len(self.observations) > MAX_OBSERVATION_COUNT:
-            del self.observations[next(iter(self.observations))]
+        put_bounded(self.observations, observation.lineage.peer_id, observation, MAX_OBSERVATION_COUNT)
 
     def retire(self, count: int) -> None:
         """Compact the accounts of the first `count` incarnations, and stop answering for them."""

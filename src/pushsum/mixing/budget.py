@@ -2,6 +2,7 @@
 
 import math
 
+from pushsum.base.limits import TokenBucket
 from pushsum.overlay.clock import Clock
 from pushsum.settings import SwarmSettings
 
@@ -17,6 +18,7 @@ class ByteBudget:
         factor = _FLOAT32_FACTOR if settings.share_encoding == "float32" else 1
         budget = factor * settings.budget_bytes_per_parameter * parameter_count
         self._bytes_per_s = max(budget, _MIN_BYTES_PER_ROUND) / clock.period_s
+        self._bucket = TokenBucket()
         # The time at which the bucket is no longer overdrawn.
         self._available_at = -math.inf
 
@@ -25,5 +27,5 @@ class ByteBudget:
         return self._clock.is_due(self._available_at)
 
     def spend(self, byte_count: float) -> None:
-        full_since = self._clock.now - _BURST_ROUNDS * self._clock.period_s
-        self._available_at = max(self._available_at, full_since) + byte_count / self._bytes_per_s
+        capacity_s = _BURST_ROUNDS * self._clock.period_s
+        self._available_at = self._bucket.reserve(self._clock.now, byte_count / self._bytes_per_s, capacity_s)

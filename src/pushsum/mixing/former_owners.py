@@ -25,7 +25,7 @@ class FormerOwners:
         for contact, left_at in list(self._left_at.items()):
             if (connection := self._connections.connect(contact)) is None:
                 continue
-            settled_at = max(left_at, connection.opened_at) + tuning.DROP_TIMEOUTS * self._connections.min_timeout_s
+            settled_at = max(left_at, connection.opened_at) + self._connections.timeouts.member_drop_s
             if self._clock.is_due(settled_at) and self._connections.confirm_alive(connection):
                 del self._left_at[contact]
         return not self._left_at

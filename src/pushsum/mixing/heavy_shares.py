@@ -9,6 +9,7 @@ import random
 from dataclasses import dataclass
 
 from pushsum.base import tuning
+from pushsum.base.limits import BoundedDict
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.weights import to_float
 from pushsum.overlay.clock import Clock
@@ -33,7 +34,7 @@ class HeavyShares:
         self._connections = connections
         self._rng = rng
         # By the coordinator's peer id, oldest first.
-        self._groups: dict[int, _ObservedGroup] = {}
+        self._groups = BoundedDict[int, _ObservedGroup](tuning.VIEW_SIZE)
         self._last_deferred_at = -math.inf
 
     @property
@@ -42,10 +43,7 @@ class HeavyShares:
         return self._clock.now - self._last_deferred_at <= 2 * self._clock.period_s
 
     def observe_group(self, summary: GroupSummary, *, is_direct: bool) -> None:
-        self._groups.pop(summary.coordinator.peer_id, None)
-        self._groups[summary.coordinator.peer_id] = _ObservedGroup(summary, self._clock.now, is_direct)
-        if len(self._groups) > tuning.VIEW_SIZE:
-            del self._groups[next(iter(self._groups))]
+        self._groups.put(summary.coordinator.peer_id, _ObservedGroup(summary, self._clock.now, is_direct))
 
     def sample_group(self) -> GroupSummary | None:
         """Return a random group, by weight. Peers behind NAT learn of a group with no public member only this way."""

@@ -333,10 +333,10 @@ class Mixer:
 
     def _wait_after_pause(self) -> None:
         """After a pause the configuration may count members that have gone elsewhere."""
-        now, timeout_s = self._clock.now, self._connections.min_timeout_s
+        now, timeout_s = self._clock.now, self._connections.timeouts.base_s
         was_paused, self._advanced_at = now - self._advanced_at > timeout_s, now
         if was_paused and len(self.configuration.members) > 1 and self._late_mass.has_dominant_peer:
-            self._gossip_at = self._publish_at = now + tuning.DROP_TIMEOUTS * timeout_s
+            self._gossip_at = self._publish_at = now + self._connections.timeouts.member_drop_s
 
     def _count_backlog_rounds(self, connection: Connection) -> float:
         stripes = self.configuration.stripes_by_owner.get(connection.contact.peer_id)
@@ -389,11 +389,11 @@ class Mixer:
         self.gossip.reconfigure(new)
         # Until the previous owner's sum has arrived, the group's mean lacks what that owner got by gossip.
         if any(new.owner_ids[index] == own_id and old.owner_ids[index] in new.by_peer_id for index in moved_stripes):
-            self._gossip_at = max(self._gossip_at, self._clock.now + self._connections.timeout_s / 4)
+            self._gossip_at = max(self._gossip_at, self._clock.now + self._connections.timeouts.sum_transfer_s)
         # Until a timeout, the previous group of a new member may count it too, and gossip in its name.
         new_weight = sum(each.weight for each in new.members if each.contact.peer_id not in old.by_peer_id)
         if new_weight > tuning.STALE_WEIGHT_FRACTION * new.weight and self._late_mass.has_dominant_peer:
-            self._gossip_at = self._clock.now + tuning.DROP_TIMEOUTS * self._connections.min_timeout_s
+            self._gossip_at = self._clock.now + self._connections.timeouts.member_drop_s
         has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
         if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):
             self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)

@@ -5,6 +5,7 @@ import math
 import numbers
 from dataclasses import dataclass, fields
 
+from pushsum.base.limits import TokenBucket
 from pushsum.errors import InvalidInputError
 
 DEFAULT_PIECE_DURATION_S = 0.01
@@ -58,7 +59,7 @@ class RateLimiter:
 
     def __init__(self, bytes_per_s: float, piece_duration_s: float = DEFAULT_PIECE_DURATION_S) -> None:
         self._piece_duration_s = piece_duration_s
-        self._idle_time = 0.0
+        self._bucket = TokenBucket()
         self.set_rate(bytes_per_s)
 
     def set_rate(self, bytes_per_s: float) -> None:
@@ -68,8 +69,7 @@ class RateLimiter:
     def reserve_bytes(self, byte_count: int, now: float) -> float:
         """Return the time at which `byte_count` more bytes will have crossed the link."""
         # A late timer may catch up a little; otherwise timer latency would lower the bandwidth.
-        self._idle_time = max(self._idle_time, now - self._MAX_CATCH_UP_S) + byte_count / self._bytes_per_s
-        return self._idle_time
+        return self._bucket.reserve(now, byte_count / self._bytes_per_s, self._MAX_CATCH_UP_S)
 
 
 def create_rate_limiter(shaping: Shaping) -> RateLimiter | None:

@@ -364,6 +364,6 @@ class PeerCore:
             return self._router
         self._router.connections.extend_deadlines(stall_s)
         # What has waited in the sockets for that long must not count as recent contact.
-        if stall_s > max(clock.staleness_limit_s / 2, self._router.connections.timeout_s):
+        if stall_s > max(clock.staleness_limit_s / 2, self._router.connections.timeouts.failure_s):
             self._router.connections.close_all()
         return self._router

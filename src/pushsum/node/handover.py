@@ -32,7 +32,6 @@ from pushsum.wire.messages import DepartureNotice
 # Each batch of join records goes to a random member. With one successor for all of them, they would collect on ever
 # fewer peers (journal/resource-bounds.md).
 JOIN_BATCH_SIZE = 4096
-_WEIGHT_WAIT_TIMEOUTS = 2.5
 # Until this phase of a round, an owner keeps its stripes for the members that have not acknowledged its publish.
 _DELIVERY_PHASE = 0.25
 
@@ -178,7 +177,7 @@ class Handover:
         if not mixer.is_leaving:
             mixer.is_leaving = True
             uploader.start_flush()
-            self._weight_deadline = self._clock.now + _WEIGHT_WAIT_TIMEOUTS * self._connections.min_timeout_s
+            self._weight_deadline = self._clock.now + self._connections.timeouts.handover_weight_s
             self._clock.schedule(self._clock.now)
         staying = [
             each

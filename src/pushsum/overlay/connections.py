@@ -16,12 +16,12 @@ from pushsum.ledger.shares import Contact
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.effects import Dial, Effects, Punch, Relay, Tunnel
 from pushsum.overlay.incompatible_peers import IncompatiblePeers
+from pushsum.overlay.timeouts import Timeouts
 from pushsum.wire.messages import Addresses, Hello, Introduction, Message, Ping, Progress
 from pushsum.wire.versions import REQUIRED_FEATURES, Feature
 
 _ROUND_TRIP_DECAY = 0.9
 _BACKOFF_FACTOR = 4 / 3
-_MAX_DIAL_TIMEOUT_FACTOR = 4
 _MAX_OUTCOME_COUNT = 1024
 _MAX_NAMED_COUNT = 256
 
@@ -145,14 +145,17 @@ class Connections:
         return len(self._by_peer_id)
 
     @property
+    def timeouts(self) -> Timeouts:
+        measured_s = max(tuning.TIMEOUT_ROUND_TRIP_FACTOR * self._slowest_round_trip_s, self._backoff_timeout_s)
+        return Timeouts(self._clock.period_s, measured_s)
+
+    @property
     def min_timeout_s(self) -> float:
-        """No peer's timeout is shorter, so the intervals of heartbeats are derived from this one."""
-        return max(tuning.MIN_TIMEOUT_S, tuning.TIMEOUT_ROUNDS * self._clock.period_s)
+        return self.timeouts.base_s
 
     @property
     def timeout_s(self) -> float:
-        measured_s = max(tuning.TIMEOUT_ROUND_TRIP_FACTOR * self._slowest_round_trip_s, self._backoff_timeout_s)
-        return max(self.min_timeout_s, min(measured_s, tuning.MAX_MEASURED_TIMEOUT_S))
+        return self.timeouts.failure_s
 
     @property
     def uptime_s(self) -> float:
@@ -166,7 +169,7 @@ class Connections:
     @property
     def is_congested(self) -> bool:
         """Whether a dial that can wait should, because its handshake would delay those that are under way."""
-        return self.is_dialing and self._slowest_round_trip_s > self.min_timeout_s / 2
+        return self.is_dialing and self._slowest_round_trip_s > self.timeouts.congested_round_trip_s
 
     @property
     def relay_count(self) -> int:
@@ -313,7 +316,7 @@ class Connections:
 
     def confirm_alive(self, connection: Connection) -> bool:
         """Return whether the other end has just been heard. If not, ping it, so that it soon will have been."""
-        if self._clock.now - connection.heard_at <= self.timeout_s / 8:
+        if self._clock.now - connection.heard_at <= self.timeouts.recently_heard_s:
             return True
         self.ping(connection)
         return False
@@ -323,7 +326,7 @@ class Connections:
         now = self._clock.now
         if connection.ping_sent_at is None or self._clock.is_due(connection.ping_sent_at + 2 * self.timeout_s):
             self._start_waiting(connection)
-            connection.silent_since = min(connection.silent_since, max(silent_since, now - self.timeout_s / 2))
+            connection.silent_since = min(connection.silent_since, max(silent_since, now - self.timeouts.request_s))
             connection.ping_sent_at = now
             connection.ping_number += 1
             self.send(connection, Ping(connection.ping_number, is_reply=False), resets_idle_time=False)
@@ -387,7 +390,7 @@ class Connections:
 
     def extend_deadlines(self, duration_s: float) -> None:
         """Hold nobody's silence against it for a time in which this peer did not run."""
-        self._observe_round_trip(min(duration_s, self.timeout_s / 2))
+        self._observe_round_trip(min(duration_s, self.timeouts.request_s))
         self._resumed_at = self._clock.now
         for connection in self._waiting:
             connection.silent_since = min(self._clock.now, connection.silent_since + duration_s)
@@ -438,7 +441,7 @@ class Connections:
         """Publishes fill a relay's or a slow member's link at one moment, before any round trip has measured that."""
         if connection.dialed_address and connection.remote is None and not connection.has_reached_host:
             # A device that has been offline must soon dial again.
-            return min(timeout_s, _MAX_DIAL_TIMEOUT_FACTOR * self.min_timeout_s)
+            return min(timeout_s, self.timeouts.max_dial_s)
         carrier = self.find_carrier(connection) or connection
         factor = 1 + max(self.relay_count, carrier.relay_count) // tuning.RELAYS_PER_TIMEOUT
         is_slow = connection.remote is not None and connection.remote.peer_id in self.slow_peer_ids
@@ -481,7 +484,7 @@ class Connections:
             connection.silent_since = self._clock.now
         if connection.connection_id in self._by_id:
             self._waiting[connection] = None
-        self._clock.schedule(self._clock.now + self.timeout_s / 2)
+        self._clock.schedule(self._clock.now + self.timeouts.request_s)
 
     def _observe_round_trip(self, duration_s: float) -> None:
         self._slowest_round_trip_s = max(self._slowest_round_trip_s * _ROUND_TRIP_DECAY, duration_s)

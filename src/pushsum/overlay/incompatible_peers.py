@@ -9,6 +9,7 @@ import math
 from dataclasses import dataclass
 
 from pushsum.base import tuning
+from pushsum.base.limits import BoundedDict
 from pushsum.ledger.shares import Contact
 from pushsum.overlay.clock import Clock
 from pushsum.wire.versions import IncompatibleProtocolError
@@ -33,8 +34,7 @@ class IncompatiblePeers:
         self._clock = clock
         # In the order of their last refusals.
         self._blocked: dict[str, _BlockedAddress] = {}
-        # A dict for its order.
-        self._observed_contacts: dict[Contact, None] = {}
+        self._observed_contacts = BoundedDict[Contact, None](_MAX_OBSERVED_CONTACT_COUNT)
         # By remote version, the time of the last refusal in either direction.
         self._refused_at: dict[int, float] = {}
         self._rechecked_address: str | None = None
@@ -72,9 +72,7 @@ class IncompatiblePeers:
         """Unblock the address or the rendezvous of `contact`, unless that contact has been observed before."""
         if contact not in self._observed_contacts:
             self.unblock_address(contact.address or contact.rendezvous)
-        self._observed_contacts[contact] = self._observed_contacts.pop(contact, None)
-        if len(self._observed_contacts) > _MAX_OBSERVED_CONTACT_COUNT:
-            del self._observed_contacts[next(iter(self._observed_contacts))]
+        self._observed_contacts.put(contact, None)
 
     def request_recheck(self, address: str) -> str:
         """Mark the blocked `address` as requested, and return the reason of its refusal."""

@@ -11,6 +11,7 @@ from dataclasses import replace
 
 from pushsum.base import tuning
 from pushsum.base.hosts import is_ipv6, is_wildcard, join_address, split_address
+from pushsum.base.limits import compute_backoff_s
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
@@ -96,18 +97,19 @@ class Reachability:
         asked = self._dial_back and self._connections.get_by_peer_id(self._dial_back[0])
         # The request has no reply, so it stays open until a ping shows that it has been read.
         if asked is not None and _DIAL_BACK in asked.requests:
-            self._dial_back = asked.contact.peer_id, clock.now + self._connections.timeout_s
+            self._dial_back = asked.contact.peer_id, clock.now + self._connections.timeouts.failure_s
         if self._dial_back is not None and clock.is_due(self._dial_back[1]):
             self._dial_back = None
             # The silence of a peer that has failed says nothing about this one.
             if asked is not None:
                 self._failed_dial_back_count += 1
-                rounds = min(4 ** min(self._failed_dial_back_count, 8), tuning.DIAL_BACK_ROUNDS)
-                self._dial_back_at = clock.now + rounds * clock.period_s
+                max_s = tuning.DIAL_BACK_ROUNDS * clock.period_s
+                delay_s = compute_backoff_s(clock.period_s, self._failed_dial_back_count, max_s, factor=4)
+                self._dial_back_at = clock.now + delay_s
                 self._set_public(False)
         if self._dial_back is None and clock.is_due(self._dial_back_at) and (dialed := self._list_dialed()):
             connection = dialed[-1]
-            self._dial_back = connection.contact.peer_id, clock.now + self._connections.timeout_s
+            self._dial_back = connection.contact.peer_id, clock.now + self._connections.timeouts.failure_s
             clock.schedule(self._dial_back[1])
             self._connections.send_request(connection, DialBackRequest(port), _DIAL_BACK)
 
@@ -125,7 +127,7 @@ class Reachability:
                 min(dialed, key=lambda each: (each.dialed_address != self._membership.rendezvous, each.load))
             )
         elif clock.is_due(self._rendezvous_dial_at):
-            self._rendezvous, self._rendezvous_dial_at = None, clock.now + connections.timeout_s
+            self._rendezvous, self._rendezvous_dial_at = None, clock.now + connections.timeouts.failure_s
             clock.schedule(self._rendezvous_dial_at)
             # Peers that have shares for this one look for it at its previous rendezvous.
             if self._membership.rendezvous is not None:

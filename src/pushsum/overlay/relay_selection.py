@@ -20,7 +20,6 @@ _NON_MEMBER_COST = tuning.RELAY_LOAD * tuning.BUSY_RELAY_COUNT
 # A tunnel moves only for this gain, since several may move to one relay at the same time.
 _MIN_COST_RATIO, _MIN_COST_DIFFERENCE = 1.15, 4 * tuning.RELAY_LOAD
 _REVIEW_AGE_FACTOR = 3
-_MAX_REVIEW_TIMEOUTS, _FULL_RELAY_REVIEW_TIMEOUTS = 64, 2
 
 
 class RelaySelection:
@@ -56,16 +55,16 @@ class RelaySelection:
 
     def take_due_tunnels(self, max_count: int) -> list[Connection]:
         """Return up to `max_count` tunnels to review now."""
-        now, timeout_s, due = self._clock.now, self._connections.timeout_s, []
+        now, timeouts, due = self._clock.now, self._connections.timeouts, []
         tunnels = [each for each in self._connections if each.is_relayed and each.is_outbound]
         self._reviewed_at = {each: self._reviewed_at.get(each, each.opened_at) for each in tunnels}
         member_ids = self._list_member_ids()
         for tunnel, reviewed_at in self._reviewed_at.items():
             carrier = self._connections.find_carrier(tunnel)
             is_full = carrier is not None and carrier.load >= FULL_LOAD
-            max_interval_s = timeout_s * (_FULL_RELAY_REVIEW_TIMEOUTS if is_full else _MAX_REVIEW_TIMEOUTS)
-            # Most tunnels to other groups are never used, and close before their first review.
-            min_interval_s = timeout_s * (1 / 2 if tunnel.contact.peer_id in member_ids else 8)
+            max_interval_s = timeouts.full_relay_review_s if is_full else timeouts.max_tunnel_review_s
+            is_member = tunnel.contact.peer_id in member_ids
+            min_interval_s = timeouts.member_tunnel_review_s if is_member else timeouts.other_tunnel_review_s
             interval_s = min(max(min_interval_s, _REVIEW_AGE_FACTOR * (reviewed_at - tunnel.opened_at)), max_interval_s)
             # What is in transit on a replaced tunnel must be sent again.
             if now >= reviewed_at + interval_s and (is_full or not tunnel.requests):
@@ -82,7 +81,7 @@ class RelaySelection:
         others = filter(
             None, (connections.connect(each) for each in public if each.peer_id != self._state.ledger.peer_id)
         )
-        idle = [each for each in others if each.used_at < self._clock.now - 2 * connections.min_timeout_s]
+        idle = [each for each in others if each.used_at < self._clock.now - connections.timeouts.relay_poll_s]
         for relay in filter(None, (connections.find_carrier(tunnel), *idle)):
             connections.send_request(relay, RouteRequest(0), ("route", 0))
 

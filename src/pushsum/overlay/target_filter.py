@@ -4,22 +4,21 @@ Only a TLS handshake proves that an enrolled peer is at a host: a peer behind NA
 Until then the host gets a few attempts, on no system port, and none inside this peer's own network or device.
 """
 
-import math
 import zlib
-from collections import deque
+from collections import defaultdict, deque
 from dataclasses import replace
 
 from pushsum.base import tuning
 from pushsum.base.hosts import Scope, get_scope, get_site, is_on_lan, split_address
+from pushsum.base.limits import BoundedDict, TokenBucket
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.wire.messages import Introduction
 
 # The kernel assigns no lower punch port, and a NAT maps none below it.
 MIN_PUNCH_PORT = 1024
-# An unverified site gets this many attempts at once, and then one in the given number of shortest timeouts.
+# An unverified site gets this many attempts at once, and then one in `Timeouts.unverified_refill_s`.
 MAX_UNVERIFIED_COUNT = 8
-_REFILL_TIMEOUTS = 8
 # Sites share a fixed number of token buckets, so that naming many others cannot evict the record of one.
 _BUCKET_COUNT = 1024
 _MAX_VERIFIED_COUNT = 1024
@@ -31,10 +30,8 @@ class TargetFilter:
     def __init__(self, clock: Clock, connections: Connections) -> None:
         self._clock = clock
         self._connections = connections
-        # A dict for its order.
-        self._verified_sites: dict[str, None] = {}
-        # By bucket index, when it is full again.
-        self._refilled_at: dict[int, float] = {}
+        self._verified_sites = BoundedDict[str, None](_MAX_VERIFIED_COUNT)
+        self._site_buckets: defaultdict[int, TokenBucket] = defaultdict(TokenBucket)
         self._min_scope = Scope.GLOBAL
         self._request_times: deque[float] = deque(maxlen=_MAX_REQUEST_COUNT)
 
@@ -48,9 +45,7 @@ class TargetFilter:
             self._min_scope = min(self._min_scope, get_scope(connection.remote_host))
             hosts.append(split_address(connection.dialed_address)[0])
         for site in map(get_site, hosts):
-            self._verified_sites[site] = self._verified_sites.pop(site, None)
-            if len(self._verified_sites) > _MAX_VERIFIED_COUNT:
-                del self._verified_sites[next(iter(self._verified_sites))]
+            self._verified_sites.put(site, None)
 
     def filter_punch(self, introduction: Introduction) -> Introduction:
         """Return `introduction` without the addresses that must not be punched."""
@@ -66,7 +61,7 @@ class TargetFilter:
     def admit_request(self) -> bool:
         """Return whether another peer may make this one start a punch or a dial now, and count the request."""
         times = self._request_times
-        if len(times) == times.maxlen and times[0] > self._clock.now - self._connections.min_timeout_s:
+        if len(times) == times.maxlen and times[0] > self._clock.now - self._connections.timeouts.base_s:
             return False
         times.append(self._clock.now)
         return True
@@ -75,13 +70,8 @@ class TargetFilter:
         """Return whether `address` may be contacted now, and count the attempt."""
         if (site := get_site(split_address(address)[0])) in self._verified_sites:
             return True
-        index, now = zlib.crc32(site.encode(errors="replace")) % _BUCKET_COUNT, self._clock.now
-        refill_s = _REFILL_TIMEOUTS * self._connections.min_timeout_s
-        refilled_at = max(now, self._refilled_at.get(index, -math.inf))
-        if round((refilled_at - now) / refill_s) >= MAX_UNVERIFIED_COUNT:
-            return False
-        self._refilled_at[index] = refilled_at + refill_s
-        return True
+        bucket = self._site_buckets[zlib.crc32(site.encode(errors="replace")) % _BUCKET_COUNT]
+        return bucket.try_take(self._clock.now, self._connections.timeouts.unverified_refill_s, MAX_UNVERIFIED_COUNT)
 
     def _admit_punch(self, address: str) -> bool:
         return split_address(address)[1] >= MIN_PUNCH_PORT and self.admit_attempt(address)

@@ -96,7 +96,9 @@ class Traversal:
         if (attempt := self._attempts.get(contact.peer_id)) is not None:
             attempt.may_relay |= may_relay
         elif contact.address is not None:
-            delay_s = 0.0 if self._connections.has_dial_failed(contact.address) else self._connections.timeout_s / 3
+            delay_s = (
+                0.0 if self._connections.has_dial_failed(contact.address) else self._connections.timeouts.route_step_s
+            )
             if contact.peer_id not in self._dials:
                 self._dials[contact.peer_id] = _Dial(contact, self._clock.now + delay_s)
                 self._clock.schedule(self._clock.now + delay_s)
@@ -116,7 +118,7 @@ class Traversal:
             untried = [each for each in candidates if each.peer_id not in self._unpunchable_ids]
             self._test_count += 1
             # A host gets few attempts until one has succeeded, so a repeat waits longer.
-            interval_s = clock.retry_s if len(untried) > 1 else self._connections.min_timeout_s
+            interval_s = clock.retry_s if len(untried) > 1 else self._connections.timeouts.base_s
             self._test_at = clock.now + min(
                 interval_s * 1.5 ** min(self._test_count, 24), tuning.DIAL_BACK_ROUNDS * clock.period_s
             )
@@ -215,7 +217,7 @@ class Traversal:
     def _review_tunnels(self) -> None:
         """A tunnel may have been opened before one end was public, after a transient failure, or on a poor relay."""
         clock, connections = self._clock, self._connections
-        self._review_at = clock.now + connections.timeout_s / 3
+        self._review_at = clock.now + connections.timeouts.route_step_s
         tunnels = [each for each in connections if each.is_relayed]
         for tunnel in tunnels:
             # An address that has failed is dialed again only when the tunnel is due.
@@ -224,7 +226,7 @@ class Traversal:
         for tunnel in self._selection.take_due_tunnels(tuning.MAX_TRAVERSAL_COUNT // 4 - len(self._attempts)):
             attempt = _Attempt(tunnel.contact, _Stage.FINDING_RELAY, 0.0, is_initiator=True, replaced=tunnel)
             if self._attempts.setdefault(tunnel.contact.peer_id, attempt) is attempt:
-                is_new = clock.now < tunnel.opened_at + 2 * connections.timeout_s
+                is_new = clock.now < tunnel.opened_at + connections.timeouts.new_tunnel_s
                 self._start_search(attempt, _Stage.FINDING_RELAY if is_new else _Stage.FINDING_INTRODUCER)
         if tunnels:
             self._selection.poll_loads(self._rng.choice(tunnels))
@@ -249,7 +251,9 @@ class Traversal:
 
     def _set_stage(self, attempt: _Attempt, stage: _Stage) -> None:
         attempt.stage = stage
-        attempt.deadline = self._clock.now + self._connections.timeout_s / (1 if stage is _Stage.TUNNELING else 3)
+        attempt.deadline = self._clock.now + self._connections.timeouts.failure_s / (
+            1 if stage is _Stage.TUNNELING else 3
+        )
         self._clock.schedule(attempt.deadline)
 
     def _start_search(self, attempt: _Attempt, stage: _Stage) -> None:

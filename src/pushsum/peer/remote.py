@@ -7,6 +7,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from pushsum.base.limits import compute_backoff_s
 from pushsum.codec.vectors import decode_vector
 from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError, ProtocolError
 from pushsum.fleet.metrics_history import decode_metrics
@@ -82,7 +83,7 @@ def _read_any_seed(
     deadline = read_clock() + timeout_s
 
     async def poll_seeds(client: RequestClient) -> T:
-        delay_s = _MIN_RETRY_DELAY_S
+        retry_count = 0
         while True:
             errors: dict[str, Exception] = {}
             for seed in dict.fromkeys(seeds):
@@ -95,8 +96,9 @@ def _read_any_seed(
                 raise PeerUnavailableError(message)
             if read_clock() >= deadline:
                 raise PeerTimeoutError(f"after timeout_s={timeout_s:g}, {message}")
+            delay_s = compute_backoff_s(_MIN_RETRY_DELAY_S, retry_count, _MAX_RETRY_DELAY_S)
             await asyncio.sleep(min(delay_s, deadline - read_clock()))
-            delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+            retry_count += 1
 
     return run_requests(poll_seeds, load_credentials(credentials), DEFAULT_REQUEST_TIMEOUT_S, max_reply_size_bytes)
 

@@ -277,7 +277,7 @@ class Transfers:
         if since is None or self._is_in_flight(channel):
             return False
         has_failed = self._connections.has_failed(outbox.receiver, since)
-        return has_failed or self._clock.is_due(since + self._connections.timeout_s)
+        return has_failed or self._clock.is_due(since + self._connections.timeouts.failure_s)
 
     def _redirect(self, channel: Channel, receiver: Contact) -> None:
         outbox = self._state.outboxes.get(channel)
@@ -311,7 +311,7 @@ class Transfers:
             self._connections.connect(outbox.receiver)
             # If the receiver has left, a former fellow member knows its successor, and is asked once it connects.
             since, partners = attempts.failing_since, self._state.recent_partners
-            is_overdue = since is not None and self._clock.now - since > 2 * self._connections.timeout_s
+            is_overdue = since is not None and self._clock.now - since > self._connections.timeouts.successor_search_s
             if partners and is_overdue and not self._connections.is_congested:
                 self._connections.connect(self._rng.choice(partners))
             self._postpone(attempts)

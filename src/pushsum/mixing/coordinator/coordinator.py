@@ -30,7 +30,6 @@ from pushsum.wire.configuration_updates import ConfigurationDelta, Configuration
 from pushsum.wire.messages import CoordinatorReport, MemberReport, Redirect
 
 _CHECKS_PER_TIMEOUT = 6
-_MAX_WEIGHT_WAIT_TIMEOUTS = 4
 # A demotion waits one timeout for each multiple of this many owners that a member cannot reach.
 _OWNERS_PER_DEMOTION_TIMEOUT = 3
 
@@ -106,15 +105,15 @@ class Coordinator:
 
     def shed_members(self, other: GroupSummary) -> None:
         """Redirect dependent members to `other`, if its public members serve fewer of them."""
-        now, timeout_s = self._clock.now, self._connections.timeout_s
+        now, new_member_s = self._clock.now, self._connections.timeouts.new_member_s
         if self._configuration is None or now < self._shed_at:
             return
         # A new member has not had the time to punch.
-        settled = [each.member for each in self._entries.values() if each.joined_at < now - 2 * timeout_s]
+        settled = [each.member for each in self._entries.values() if each.joined_at < now - new_member_s]
         movable = [each for each in settled if each.is_dependent and each.is_merged]
         for member in movable[: max(0, self._configuration.count_moves_to(other, self._max_size))]:
             if (connection := self._connections.get_by_peer_id(member.contact.peer_id)) is not None:
-                self._shed_at = now + timeout_s
+                self._shed_at = now + self._connections.timeouts.failure_s
                 self._connections.send(connection, Redirect(other.coordinator))
 
     def advance(self, own: Member) -> GroupConfiguration:
@@ -137,14 +136,14 @@ class Coordinator:
         clock = self._clock
         if (
             clock.now
-            >= unreachable_since + len(owner_ids) // _OWNERS_PER_DEMOTION_TIMEOUT * self._connections.timeout_s
+            >= unreachable_since + len(owner_ids) // _OWNERS_PER_DEMOTION_TIMEOUT * self._connections.timeouts.failure_s
         ):
             until = clock.now + tuning.DEMOTION_ROUNDS * clock.period_s
             self._demoted_until.update((each, until) for each in owner_ids if each in self._entries)
             self._is_changed = True
 
     def _remove_silent_members(self) -> None:
-        clock, timeout_s = self._clock, self._connections.timeout_s
+        clock, timeout_s = self._clock, self._connections.timeouts.failure_s
         self._check_at = clock.now + timeout_s / _CHECKS_PER_TIMEOUT
         clock.schedule(self._check_at)
         self._is_changed |= self._ineligible_since is not None or self._split_at is not None
@@ -153,7 +152,7 @@ class Coordinator:
             # A payload delays reports and pings alike, so a member that answers only pings is in another group.
             if entry.ping_count > _CHECKS_PER_TIMEOUT or (connection is None and silence_s > timeout_s):
                 self.remove_member(peer_id)
-            elif connection is not None and silence_s > timeout_s / 3:
+            elif connection is not None and silence_s > self._connections.timeouts.member_ping_s:
                 entry.ping_count += connection.ping_sent_at is None
                 self._connections.ping(connection, silent_since=connection.heard_at)
         for peer_id in [peer_id for peer_id, until in self._demoted_until.items() if until < clock.now]:
@@ -199,7 +198,7 @@ class Coordinator:
         """Return whether a slow coordinator keeps its role, since a successor would not count weight in transit."""
         if self._ineligible_since is None:
             self._ineligible_since = self._clock.now
-        deadline = self._ineligible_since + _MAX_WEIGHT_WAIT_TIMEOUTS * self._connections.timeout_s
+        deadline = self._ineligible_since + self._connections.timeouts.coordinator_weight_s
         is_moving = any(
             each.weight != each.target_weight or self._weight_sender.is_in_transit(each)
             for each in assign_target_weights(members)
@@ -218,7 +217,7 @@ class Coordinator:
             2 * each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
         )
         lacks_weight |= any(GroupConfiguration(0, 0, tuple(half), (), False).has_insufficient_weight for half in halves)
-        split_at = self._split_at or self._clock.now + self._connections.min_timeout_s
+        split_at = self._split_at or self._clock.now + self._connections.timeouts.base_s
         is_due = not lacks_weight and self._clock.now >= split_at
         self._split_at = None if lacks_weight or is_due else split_at
         return is_due

@@ -21,7 +21,6 @@ from pushsum.wire.configuration import Capability, GroupConfiguration, GroupSumm
 from pushsum.wire.messages import CoordinatorReport, LeaveGroup, MemberReport, Redirect
 
 _REPORT = "report"
-_MAX_FAILOVER_TIMEOUTS = 4
 
 
 class Formation:
@@ -84,7 +83,7 @@ class Formation:
                 self._leader.shed_members(replace(summary, coordinator=connection.resolve(summary.coordinator)))
             return
         # An unreachable coordinator is a fallback for connected peers that have found no reachable one.
-        has_searched = self._clock.now > self._coordinated_at + self._connections.min_timeout_s
+        has_searched = self._clock.now > self._coordinated_at + self._connections.timeouts.base_s
         if not (summary.capability or (has_searched and self._connections.get_by_peer_id(summary.coordinator.peer_id))):
             return
         summary = replace(summary, coordinator=connection.resolve(summary.coordinator))
@@ -144,18 +143,18 @@ class Formation:
         if not self._is_leader(connection):
             return
         # The time that the request spent behind a payload does not count.
-        self._answered_at += max(0.0, duration_s - self._connections.timeout_s / 4)
+        self._answered_at += max(0.0, duration_s - self._connections.timeouts.unqueued_reply_s)
         # After a split, this peer may have got the configuration long before the coordinator that it names.
         is_early = (
             self._leader_digest is None
             and connection.contact.peer_id == self.configuration.coordinator.peer_id
-            and self._clock.now < self._answered_at + self._connections.timeout_s
+            and self._clock.now < self._answered_at + self._connections.timeouts.failure_s
         )
         if redirect.coordinator is None or is_early:
             self._report_at = self._clock.now + 2 * self._clock.retry_s
         elif redirect.coordinator.peer_id == self._own_id:
             # Two groups have merged into each other. Without a random pause, they could keep doing so.
-            self._backoff_until = self._clock.now + self._rng.random() * self._connections.min_timeout_s
+            self._backoff_until = self._clock.now + self._rng.random() * self._connections.timeouts.base_s
             self._take_over()
         else:
             # The time left does not start again, so a cycle of redirects ends.
@@ -216,7 +215,7 @@ class Formation:
         connection = connections.connect(leader)
         # An open request has its own deadline, which a payload extends.
         is_request_open = connection is not None and _REPORT in connection.requests
-        if not is_request_open and clock.is_due(self._answered_at + 2 * connections.timeout_s):
+        if not is_request_open and clock.is_due(self._answered_at + connections.timeouts.coordinator_silence_s):
             self.restart()
         elif connection is not None:
             self._send_excess_weight(leader)
@@ -234,7 +233,9 @@ class Formation:
             return
         self._reported = own, configuration.group_id
         # Weight moves soonest if the two digests are compared often.
-        self._report_at = clock.now + (self._connections.min_timeout_s / 4 if is_balanced else 2 * clock.retry_s)
+        self._report_at = clock.now + (
+            self._connections.timeouts.report_interval_s if is_balanced else 2 * clock.retry_s
+        )
         clock.schedule(self._report_at)
         outflow = self._writer.state.ledger.compute_outflow(connection.contact.incarnation)
         report = MemberReport(
@@ -273,7 +274,7 @@ class Formation:
                     connections.ping(connection)
         since = self._failover_at
         successor = next((each for each in candidates if not connections.has_failed(each, since)), None)
-        if successor is None or self._clock.now > since + _MAX_FAILOVER_TIMEOUTS * connections.timeout_s:
+        if successor is None or self._clock.now > since + connections.timeouts.failover_s:
             self.restart()
         elif successor.peer_id == self._own_id:
             self._take_over()

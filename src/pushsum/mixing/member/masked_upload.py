@@ -123,7 +123,7 @@ class MaskedSender:
         if not is_own and (connection is None or connection.contact.incarnation != owner.incarnation):
             return
         sent = _SentOffer(connection, (self._state.receipts.count, purpose, due_round, may_defer), clock.now)
-        interval_s = max(clock.period_s, self._connections.timeout_s)
+        interval_s = max(clock.period_s, self._connections.timeouts.failure_s)
         if previous is not None and previous[:2] == sent[:2] and not clock.is_due(previous.sent_at + interval_s):
             return
         self._offers[stripe.index] = sent

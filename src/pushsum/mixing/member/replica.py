@@ -111,7 +111,7 @@ class Replica:
 
     def record_own_publish(self, index: int) -> None:
         """An owner that resumes after a pause publishes what it gathered before, which is not a new mix."""
-        age_s = max(0.0, self._clock.now - self._heard_at - self._connections.min_timeout_s)
+        age_s = max(0.0, self._clock.now - self._heard_at - self._connections.timeouts.base_s)
         self.record_mix([index], self._clock.swarm_time - age_s)
 
     def can_install(self, sender: Contact, publish: Publish) -> bool:
@@ -214,6 +214,6 @@ class Replica:
             # Of two owners, the lower id dials first.
             if own_id < owner_id or own_id not in configuration.stripes_by_owner or since < clock.now:
                 self._connections.connect(configuration.by_peer_id[owner_id].contact)
-        cutoff = clock.now - 2 * self._connections.timeout_s
+        cutoff = clock.now - self._connections.timeouts.owner_unreachable_s
         self.unreachable_owner_ids = tuple(key for key, since in self._disconnected_since.items() if since < cutoff)
-        self._check_at = clock.now + (self._connections.timeout_s / 8 if missing_ids else clock.period_s)
+        self._check_at = clock.now + (self._connections.timeouts.owner_check_s if missing_ids else clock.period_s)

@@ -35,8 +35,6 @@ from pushsum.transfer.transfers import Transfers
 from pushsum.wire.configuration import GroupConfiguration
 from pushsum.wire.messages import GossipDecline, GossipMean, GossipOffer, GossipRefinement, MeanSummary
 
-# An exchange keeps others out for this long. A later reply is still used if none has started since.
-_EXCHANGE_TIMEOUT_FRACTION = 1 / 8
 _BACKOFF_ROUND_TRIPS = 4
 _EMPTY = np.zeros(0)
 
@@ -193,7 +191,7 @@ class Gossip:
         if (owned := self._find_exchange(connection, decline)) is None:
             return
         # Where a round trip takes longer than the usual pause, all owners would be occupied with their own offers.
-        duration_s = min(self._clock.now - owned.offered_at, self._connections.min_timeout_s)
+        duration_s = min(self._clock.now - owned.offered_at, self._connections.timeouts.base_s)
         owned.start_at = max(owned.start_at, self._clock.now + _BACKOFF_ROUND_TRIPS * duration_s * self._rng.random())
         owned.exchange = None
         owned.started_count -= 1
@@ -291,12 +289,12 @@ class Gossip:
     def _is_occupied(self, owned: _OwnedStripe, *, counts_dial: bool = False) -> bool:
         if owned.exchange is None or not (owned.exchange.exchange_id or counts_dial):
             return False
-        timeout_s = max(_EXCHANGE_TIMEOUT_FRACTION * self._connections.timeout_s, 3 * self._reply_duration_s)
+        timeout_s = max(self._connections.timeouts.gossip_dial_s, 3 * self._reply_duration_s)
         connection = self._connections.get_by_peer_id(owned.exchange.partner.peer_id)
         progressed_at = connection.progressed_at if connection else -math.inf
         # A second exchange would share the link with the first one's payload, and make both late.
         if connection is not None and owned.exchange.exchange_id:
-            timeout_s = max(timeout_s, self._connections.timeout_s / 2)
+            timeout_s = max(timeout_s, self._connections.timeouts.gossip_exchange_s)
         return not self._clock.is_due(max(owned.exchange.started_at, progressed_at) + timeout_s)
 
     def _find_exchange(
