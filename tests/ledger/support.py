@@ -38,8 +38,8 @@ def create_contact(incarnation, peer_id=None):
     return Contact(peer_id or incarnation, incarnation, f"host{peer_id or incarnation}:1")
 
 
-def create_mass_share(value, stripe_index=0, purpose=ShareKind.UPLOAD):
-    return MassShare(purpose, RawBlock(stripe_index, 2.0, np.full(6, value / 2)))
+def create_mass_share(value, stripe_index=0, kind=ShareKind.UPLOAD):
+    return MassShare(kind, RawBlock(stripe_index, 2.0, np.full(6, value / 2)))
 
 
 def create_weight_share(state, weight):

@@ -4,7 +4,7 @@ import pytest
 
 from pushsum.ledger import records
 from pushsum.ledger.audit import build_ledger_report, compute_audit, compute_running_audit
-from pushsum.ledger.handover_records import HandoverRecords, encode_estate
+from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
 from pushsum.results import AuditReport
 from tests.ledger.support import UNIT, apply_records, commit_share, create_peer, create_weight_share, credit_share
 
@@ -99,8 +99,8 @@ def test_peer_that_retires_accounts_between_the_passes_makes_the_audit_provision
 def test_outbox_that_the_first_pass_sees_on_neither_disk_makes_the_audit_provisional():
     states = leaver, _, successor = [*create_states(1, 0, 0), create_peer(3, weight=1)]
     early_report = build_ledger_report(successor)
-    commit_share(leaver, 3, estate := encode_estate(HandoverRecords(outboxes=leaver.outboxes)))
-    credit_share(successor, (1, 3), estate)
+    commit_share(leaver, 3, handover := encode_handover_records(HandoverRecords(outboxes=leaver.outboxes)))
+    credit_share(successor, (1, 3), handover)
     apply_records(leaver, records.SharesAcknowledged((1, 3), 1, 3))
     reports = [build_ledger_report(state) for state in states]
     audit = audit_passes([*reports[:2], early_report], reports)
@@ -151,9 +151,11 @@ def test_expired_share_is_departed_although_both_ends_are_audited():
 def pass_inboxes(states, leaver_id):
     """Pass a peer's inboxes to the next, which credits a share of peer 1. Yield the credited weight after each step."""
     leaver, successor = states[leaver_id - 1 : leaver_id + 1]
-    commit_share(leaver, leaver_id + 1, estate := encode_estate(HandoverRecords(inboxes=leaver.ledger.inboxes)))
+    commit_share(
+        leaver, leaver_id + 1, handover := encode_handover_records(HandoverRecords(inboxes=leaver.ledger.inboxes))
+    )
     yield 0
-    credit_share(successor, (leaver_id, leaver_id + 1), estate)
+    credit_share(successor, (leaver_id, leaver_id + 1), handover)
     assert successor.ledger.inboxes[leaver_id + 1].audit_cursors == {leaver_id: 1}
     credit_share(successor, (1, 2), create_weight_share(successor, 1))
     yield 1

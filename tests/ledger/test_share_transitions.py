@@ -7,7 +7,7 @@ import pytest
 from pushsum.errors import ProtocolError
 from pushsum.ledger import records
 from pushsum.ledger.audit import build_ledger_report, compute_audit
-from pushsum.ledger.handover_records import HandoverRecords, encode_estate
+from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
 from pushsum.ledger.ledger import Account, Incarnation, Liability
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.records import Location
@@ -132,7 +132,7 @@ def test_committing_pending_mass_includes_sums_and_skips_zero_stripes():
         *(PublishShare(create_publish(1.0, step), UNIT) for step in (-1.0, np.nan, 1e200, np.float32(1))),
         PublishShare(replace(create_publish(1.0), grid_steps=np.ones(2)), UNIT),
         WeightShare(UNIT, (0, 0), {1: create_publish(1.0).data, 0: b"\xff"}),
-        encode_estate(HandoverRecords(joins={5: -1})),
+        encode_handover_records(HandoverRecords(joins={5: -1})),
     ],
 )
 def test_invalid_share_changes_nothing(share):
@@ -150,7 +150,7 @@ def test_migrated_share_is_credited_once():
     assert (state.holding.weight, get_mass(state), state.staged) == (4 * UNIT, [11, 11], {})
 
 
-def test_estate_moves_every_record_to_the_successor():
+def test_handover_moves_every_record_to_the_successor():
     leaver = apply_records(create_peer(1), records.Started(11, 0, None))
     successor = apply_records(create_peer(2), SavedClock(local_time=50.0))
     commit_share(leaver, 3, create_mass_share(4))
@@ -159,9 +159,9 @@ def test_estate_moves_every_record_to_the_successor():
     inherited = HandoverRecords(
         {1: UNIT}, (), leaver.outboxes, leaver.ledger.inboxes, leaver.staged, leaver.ledger.liabilities, {"blob": b""}
     )
-    for estate in (inherited, HandoverRecords(liabilities={11: Liability(leaver.ledger.chain)})):
+    for handover in (inherited, HandoverRecords(liabilities={11: Liability(leaver.ledger.chain)})):
         assert leaver.ledger.head.resumed
-        commit_share(leaver, 2, share := encode_estate(estate))
+        commit_share(leaver, 2, share := encode_handover_records(handover))
         credit_share(successor, (11, 2), share)
     assert list(leaver.outboxes) == [(11, 2)]
     assert not any([leaver.ledger.inboxes, leaver.staged, leaver.ledger.liabilities, leaver.ledger.head.resumed])
@@ -177,9 +177,11 @@ def test_estate_moves_every_record_to_the_successor():
     assert ledger.accounts == {(2, 0): Account(credited=UNIT)}
 
 
-def create_estate(numbers):
+def create_records_share(numbers):
     outbox = Outbox(create_contact(3), 0.0, numbers[0], [create_mass_share(number) for number in numbers])
-    return encode_estate(HandoverRecords(outboxes={(5, 3): outbox}, inboxes={5: Inbox(5, None, {3: numbers[-1]})}))
+    return encode_handover_records(
+        HandoverRecords(outboxes={(5, 3): outbox}, inboxes={5: Inbox(5, None, {3: numbers[-1]})})
+    )
 
 
 @pytest.mark.parametrize("order", [1, -1])
@@ -187,19 +189,19 @@ def create_estate(numbers):
     ("parts", "expected"),
     [(([1, 2], [3]), [1, 2, 3]), (([1, 2], [2, 3]), [1, 2, 3]), (([1, 2, 3], [2]), [1, 2, 3]), (([1], [3]), [3])],
 )
-def test_estates_of_two_copies_merge_without_renumbering_a_share(parts, expected, order):
+def test_handovers_of_two_copies_merge_without_renumbering_a_share(parts, expected, order):
     state = create_peer()
     for numbers in parts[::order]:
-        credit_share(state, (2, 1), create_estate(numbers))
+        credit_share(state, (2, 1), create_records_share(numbers))
     outbox = state.outboxes[5, 3]
     assert (outbox.first_number, list_share_values(outbox.shares)) == (expected[0], expected)
     assert state.ledger.inboxes[5].cursors == {3: 3}
 
 
 @pytest.mark.parametrize(("numbers", "expected"), [([3], [3]), ([1], [])])
-def test_merging_an_estate_keeps_archived_shares(numbers, expected):
+def test_merging_an_handover_keeps_archived_shares(numbers, expected):
     state, archived = create_peer(), ArchivedShares("blob", 1, 1)
-    credit_share(state, (2, 1), create_estate([2]))
-    credit_share(apply_records(state, records.OutboxArchived((5, 3), archived)), (2, 1), create_estate(numbers))
+    credit_share(state, (2, 1), create_records_share([2]))
+    credit_share(apply_records(state, records.OutboxArchived((5, 3), archived)), (2, 1), create_records_share(numbers))
     outbox = state.outboxes[5, 3]
     assert (outbox.first_number, outbox.archived, list_share_values(outbox.shares)) == (2, archived, expected)

@@ -218,8 +218,8 @@ def test_later_shares_count_as_old_unless_the_receiver_has_promptly_caught_up(nu
 
 def test_bytes_are_counted_by_kind_and_only_updates_measure_the_link():
     sender = Sender().connect_to()
-    purposes = [ShareKind.GOSSIP, ShareKind.UPDATE, ShareKind.UPDATE, ShareKind.RETURN]
-    shares = [PublishShare(create_publish(1.0), UNIT), *(create_mass_share(1, purpose=each) for each in purposes)]
+    kinds = [ShareKind.GOSSIP, ShareKind.UPDATE, ShareKind.UPDATE, ShareKind.RETURN]
+    shares = [PublishShare(create_publish(1.0), UNIT), *(create_mass_share(1, kind=each) for each in kinds)]
     for number, share in enumerate(shares, 1):
         sender.transfers.commit(RECEIVER, share)
         sender.advance_time()

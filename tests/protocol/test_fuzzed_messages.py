@@ -7,7 +7,7 @@ import random
 import numpy as np
 import pytest
 
-from pushsum.ledger.handover_records import decode_estate, encode_estate
+from pushsum.ledger.handover_records import decode_handover_records, encode_handover_records
 from pushsum.ledger.shares import RecordsShare
 from pushsum.storage.store import read_state
 from pushsum.testing.simulator.oracle import Oracle
@@ -19,9 +19,13 @@ from tests.protocol.support import add_peer, create_swarm, sum_counter
 def mutate_value(value, rng):
     """Return `value` with one part changed, and of the same type."""
     if isinstance(value, RecordsShare) and value.data:
-        estate = decode_estate(value)
-        name = rng.choice([each.name for each in dataclasses.fields(estate) if getattr(estate, each.name)] or ["joins"])
-        return encode_estate(dataclasses.replace(estate, **{name: mutate_value(getattr(estate, name), rng)}))
+        handover = decode_handover_records(value)
+        name = rng.choice(
+            [each.name for each in dataclasses.fields(handover) if getattr(handover, each.name)] or ["joins"]
+        )
+        return encode_handover_records(
+            dataclasses.replace(handover, **{name: mutate_value(getattr(handover, name), rng)})
+        )
     if dataclasses.is_dataclass(value) and (fields := dataclasses.fields(value)):
         name = rng.choice(fields).name
         return dataclasses.replace(value, **{name: mutate_value(getattr(value, name), rng)})
@@ -58,10 +62,10 @@ def test_mutated_messages_never_stop_a_peer(seed, monkeypatch):
 
     def mutate_message(sender, receiver, message):
         sent[type(message)] = message
-        has_estate = isinstance(message, Delivery) and any(isinstance(each, RecordsShare) for each in message.shares)
+        has_records = isinstance(message, Delivery) and any(isinstance(each, RecordsShare) for each in message.shares)
         # What the serializer refuses never reaches the core.
         with contextlib.suppress(ValueError, TypeError, IndexError):
-            if rng.random() < (0.8 if has_estate else 0.04):
+            if rng.random() < (0.8 if has_records else 0.04):
                 return MESSAGE_SERIALIZER.decode(
                     bytearray().join(MESSAGE_SERIALIZER.encode(mutate_value(message, rng)))
                 )

@@ -84,7 +84,7 @@ def test_share_in_doubt_counts_for_its_weight_times_the_new_model(share_type, is
     assert check_audit(swarm).live_weight == 4
 
 
-def test_leaver_that_switches_after_committing_its_estate_still_leaves():
+def test_leaver_that_switches_after_committing_its_handover_still_leaves():
     swarm = create_swarm("abcd")
     device = swarm.devices["d"]
     device.hand_over(1000, is_permanent=True)

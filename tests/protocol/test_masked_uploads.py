@@ -69,7 +69,7 @@ def test_simultaneous_updates_go_up_in_one_batch():
     swarm, _, _ = create_masked_swarm()
     sent = update_until(swarm, UploadOutcome)
     assert_converges_to(swarm, 4.0)
-    assert not any(share.purpose.has_update for share in list_mass_shares(sent))
+    assert not any(share.kind.has_update for share in list_mass_shares(sent))
     assert (sum_counter(swarm, "aggregated_uploads"), sum_counter(swarm, "exposed_uploads")) == (5, 0)
     assert all(device.get_status().mixed_update_index == 1 for device in swarm.devices.values())
 
@@ -184,7 +184,7 @@ def test_remainder_that_a_successor_gets_does_not_reveal_the_update_modulo_the_s
         submit_update(swarm, name, updates[name])
     complete_handover(swarm, members[0], is_permanent=True)
     step = next(message.formats[1].step for _, _, message in sent if isinstance(message, UploadInvitation))
-    shares = [each for each in list_mass_shares(sent) if each.purpose is ShareKind.RETURN]
+    shares = [each for each in list_mass_shares(sent) if each.kind is ShareKind.RETURN]
     (values,) = (each.block.values for each in shares if isinstance(each.block, RawBlock))
     phases = 2 * np.pi * rotate_segment(swarm.schema.split(values)["w"] - updates[members[0]]) / step
     print(np.cos(phases).mean())

@@ -10,7 +10,7 @@ import pytest
 from pushsum.codec.masking import BatchCodec
 from pushsum.codec.vectors import decode_vector
 from pushsum.errors import ProtocolError
-from pushsum.ledger.handover_records import decode_estate
+from pushsum.ledger.handover_records import decode_handover_records
 from pushsum.ledger.shares import CodedBlock, RawBlock, RecordsShare, WeightShare, read_block
 from pushsum.node.core import PeerCore
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
@@ -71,7 +71,7 @@ class Recording:
 
     def _list_share_blocks(self, share):
         if isinstance(share, RecordsShare):
-            shares = [each for outbox in decode_estate(share).outboxes.values() for each in outbox.shares]
+            shares = [each for outbox in decode_handover_records(share).outboxes.values() for each in outbox.shares]
             return [block for each in shares for block in self._list_share_blocks(each)]
         if isinstance(share, WeightShare):
             return [CodedBlock(index, 1.0, data) for index, data in share.copies.items()]

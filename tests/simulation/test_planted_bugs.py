@@ -130,7 +130,7 @@ BUGS = {
     "stale base accepted": (wrap_function(updates, "save_update", ignore_base), ("sleep",), "stale update"),
     "stale mass not limited": (skip_function(Uploader, "record_rebase"), ("offline_training", "update"), "stale peer"),
     "old mass kept in outboxes": (
-        skip_function(generation_transitions, "_convert_estate"),
+        skip_function(generation_transitions, "_convert_records"),
         ("generation", "training", "power_loss"),
         "mass",
     ),

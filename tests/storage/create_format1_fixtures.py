@@ -17,12 +17,12 @@ from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
+from pushsum.protocol import audit, inheritance, node
 from pushsum.simulation import scheduler
 from pushsum.simulation import swarm as simulation
 
 from pushsum import Peer, read_holdings
 from pushsum.network import authority
-from pushsum.protocol import audit, inheritance, node
 from pushsum.settings import SwarmSettings
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import STATE_NAME, Store

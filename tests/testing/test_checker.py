@@ -237,11 +237,11 @@ def test_share_in_an_outbox_to_the_same_disk_counts_once(cursor):
 
 
 @pytest.mark.parametrize("is_leaver_lost", [False, True])
-def test_shares_inside_nested_estates_count_with_the_disk_that_holds_them(is_leaver_lost):
+def test_shares_inside_nested_handovers_count_with_the_disk_that_holds_them(is_leaver_lost):
     # The innermost share goes to an inbox that is itself in flight.
     inner = history.Channels(committed={"a:c:1": create_amount(10, 1)})
-    outer = history.Channels(cursors={"a:c": 0}, estates={"d:b:1": inner})
-    leaver, successor = create_disk(0, 0, weight=0, estates={"a:b:1": outer}), create_disk(1, 10, cursors={"a:b": 0})
+    outer = history.Channels(cursors={"a:c": 0}, handovers={"d:b:1": inner})
+    leaver, successor = create_disk(0, 0, weight=0, handovers={"a:b:1": outer}), create_disk(1, 10, cursors={"a:b": 0})
     result = reconcile_disks([successor], [leaver]) if is_leaver_lost else reconcile_disks([leaver, successor])
     assert (result.list_violations(), result.departed.weight_units) == ([], is_leaver_lost * 2**64)
 
@@ -283,14 +283,14 @@ def test_masked_upload_counts_once_while_open_sealed_and_refunded(tmp_path, lost
 
 def test_disks_balance_at_every_step_of_a_leave(tmp_path):
     swarm = create_swarm("abc")
-    projection, estate_cursor_count = Projection(swarm.workload.get_model(0), 16), 0
+    projection, handover_cursor_count = Projection(swarm.workload.get_model(0), 16), 0
     leaver_name = find_non_owner(swarm)
     devices = list(swarm.devices.values())
 
     def check_disks():
-        nonlocal estate_cursor_count
+        nonlocal handover_cursor_count
         totals = sum_simulated_disks(devices, projection, tmp_path)
-        estate_cursor_count += sum(len(estate.cursors) for estate in totals.estates.values())
+        handover_cursor_count += sum(len(handover.cursors) for handover in totals.handovers.values())
         assert totals.compute_total().weight_units == 3 * 2**64
         np.testing.assert_allclose(totals.compute_total().mass, expected.mass, rtol=0, atol=1e-11)
         return leaver_name not in swarm.devices
@@ -299,7 +299,7 @@ def test_disks_balance_at_every_step_of_a_leave(tmp_path):
     expected = sum_simulated_disks(devices, projection, tmp_path).compute_total()
     swarm.devices[leaver_name].hand_over(100, is_permanent=True)
     assert swarm.run_rounds(10, check_disks)
-    assert estate_cursor_count > 0
+    assert handover_cursor_count > 0
 
 
 @pytest.mark.parametrize(

@@ -198,11 +198,11 @@ def _compare_passes(first: _Pass, later: _Pass) -> AuditReport:
         weight_error=to_float(abs(joined - live - departed)),
         mismatches=tuple(mismatches),
         unreachable=(),
-        is_provisional=is_unsettled or (departed > 0 and _has_estate_arrived(first, later)),
+        is_provisional=is_unsettled or (departed > 0 and _have_records_arrived(first, later)),
     )
 
 
-def _has_estate_arrived(first: _Pass, later: _Pass) -> bool:
+def _have_records_arrived(first: _Pass, later: _Pass) -> bool:
     """Return whether a disk has taken over another's inbox or outbox, which the first pass may have seen on neither."""
     return any(
         not _list_inherited(later_report) <= _list_inherited(report)

@@ -1,6 +1,6 @@
 """The switch to a new generation: every amount on the disk keeps its weight, and its mass becomes `weight * model`.
 
-That covers the holding, the shares in outboxes, the estates among them, staged shares and what a rollback would owe.
+That covers the holding, the shares in outboxes, handover records, staged shares and what a rollback would owe.
 Shares move only between peers of one generation, so no old mass reaches a peer that has switched. Channels, accounts
 and lineages do not change, so neither does the audit.
 """
@@ -13,7 +13,7 @@ from pushsum.base.arrays import Buffer
 from pushsum.codec.vectors import decode_vector
 from pushsum.errors import CorruptDataError
 from pushsum.ledger import records
-from pushsum.ledger.handover_records import HandoverRecords, decode_estate, encode_estate
+from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records, encode_handover_records
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation
 from pushsum.ledger.local_mass import LocalMass
 from pushsum.ledger.shares import EMPTY_SHARE, RecordsShare, Share, StagedShare, WeightShare
@@ -37,7 +37,7 @@ def switch_generation(state: PeerState, record: records.GenerationSwitched) -> N
         stripe.select(state.holding.estimate)[:] = state.holding.cast_values(decode_vector(data, stripe.bounds))
     _convert_chain(state.ledger.chain)
     own = HandoverRecords(outboxes=state.outboxes, staged=state.staged, liabilities=state.ledger.liabilities)
-    _convert_estate(state, own, record.pieces)
+    _convert_records(state, own, record.pieces)
 
 
 def convert_share(state: PeerState, share: Share, pieces: tuple[Buffer, ...]) -> Share:
@@ -45,20 +45,20 @@ def convert_share(state: PeerState, share: Share, pieces: tuple[Buffer, ...]) ->
     if isinstance(share, WeightShare):
         return WeightShare(share.weight, tuple(map(state.holding.get_digest, state.stripes)), dict(enumerate(pieces)))
     if isinstance(share, RecordsShare) and share.data:
-        estate = replace(decode_estate(share), blobs={})
-        _convert_estate(state, estate, pieces)
-        return encode_estate(estate)
+        handover = replace(decode_handover_records(share), blobs={})
+        _convert_records(state, handover, pieces)
+        return encode_handover_records(handover)
     # A share with no weight still takes its number on the channel.
     return share if isinstance(share, StagedShare) else EMPTY_SHARE
 
 
-def _convert_estate(state: PeerState, estate: HandoverRecords, pieces: tuple[Buffer, ...]) -> None:
-    """Convert the entries of `estate` in place."""
-    for outbox in estate.outboxes.values():
+def _convert_records(state: PeerState, handover: HandoverRecords, pieces: tuple[Buffer, ...]) -> None:
+    """Convert the entries of `handover` in place."""
+    for outbox in handover.outboxes.values():
         outbox.shares = [convert_share(state, share, pieces) for share in outbox.shares]
-    for key, staged in estate.staged.items():
-        estate.staged[key] = replace(staged, blob_name=MODEL_MASS_NAME)
-    for liability in estate.liabilities.values():
+    for key, staged in handover.staged.items():
+        handover.staged[key] = replace(staged, blob_name=MODEL_MASS_NAME)
+    for liability in handover.liabilities.values():
         _convert_chain(liability.chain)
 
 

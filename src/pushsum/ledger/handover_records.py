@@ -30,30 +30,30 @@ class HandoverRecords:
 _SERIALIZER: Serializer[HandoverRecords] = Serializer(HandoverRecords, _MAX_HEADER_SIZE_BYTES)
 
 
-def encode_estate(estate: HandoverRecords) -> RecordsShare:
-    return RecordsShare(b"".join(_SERIALIZER.encode(estate)))
+def encode_handover_records(handover: HandoverRecords) -> RecordsShare:
+    return RecordsShare(b"".join(_SERIALIZER.encode(handover)))
 
 
-def decode_estate(share: RecordsShare) -> HandoverRecords:
-    """Return the estate in `share`, or raise ProtocolError."""
+def decode_handover_records(share: RecordsShare) -> HandoverRecords:
+    """Return the records in `share`, or raise ProtocolError."""
     try:
-        estate = _SERIALIZER.decode(share.data) if share.data else HandoverRecords()
+        handover = _SERIALIZER.decode(share.data) if share.data else HandoverRecords()
     except DecodeError as error:
-        raise ProtocolError(f"invalid estate: {error}") from error
-    chains = [liability.chain for liability in estate.liabilities.values()]
+        raise ProtocolError(f"invalid handover records: {error}") from error
+    chains = [liability.chain for liability in handover.liabilities.values()]
     weights = [
-        *estate.joins.values(),
-        *(each.joined_weight for each in estate.observations),
-        *(each.weight for each in estate.staged.values()),
+        *handover.joins.values(),
+        *(each.joined_weight for each in handover.observations),
+        *(each.weight for each in handover.staged.values()),
         *(abs(mass.weight * mass.sign) for chain in chains for entry in chain for mass in entry.resumed),
     ]
     if not all(0 <= weight <= MAX_UNITS for weight in weights):
-        raise ProtocolError("invalid estate: a weight is out of range")
+        raise ProtocolError("invalid handover records: a weight is out of range")
     blob_names = {mass.blob_name for chain in chains for entry in chain for mass in entry.resumed if mass.blob_name}
-    blob_names.update(each.blob_name for each in estate.staged.values())
+    blob_names.update(each.blob_name for each in handover.staged.values())
     has_valid_names = all(name.isascii() and name.replace("-", "").isalnum() and len(name) < 64 for name in blob_names)
-    if blob_names - {MODEL_MASS_NAME} != estate.blobs.keys() or not has_valid_names:
-        raise ProtocolError("invalid estate: its blobs are not the ones that it names")
-    if not all(chains) or any(outbox.archived for outbox in estate.outboxes.values()):
-        raise ProtocolError("invalid estate: it has an empty chain or an archived outbox")
-    return estate
+    if blob_names - {MODEL_MASS_NAME} != handover.blobs.keys() or not has_valid_names:
+        raise ProtocolError("invalid handover records: `blobs` does not match the blob names in the records")
+    if not all(chains) or any(outbox.archived for outbox in handover.outboxes.values()):
+        raise ProtocolError("invalid handover records: a chain is empty or an outbox is archived")
+    return handover

@@ -16,7 +16,7 @@ from pushsum.base.arrays import Buffer, Float64Array
 from pushsum.codec.vectors import MAX_MAGNITUDE, decode_vector, encode_exact, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger import records
-from pushsum.ledger.handover_records import HandoverRecords, decode_estate
+from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
 from pushsum.ledger.ledger import Liability
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.records import Location
@@ -55,7 +55,7 @@ def commit_share(state: PeerState, record: records.ShareCommitted) -> None:
         account.debited += share.weight
         account.unacknowledged += share.weight
     elif isinstance(share, RecordsShare):
-        _remove_estate(state, decode_estate(share), record.receiver)
+        _remove_records(state, decode_handover_records(share), record.receiver)
     append_share(state, record.receiver, share)
 
 
@@ -85,7 +85,7 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
     add = holding.add_to_sum if record.destination is Location.SUM else holding.add_pending
     if isinstance(share, MassShare):
         add(*read_block(share.block, state.stripes))
-        if share.purpose is ShareKind.WITHHELD and record.destination is Location.PENDING:
+        if share.kind is ShareKind.WITHHELD and record.destination is Location.PENDING:
             holding.private_stripe_bits |= 1 << share.block.stripe_index
     elif isinstance(share, PublishShare):
         stripe, change = _read_publish(state, share.publish)
@@ -98,7 +98,7 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
         _add_excess(state, share, to_float(share.weight))
         _credit_weight(state, record.channel, share.weight)
     elif isinstance(share, RecordsShare):
-        _add_estate(state, decode_estate(share), sender, inbox.holder_incarnation)
+        _add_records(state, decode_handover_records(share), sender, inbox.holder_incarnation)
     elif (staged := state.staged.pop((sender, share.number), None)) is not None:
         for block in record.staged_blocks:
             holding.add_pending(*read_block(block, state.stripes))
@@ -192,29 +192,29 @@ def _credit_weight(state: PeerState, channel: Channel, weight: int) -> None:
     ledger.get_account(holder, sender if holder == receiver else 0).credited += weight
 
 
-def _remove_estate(state: PeerState, estate: HandoverRecords, successor: Contact) -> None:
+def _remove_records(state: PeerState, handover: HandoverRecords, successor: Contact) -> None:
     ledger = state.ledger
-    for channel in estate.outboxes:
+    for channel in handover.outboxes:
         del state.outboxes[channel]
-    for incarnation in estate.inboxes:
+    for incarnation in handover.inboxes:
         del ledger.inboxes[incarnation]
         ledger.inbox_successors[incarnation] = successor, state.clock.local_time
-    for staged_key in estate.staged:
+    for staged_key in handover.staged:
         del state.staged[staged_key]
-    for key in estate.liabilities:
+    for key in handover.liabilities:
         if ledger.liabilities.pop(key, None) is None:
             for entry in ledger.chain:
                 entry.resumed = []
 
 
-def _add_estate(state: PeerState, estate: HandoverRecords, leaver_incarnation: int, holder_incarnation: int) -> None:
+def _add_records(state: PeerState, handover: HandoverRecords, leaver_incarnation: int, holder_incarnation: int) -> None:
     ledger, now = state.ledger, state.clock.local_time
 
     def list_holders(entry: Inbox | Liability) -> dict[int, int]:
         return entry.former_holders | {leaver_incarnation: entry.holder_incarnation}
 
-    ledger.joins.update(estate.joins)
-    for channel, outbox in estate.outboxes.items():
+    ledger.joins.update(handover.joins)
+    for channel, outbox in handover.outboxes.items():
         known = state.outboxes.get(channel)
         if known is None or known.last_number < outbox.last_number:
             state.outboxes[channel] = _join_outboxes(
@@ -222,7 +222,7 @@ def _add_estate(state: PeerState, estate: HandoverRecords, leaver_incarnation: i
             )
         else:
             state.outboxes[channel] = _join_outboxes(outbox, known)
-    for incarnation, inbox in estate.inboxes.items():
+    for incarnation, inbox in handover.inboxes.items():
         inherited = Inbox(holder_incarnation, now, former_holders=list_holders(inbox), key=inbox.key)
         if ledger.is_forfeited(inherited):
             continue
@@ -230,8 +230,8 @@ def _add_estate(state: PeerState, estate: HandoverRecords, leaver_incarnation: i
         own = ledger.inboxes.setdefault(incarnation, inherited)
         for cursors, other in ((own.cursors, inbox.cursors), (own.audit_cursors, inbox.audit_cursors)):
             cursors.update((sender, max(number, cursors.get(sender, 0))) for sender, number in other.items())
-    state.staged.update(estate.staged)
-    for key, liability in estate.liabilities.items():
+    state.staged.update(handover.staged)
+    for key, liability in handover.liabilities.items():
         holders = {} if key == leaver_incarnation else list_holders(liability)
         if not ledger.is_forfeited(entry := Liability(liability.chain, holder_incarnation, now, holders)):
             ledger.liabilities[key] = entry

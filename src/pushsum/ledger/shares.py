@@ -100,7 +100,7 @@ class Correction:
 class MassShare:
     """Mass without weight. The block's scale is the weight that it is meant for."""
 
-    purpose: ShareKind
+    kind: ShareKind
     block: Block
     correction: Correction = Correction()
 
@@ -161,9 +161,9 @@ SHARES_SERIALIZER: Serializer[list[Share]] = Serializer(list[Share])
 class ChannelSummary:
     """What the audit needs of some outboxes and inboxes."""
 
-    # The share that carries them, if they are in an estate.
-    estate_id: ShareId | None
-    # The shares that carry weight or an estate.
+    # The share that carries them, if they are in handover records.
+    records_share_id: ShareId | None
+    # The shares that carry weight or handover records.
     weights: dict[ShareId, int]
     # Receiver incarnation -> `Inbox.audit_cursors`.
     cursors: dict[int, dict[int, int]]
@@ -194,7 +194,7 @@ class Outbox:
     archived: ArchivedShares | None = None
     acknowledged_number: int = 0
     acknowledger_incarnation: int = 0
-    # The local clock when the outbox last made progress. In an estate, it is relative to the present.
+    # The local clock when the outbox last made progress. In handover records, it is relative to the present.
     waiting_since: float = 0.0
     # On an upload channel: the key with which a leaver encrypts the share, or None while the share is encrypted.
     sealing_key: bytes | None = None
@@ -222,7 +222,7 @@ class Inbox:
     ended_at: float | None = None
     # Sender incarnation -> the number of the last share credited.
     cursors: dict[int, int] = field(default_factory=dict)
-    # Sender incarnation -> the number of the last share credited that carried weight or an estate.
+    # Sender incarnation -> the number of the last share credited that carried weight or handover records.
     audit_cursors: dict[int, int] = field(default_factory=dict)
     # For each leaver that has passed it on: its last incarnation -> the `holder_incarnation` on its disk.
     former_holders: dict[int, int] = field(default_factory=dict)

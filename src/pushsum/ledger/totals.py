@@ -7,7 +7,7 @@ import numpy as np
 
 from pushsum.base.arrays import Buffer, Float64Array
 from pushsum.codec.masking import derive_sealing_key
-from pushsum.ledger.handover_records import HandoverRecords, decode_estate
+from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
 from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, unseal_share
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Block, Channel, Inbox, Outbox, RecordsShare, Share, StagedShare, get_weight
@@ -38,15 +38,15 @@ class DiskTotals:
         self._add_receivers(state.ledger.inboxes, state.staged, load_blob)
 
     def compute_totals(self) -> tuple[Float64Array, int]:
-        # An estate in flight holds inboxes and outboxes, which decide what else is in flight.
+        # Handover records in flight hold inboxes and outboxes, which decide what else is in flight.
         opened: set[tuple[Channel, int]] = set()
-        while estates := {
+        while handovers := {
             key: share for key, share in self._list_in_flight() if isinstance(share, RecordsShare) and key not in opened
         }:
-            opened.update(estates)
-            for estate in map(decode_estate, estates.values()):
-                self._add_receivers(estate.inboxes, estate.staged, partial(self._load_estate_blob, estate))
-                for channel, outbox in estate.outboxes.items():
+            opened.update(handovers)
+            for handover in map(decode_handover_records, handovers.values()):
+                self._add_receivers(handover.inboxes, handover.staged, partial(self._load_handover_blob, handover))
+                for channel, outbox in handover.outboxes.items():
                     for number, share in enumerate(outbox.shares, outbox.first_number):
                         self._add_share(channel, outbox, number, share)
         for ((sender, receiver), number), share in self._list_in_flight():
@@ -73,8 +73,8 @@ class DiskTotals:
         for key, each in staged.items():
             self._staged[key] = self._first.load_mass(each.blob_name, each.weight, load_blob), each.weight
 
-    def _load_estate_blob(self, estate: HandoverRecords, name: str) -> Buffer:
-        return estate.blobs[name] if name in estate.blobs else self._load_piece(name)
+    def _load_handover_blob(self, handover: HandoverRecords, name: str) -> Buffer:
+        return handover.blobs[name] if name in handover.blobs else self._load_piece(name)
 
     def _list_in_flight(self) -> list[tuple[tuple[Channel, int], Share]]:
         return [

@@ -59,11 +59,11 @@ class ShareRouter:
         if isinstance(share, PublishShare):
             correction = Correction(abs(block.scale), base_digest=share.publish.base_digest)
             share = MassShare(ShareKind.RETURN, block, correction)
-        elif share.purpose is ShareKind.RETURN and sender is not None:
+        elif share.kind is ShareKind.RETURN and sender is not None:
             self.uploader.record_return(block.stripe_index, sender)
         is_limited = origin.is_stale and not is_leaving
-        parts = self._divide_share(share.purpose, abs(block.scale), is_overdue=origin.is_overdue, is_limited=is_limited)
-        if share.purpose is ShareKind.WITHHELD and sum(parts.values()) < 1:
+        parts = self._divide_share(share.kind, abs(block.scale), is_overdue=origin.is_overdue, is_limited=is_limited)
+        if share.kind is ShareKind.WITHHELD and sum(parts.values()) < 1:
             self.pending_weight.record_mass(min(int(block.scale * UNITS_PER_WEIGHT), self.configuration.weight))
         if parts:
             credit(location)
@@ -71,24 +71,24 @@ class ShareRouter:
         else:
             self._take_whole(origin, share, credit, location)
 
-    def must_wait(self, purpose: ShareKind, weight: float, is_overdue: bool) -> bool:
+    def must_wait(self, kind: ShareKind, weight: float, is_overdue: bool) -> bool:
         """Return whether too little weight is connected for a share that was meant for `weight`.
 
         `is_overdue` says whether the share has waited for the departure timeout.
         """
-        return self._divide_share(purpose, weight, is_overdue=is_overdue) == {self.state.own_contact: 1.0}
+        return self._divide_share(kind, weight, is_overdue=is_overdue) == {self.state.own_contact: 1.0}
 
     def _take_whole(self, origin: Origin, share: MassShare, credit: _Credit, location: Location) -> None:
         sender, index, correction = origin.deliverer, share.block.stripe_index, share.correction
-        if sender is None or share.purpose in (ShareKind.RETURN, ShareKind.WITHHELD):
+        if sender is None or share.kind in (ShareKind.RETURN, ShareKind.WITHHELD):
             credit(location)
-        elif share.purpose is ShareKind.GOSSIP:
+        elif share.kind is ShareKind.GOSSIP:
             credit(location := Location.SUM)
             is_in_time = self.gossip.handle_share(origin.sender_incarnation, index)
             correction = Correction() if is_in_time else correction.mark_late()
         elif origin.is_direct and not origin.is_stale and self.publisher.accepts_upload(sender, index):
             credit(location := Location.SUM)
-            self.publisher.record_upload(share.purpose)
+            self.publisher.record_upload(share.kind)
         else:
             # Without its sender's weight, this group could magnify the upload.
             credit(Location.PENDING)
@@ -98,9 +98,9 @@ class ShareRouter:
 
     def _pass_on(self, origin: Origin, share: MassShare, parts: dict[Contact, float], location: Location) -> None:
         block, correction = share.block, share.correction.mark_late()
-        purpose = ShareKind.WITHHELD if share.purpose is ShareKind.WITHHELD else ShareKind.RETURN
+        kind = ShareKind.WITHHELD if share.kind is ShareKind.WITHHELD else ShareKind.RETURN
         for receiver, fraction in parts.items():
-            part = MassShare(purpose, replace(block, scale=fraction * block.scale), correction * fraction)
+            part = MassShare(kind, replace(block, scale=fraction * block.scale), correction * fraction)
             self.transfers.commit(receiver, part, location)
         if parts.get(self.state.own_contact, 1) < 1:
             self.transfers.delay_delivery(self.state.own_contact)
@@ -114,15 +114,15 @@ class ShareRouter:
             self.replica.invalidate_stripe(index)
 
     def _divide_share(
-        self, purpose: ShareKind, weight: float, *, is_overdue: bool, is_limited: bool = False
+        self, kind: ShareKind, weight: float, *, is_overdue: bool, is_limited: bool = False
     ) -> dict[Contact, float]:
         """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""
         group = self.configuration
-        if purpose is ShareKind.UPLOAD or purpose.has_update:
+        if kind is ShareKind.UPLOAD or kind.has_update:
             return {}
         # The configuration may still count weight that this peer has just handed over.
         released_weight = max(0, group.by_peer_id[self.state.ledger.peer_id].weight - self.state.holding.weight)
-        if purpose is ShareKind.WITHHELD:
+        if kind is ShareKind.WITHHELD:
             # It has one peer's updates, so it is not divided among other peers.
             max_weight = to_float(group.weight - released_weight) * (MAX_MAGNIFICATION if is_overdue else 1)
             if weight > max_weight:

@@ -15,7 +15,7 @@ from itertools import islice
 from pushsum.base import tuning
 from pushsum.base.arrays import Buffer
 from pushsum.errors import PeerStateError
-from pushsum.ledger.handover_records import HandoverRecords, encode_estate
+from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
 from pushsum.ledger.masked_uploads import is_upload_channel, seal_outbox
 from pushsum.ledger.records import Left, PendingCommitted
@@ -244,34 +244,36 @@ class Handover:
             # Weight has arrived late, or the successor has failed.
             self._renew_incarnation()
         elif self._is_permanent and state.ledger.inboxes:
-            self._commit_estate(self._successors[-1])
+            self._commit_records(self._successors[-1])
             self._clock.schedule(self._clock.now)
         else:
             self._finish()
 
-    def _commit_estate(self, successor: Contact) -> None:
+    def _commit_records(self, successor: Contact) -> None:
         state, ledger = self._state, self._state.ledger
         channels = [each for each in state.outboxes if each != (ledger.head.incarnation, successor.incarnation)]
-        estates = [self._detach_outbox(channel) for channel in channels if not is_upload_channel(channel)]
+        handovers = [self._detach_outbox(channel) for channel in channels if not is_upload_channel(channel)]
         liabilities = dict(ledger.liabilities)
         if any(entry.resumed for entry in ledger.chain):
             liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
         for key, liability in liabilities.items():
             names = {mass.blob_name for entry in liability.chain for mass in entry.resumed if mass.blob_name}
-            estates.append(HandoverRecords(liabilities={key: liability}, blobs=self._load_blobs(names)))
-        estates.append(HandoverRecords(observations=tuple(ledger.observations.values())))
+            handovers.append(HandoverRecords(liabilities={key: liability}, blobs=self._load_blobs(names)))
+        handovers.append(HandoverRecords(observations=tuple(ledger.observations.values())))
         # The inboxes follow all evidence of forks, which decides between two copies of one.
         staged_blobs = self._load_blobs({each.blob_name for each in state.staged.values()})
-        estates.append(HandoverRecords(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
+        handovers.append(HandoverRecords(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
         # A masked upload is refunded through its sender's inbox.
-        estates += map(self._detach_outbox, filter(is_upload_channel, channels))
+        handovers += map(self._detach_outbox, filter(is_upload_channel, channels))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
-        estates.append(HandoverRecords(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
+        handovers.append(HandoverRecords(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
         self._transfers.write_commits(PendingCommitted(successor, self._pending_scale), [successor])
-        for estate in estates:
-            self._transfers.commit(successor, encode_estate(estate))
+        for handover in handovers:
+            self._transfers.commit(successor, encode_handover_records(handover))
         while batch := dict(islice(joins, JOIN_BATCH_SIZE)):
-            self._transfers.commit(self._rng.choice(self._successors), encode_estate(HandoverRecords(joins=batch)))
+            self._transfers.commit(
+                self._rng.choice(self._successors), encode_handover_records(HandoverRecords(joins=batch))
+            )
 
     def _load_blobs(self, names: set[str]) -> dict[str, Buffer]:
         return {name: self._writer.archive.load_blob(name) for name in sorted(names - {MODEL_MASS_NAME})}

@@ -17,7 +17,7 @@ from pushsum.errors import ProtocolError
 from pushsum.fleet.metrics import MetricsAggregator
 from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.ledger import records
-from pushsum.ledger.handover_records import HandoverRecords, decode_estate
+from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
 from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import MassShare, PublishShare, RecordsShare, Share, WeightShare
@@ -42,7 +42,7 @@ from pushsum.transfer.transfers import Transfers
 from pushsum.wire import messages
 from pushsum.wire.configuration import Connectivity
 from pushsum.wire.metrics_messages import MetricsMessage, MetricsRequest
-from pushsum.wire.validation import check_estate, check_message
+from pushsum.wire.validation import check_handover_records, check_message
 from pushsum.wire.versions import IncompatibleProtocolError, negotiate_features
 
 # Records expire by whole incarnations, so a peer that never restarts starts a new one after this many partners.
@@ -442,12 +442,12 @@ class ProtocolNode:
         if isinstance(share, MassShare | PublishShare) and self.mixer is not None:
             self.mixer.handle_share(origin, share, credit)
         elif isinstance(share, RecordsShare):
-            estate = decode_estate(share)
+            handover = decode_handover_records(share)
             # Both sides of a fork have a copy of an inbox, and the rollback decides which one is kept.
-            if not (estate.inboxes.keys() & self._state.ledger.inboxes.keys() and self.forks.list_local_evidence()):
-                self._accept_estate(estate)
+            if not (handover.inboxes.keys() & self._state.ledger.inboxes.keys() and self.forks.list_local_evidence()):
+                self._accept_records(handover)
                 credit(Location.PENDING)
-                self.transfers.schedule_delivery(estate.outboxes)
+                self.transfers.schedule_delivery(handover.outboxes)
         else:
             credit(Location.PENDING)
             if isinstance(share, WeightShare) and self.mixer is not None:
@@ -456,14 +456,14 @@ class ProtocolNode:
             if origin.deliverer is not None:
                 self.joins.keep_join(origin.deliverer.peer_id)
 
-    def _accept_estate(self, estate: HandoverRecords) -> None:
-        check_estate(estate, self._state.stripe_count)
+    def _accept_records(self, handover: HandoverRecords) -> None:
+        check_handover_records(handover, self._state.stripe_count)
         # Earlier shares of a channel can only be put before ones that are in memory.
-        for channel in estate.outboxes:
+        for channel in handover.outboxes:
             self.transfers.restore_outbox(channel)
-        for name, data in estate.blobs.items():
+        for name, data in handover.blobs.items():
             self.writer.archive.save_blob(name, [data])
-        for observation in estate.observations:
+        for observation in handover.observations:
             known = self._state.ledger.observations.get(observation.lineage.peer_id)
             if observation.lineage.peer_id != self._state.ledger.peer_id:
                 self.forks.add_observation(replace(observation, seen_at=known.seen_at if known else 0.0))

@@ -62,7 +62,7 @@ class _Attempts:
     residues: dict[int, Buffer] = field(default_factory=dict)
     # An incarnation that has said that it does not answer for the receiver.
     refuser_incarnation: int | None = None
-    # For an outbox of mass shares to this disk: its last number, and the purposes and weights of its shares.
+    # For an outbox of mass shares to this disk: its last number, and the kinds and weights of its shares.
     waiting_shares: tuple[int, set[tuple[ShareKind, float]]] | None = None
 
 
@@ -128,7 +128,7 @@ class Transfers:
         self._get_attempts(self._get_channel(receiver)).residues = residues
 
     def schedule_delivery(self, channels: Iterable[Channel]) -> None:
-        """Make the next `advance` deliver outboxes that an estate has added."""
+        """Make the next `advance` deliver outboxes that handover records have added."""
         self._active.update(dict.fromkeys(channels))
         self._clock.schedule(self._clock.now)
 
@@ -229,7 +229,7 @@ class Transfers:
             attempts.refuser_incarnation = incarnation
         if number is not None and number >= _get_next_number(outbox, incarnation):
             first = outbox.shares[0]
-            if isinstance(first, MassShare) and first.purpose.has_update and not is_upload_channel(channel):
+            if isinstance(first, MassShare) and first.kind.has_update and not is_upload_channel(channel):
                 self.observe_upload(duration_s)
             is_caught_up = number >= attempts.committed_number and duration_s < self._clock.staleness_limit_s / 4
             number = min(number, outbox.last_number)
@@ -341,11 +341,11 @@ class Transfers:
         """Return whether no share of `outbox` from `number` on can be credited. It is then not read or written."""
         if not outbox.archived:
             shares = outbox.list_shares_after(number - 1)
-            weights = [(each.purpose, abs(each.block.scale)) for each in shares if isinstance(each, MassShare)]
+            weights = [(each.kind, abs(each.block.scale)) for each in shares if isinstance(each, MassShare)]
             attempts.waiting_shares = (outbox.last_number, set(weights)) if len(weights) == len(shares) else None
         if attempts.waiting_shares is None or attempts.waiting_shares[0] != outbox.last_number:
             return False
-        return all(self.must_wait(purpose, weight, is_overdue) for purpose, weight in attempts.waiting_shares[1])
+        return all(self.must_wait(kind, weight, is_overdue) for kind, weight in attempts.waiting_shares[1])
 
     def _send_shares(
         self, connection: Connection, channel: Channel, outbox: Outbox, number: int, shares: list[Share]
@@ -380,18 +380,18 @@ class Transfers:
 
     def _prepare_share(self, share: Share, attempts: _Attempts) -> Share:
         """Return the share as it is sent, and count its bytes."""
-        kind, size_bytes = "handover", 0
+        category, size_bytes = "handover", 0
         if isinstance(share, WeightShare):
             stripes = [self._state.stripes[index] for index in sorted(attempts.missing_stripes)]
             copies = attach_stripes(self._state, share, stripes).copies
             share = replace(share, copies={stripe.index: copies[stripe.index] for stripe in stripes})
             size_bytes = sum(map(len, share.copies.values()))
         elif isinstance(share, PublishShare):
-            kind, size_bytes = "publish", len(share.publish.data)
+            category, size_bytes = "publish", len(share.publish.data)
         elif isinstance(share, MassShare):
-            kind = {ShareKind.GOSSIP: "gossip", ShareKind.RETURN: "handover"}.get(share.purpose, "upload")
+            category = {ShareKind.GOSSIP: "gossip", ShareKind.RETURN: "handover"}.get(share.kind, "upload")
             size_bytes = len(share.block.data) if isinstance(share.block, CodedBlock) else share.block.values.nbytes
-        self._counters[f"{kind}_bytes_sent"] += size_bytes
+        self._counters[f"{category}_bytes_sent"] += size_bytes
         self._counters["payload_bytes_sent"] += size_bytes
         self._counters["shares_sent"] += 1
         return share

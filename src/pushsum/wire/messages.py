@@ -436,7 +436,7 @@ class UploadOffer:
     """Asks a stripe's owner to include the sender in a batch of masked uploads. It replaces any earlier one."""
 
     stripe_index: int
-    purpose: ShareKind
+    kind: ShareKind
     declarations: tuple[SegmentDeclaration, ...]
     public_key: bytes
     # Whether the sender is handing over.
@@ -580,6 +580,6 @@ MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BY
 def get_max_message_size(schema: TensorSchema) -> int:
     """Return the size in bytes above which a frame is refused.
 
-    The largest is the estate of a leaver with five unconfirmed restarts, each of which resumed up to three vectors.
+    The largest has the records of a leaver with five unconfirmed restarts, each of which resumed up to three vectors.
     """
     return MAX_SCALAR_MESSAGE_SIZE_BYTES + 128 * schema.size

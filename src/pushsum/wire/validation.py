@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from pushsum.base import tuning
 from pushsum.codec.key_agreement import KEY_SIZE_BYTES, check_public_key
 from pushsum.errors import ProtocolError
-from pushsum.ledger.handover_records import HandoverRecords, decode_estate
+from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
 from pushsum.ledger.shares import Correction, MassShare, PublishShare, RecordsShare, Share, WeightShare, get_weight
 from pushsum.ledger.state import HeaviestPeer
 from pushsum.ledger.weights import MAX_UNITS, to_float
@@ -102,14 +102,14 @@ def check_message(message: messages.Message, stripe_count: int) -> None:
                 _check_range("a feature mask", features, 0, 2**64 - 1)
 
 
-def check_estate(estate: HandoverRecords, stripe_count: int) -> None:
-    """Raise ProtocolError if a share in `estate`, or in an estate nested in it, is invalid."""
-    estates = [estate]
-    while estates:
-        for share in (share for outbox in estates.pop().outboxes.values() for share in outbox.shares):
+def check_handover_records(handover: HandoverRecords, stripe_count: int) -> None:
+    """Raise ProtocolError if a share in `handover`, or in records nested in it, is invalid."""
+    handovers = [handover]
+    while handovers:
+        for share in (share for outbox in handovers.pop().outboxes.values() for share in outbox.shares):
             _check_share(share, stripe_count)
             if isinstance(share, RecordsShare):
-                estates.append(decode_estate(share))
+                handovers.append(decode_handover_records(share))
 
 
 def _check_share(share: Share, stripe_count: int) -> None:

@@ -54,7 +54,7 @@ def coarsen_offer(offer: UploadOffer, bounds: Bounds) -> UploadOffer:
 
 def is_group_streaming(offers: Collection[UploadOffer]) -> bool:
     """Return whether most members expect another update soon, and none is handing over."""
-    coarse_count = sum(each.purpose is ShareKind.COARSE_UPDATE for each in offers)
+    coarse_count = sum(each.kind is ShareKind.COARSE_UPDATE for each in offers)
     return 2 * coarse_count > len(offers) and not any(each.is_urgent for each in offers)
 
 

@@ -51,7 +51,7 @@ def can_fill_batch(state: PeerState, settings: SwarmSettings) -> bool:
 class _SentOffer(NamedTuple):
     # None if this peer owns the stripe.
     connection: Connection | None
-    # The offer is replaced when any of these changes: the update count, `purpose`, `due_round` and `may_defer`.
+    # The offer is replaced when any of these changes: the update count, `kind`, `due_round` and `may_defer`.
     version: tuple[int, ShareKind, int | None, bool]
     sent_at: float
 
@@ -112,7 +112,7 @@ class MaskedSender:
         self,
         stripe: Stripe,
         owner: Contact,
-        purpose: ShareKind,
+        kind: ShareKind,
         due_round: int | None,
         may_defer: bool,
         compute_fine_steps: Callable[[Stripe], Float64Array],
@@ -122,15 +122,15 @@ class MaskedSender:
         connection, previous = self._connections.get_by_peer_id(owner.peer_id), self._offers.get(stripe.index)
         if not is_own and (connection is None or connection.contact.incarnation != owner.incarnation):
             return
-        sent = _SentOffer(connection, (self._state.receipts.count, purpose, due_round, may_defer), clock.now)
+        sent = _SentOffer(connection, (self._state.receipts.count, kind, due_round, may_defer), clock.now)
         interval_s = max(clock.period_s, self._connections.timeouts.failure_s)
         if previous is not None and previous[:2] == sent[:2] and not clock.is_due(previous.sent_at + interval_s):
             return
         self._offers[stripe.index] = sent
-        declarations = () if is_own else self._declare_segments(stripe, purpose, compute_fine_steps(stripe))
+        declarations = () if is_own else self._declare_segments(stripe, kind, compute_fine_steps(stripe))
         ratios, key = self._compute_tensor_ratios(stripe) if may_defer else (), self._keys.public_key
         is_urgent, is_slow = due_round is not None, self._slowness.is_slow
-        offer = UploadOffer(stripe.index, purpose, declarations, key, is_urgent, is_slow, ratios, due_round)
+        offer = UploadOffer(stripe.index, kind, declarations, key, is_urgent, is_slow, ratios, due_round)
         if connection is None:
             self._on_own_offer(offer)
         else:
@@ -220,7 +220,7 @@ class MaskedSender:
         return compute_tensor_ratios(self._tensor_magnitudes[stripe.tensor_range], magnitudes)
 
     def _declare_segments(
-        self, stripe: Stripe, purpose: ShareKind, fine_steps: Float64Array
+        self, stripe: Stripe, kind: ShareKind, fine_steps: Float64Array
     ) -> tuple[SegmentDeclaration, ...]:
         pending, declarations = self._state.holding.pending[stripe.index], []
         magnitudes = compute_rms(pending, stripe.bounds)
@@ -228,7 +228,7 @@ class MaskedSender:
         for (start, end), magnitude, step in zip(pairwise(stripe.bounds), magnitudes, codings.tolist(), strict=True):
             if step in _UNROTATED_STEP_RATIOS:
                 rounding, peak = Rounding.UNROTATED, compute_max_magnitude(pending[start:end])
-            elif purpose is ShareKind.COARSE_UPDATE and end - start >= MIN_COARSE_SIZE:
+            elif kind is ShareKind.COARSE_UPDATE and end - start >= MIN_COARSE_SIZE:
                 rounding, peak = Rounding.COARSE, _COARSE_PEAK_RATIO * magnitude
             else:
                 rounding, peak = Rounding.FINE, compute_max_magnitude(rotate_segment(pending[start:end]))

@@ -86,7 +86,7 @@ class SumRelease:
         return any(
             (is_upload_channel(channel) and outbox.count_open_shares())
             or any(
-                isinstance(share, MassShare) and share.purpose.has_update and share.block.stripe_index in indexes
+                isinstance(share, MassShare) and share.kind.has_update and share.block.stripe_index in indexes
                 for share in outbox.list_shares_after(outbox.acknowledged_number)
             )
             for channel, outbox in self._state.outboxes.items()
@@ -100,7 +100,7 @@ class SumRelease:
                 return False
         for channel, outbox in state.outboxes.items():
             kinds = {
-                share.purpose
+                share.kind
                 for share in outbox.list_shares_after(outbox.acknowledged_number)
                 if isinstance(share, MassShare) and share.block.stripe_index in request.stripe_indexes
             }

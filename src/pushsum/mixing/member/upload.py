@@ -271,9 +271,9 @@ class Uploader:
         # Updates add up in pending mass at no cost, whereas uploads to an overloaded owner would queue without bound.
         backlogged = {index for index in due if self._transfers.count_unacknowledged(self._get_owner(index))}
         for index in sorted(due):
-            stripe, owner, purpose = self._state.stripes[index], self._get_owner(index), self._choose_share_kind(index)
+            stripe, owner, kind = self._state.stripes[index], self._get_owner(index), self._choose_share_kind(index)
             is_urgent = self._is_urgent(index)
-            has_due_update = purpose.has_update and index not in backlogged
+            has_due_update = kind.has_update and index not in backlogged
             is_due = is_urgent or has_due_update or index in self._rebased or not self._is_streaming
             if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
                 continue
@@ -282,7 +282,7 @@ class Uploader:
             if self._masking.needs_invitation(index, len(configuration.members)):
                 is_training = configuration.by_peer_id[self._state.ledger.peer_id].is_training
                 may_defer = is_training and not (self.is_flushing or is_urgent or index in self._rebased)
-                self._masking.offer_stripe(stripe, owner, purpose, self._due_round, may_defer, self._compute_fine_steps)
+                self._masking.offer_stripe(stripe, owner, kind, self._due_round, may_defer, self._compute_fine_steps)
                 self._extend_turn(index)
             elif is_in_phase or is_urgent or self._stripes[index].swarm_size <= len(configuration.members):
                 self._upload(stripe, UploadInvitation(index, is_exposed=True))
@@ -320,11 +320,11 @@ class Uploader:
         is_connected = connection is not None and connection.contact.incarnation == owner.incarnation
         if not is_own and not (connection is not None and is_connected and self._connections.confirm_alive(connection)):
             return
-        purpose, fraction = self._choose_share_kind(stripe.index), self._take_upload_fraction(uploads)
+        kind, fraction = self._choose_share_kind(stripe.index), self._take_upload_fraction(uploads)
         correction = self._late_mass.take_pending(stripe.index, fraction)
         # Only after the departure timeout does a group take an update that outweighs it.
         if (
-            purpose.has_update
+            kind.has_update
             and (missing_weight := state.joined_weight - self._configuration.weight) > 0
             and not state.is_last_update_step
         ):
@@ -335,16 +335,16 @@ class Uploader:
             self._late_mass.add_to_sum(stripe.index, correction, owner.incarnation)
             self._writer.write(PendingSummed(stripe.index, fraction))
             uploads.steps = None
-            self._on_own_upload(purpose)
+            self._on_own_upload(kind)
         elif is_masked and connection is not None:
             is_unclipped = self._masking.send_upload(connection, invitation, fraction, self.scale, correction)
             self._late_mass.add_pending(stripe.index, correction.mark_late() * (not is_unclipped))
-            is_whole &= is_unclipped or purpose is ShareKind.COARSE_UPDATE
+            is_whole &= is_unclipped or kind is ShareKind.COARSE_UPDATE
             uploads.steps = np.maximum(self._compute_fine_steps(stripe), [each.step for each in invitation.formats])
         elif stripe.index in state.holding.pending:
-            self._commit_rounded(stripe, owner, purpose, fraction, correction)
+            self._commit_rounded(stripe, owner, kind, fraction, correction)
             self._masking.clear_private_bit(stripe.index)
-        if fraction < 1 or (is_masked and is_whole and purpose.has_update):
+        if fraction < 1 or (is_masked and is_whole and kind.has_update):
             self._turn.discard(stripe.index)
         if not is_whole:
             self._publication.record_partial_upload(stripe.index, owner.peer_id)
@@ -355,7 +355,7 @@ class Uploader:
         if stripe.index in self._rebased:
             self._rebased.remove(stripe.index)
             uploads.merge_number = number
-        self._publication.record_upload(stripe.index, owner.peer_id, number, has_update=purpose.has_update)
+        self._publication.record_upload(stripe.index, owner.peer_id, number, has_update=kind.has_update)
 
     def _take_upload_fraction(self, uploads: _StripeUploads) -> float:
         """Return the fraction of the stripe's pending mass that may go up now."""
@@ -367,7 +367,7 @@ class Uploader:
         return (now - previous) / (self._stale_until - previous)
 
     def _commit_rounded(
-        self, stripe: Stripe, owner: Contact, purpose: ShareKind, fraction: float, correction: Correction
+        self, stripe: Stripe, owner: Contact, kind: ShareKind, fraction: float, correction: Correction
     ) -> None:
         uploads, pending = self._stripes[stripe.index], self._state.holding.pending[stripe.index]
         magnitudes, fine_steps = compute_rms(pending, stripe.bounds), self._compute_fine_steps(stripe)
@@ -375,17 +375,17 @@ class Uploader:
         if uploads.steps is not None:
             is_near = (fine_steps < _STEP_HYSTERESIS * uploads.steps) & (uploads.steps < _STEP_HYSTERESIS * fine_steps)
             fine_steps = np.where(is_near, uploads.steps, fine_steps)
-        is_coarse = purpose is ShareKind.COARSE_UPDATE or fraction < 1
+        is_coarse = kind is ShareKind.COARSE_UPDATE or fraction < 1
         uploads.steps = self._precision.choose_steps(stripe, magnitudes, fine_steps, math.inf if is_coarse else 0.0)
         codings = self._precision.select_codings(stripe, uploads.steps, magnitudes <= thresholds)
         # A coarse remainder goes up later, so it need not be random. The seed survives a restart, as remainders do.
         dither_seed = None if is_coarse else self._state.ledger.peer_id * (2 * stripe.index + 1) >> 16
         if data := encode_rounded(pending, stripe.bounds, codings, dither_seed, 1 / self.scale):
             block = CodedBlock(stripe.index, fraction * self.scale, data)
-            self._transfers.commit(owner, MassShare(purpose, block, correction))
+            self._transfers.commit(owner, MassShare(kind, block, correction))
             self._budget.spend(len(data))
             # Remainders must not use up the turn of an update that is about to be saved.
-            if purpose is not ShareKind.UPLOAD:
+            if kind is not ShareKind.UPLOAD:
                 self._turn.discard(stripe.index)
 
     def _compute_fine_steps(self, stripe: Stripe) -> Float64Array:

@@ -115,10 +115,10 @@ class Gossip:
         self._swarm = self._swarm or self._swarm_size.estimate_swarm(self._configuration)
         return self._swarm
 
-    def record_upload(self, purpose: ShareKind) -> None:
+    def record_upload(self, kind: ShareKind) -> None:
         """After an update the next publish is coarse, and after a coarse one so are those until its remainder is in."""
-        if purpose.has_update:
-            last_round = self._clock.swarm_round + 1 + tuning.STREAMING_ROUNDS * (purpose is ShareKind.COARSE_UPDATE)
+        if kind.has_update:
+            last_round = self._clock.swarm_round + 1 + tuning.STREAMING_ROUNDS * (kind is ShareKind.COARSE_UPDATE)
             self._busy_until = max(self._busy_until, (last_round + tuning.UPLOAD_END_PHASE) * self._clock.period_s)
 
     def resume_stripe(self, index: int) -> None:

@@ -51,7 +51,7 @@ class _Batch:
     codec: BatchCodec
     opened_at: float
     is_exposed: bool
-    purposes: list[ShareKind]
+    kinds: list[ShareKind]
     # None for a member whose upload is missing.
     arrivals: dict[Connection, _Arrival | None]
     residues: list[Array] = field(default_factory=list)
@@ -119,7 +119,7 @@ class BatchCollector:
         queue.has_new_offer = True
         # A fine publish would be wasted on an estimate that is about to change.
         if self._may_expose:
-            self._gossip.record_upload(offer.purpose)
+            self._gossip.record_upload(offer.kind)
         if connection is None:
             queue.own_offer = offer
         else:
@@ -230,7 +230,7 @@ class BatchCollector:
 
     def _meets_min_aggregation_count(self, offers: list[UploadOffer]) -> bool:
         """Remainders hide each other, but not a new update."""
-        return (sum(each.purpose.has_update for each in offers) or len(offers)) >= self._min_count
+        return (sum(each.kind.has_update for each in offers) or len(offers)) >= self._min_count
 
     def _has_waited(self, index: int, queue: _OfferQueue, configuration: GroupConfiguration) -> bool:
         """Return whether too few offers may go up anyway. Members of an open batch are about to offer again."""
@@ -255,9 +255,9 @@ class BatchCollector:
         formats, limits = plan_batch([each.declarations for each in offers.values()])
         batch_id, keys = self._rng.getrandbits(_BATCH_ID_BIT_COUNT), [each.public_key for each in offers.values()]
         codec = BatchCodec(self._state.stripes[index].bounds, formats)
-        purposes = [each.purpose for each in offers.values()]
+        kinds = [each.kind for each in offers.values()]
         self._batches[batch_id] = _Batch(
-            batch_id, index, codec, self._clock.now, is_exposed, purposes, dict.fromkeys(offers)
+            batch_id, index, codec, self._clock.now, is_exposed, kinds, dict.fromkeys(offers)
         )
         for position, connection in enumerate(offers):
             neighbor_keys = keys[position - 1], keys[(position + 1) % len(keys)]
@@ -275,9 +275,9 @@ class BatchCollector:
         numbers = {self._get_channel(connection, index)[0]: each.number for connection, each in arrivals.items()}
         block = CodedBlock(index, 1.0, codec.encode_plain(codec.convert_to_indexes(batch.residues)))
         self._writer.write(BatchSummed(numbers, block), sync=True)
-        for (connection, arrival), purpose in zip(arrivals.items(), batch.purposes, strict=True):
+        for (connection, arrival), kind in zip(arrivals.items(), batch.kinds, strict=True):
             self._late_mass.add_to_sum(index, arrival.correction, connection.contact.incarnation)
-            self._publisher.record_masked_upload(connection.contact, purpose)
+            self._publisher.record_masked_upload(connection.contact, kind)
         self._gossip.resume_stripe(index)
         self._end_batch(batch)
         self._invite_self(UploadInvitation(index, batch.is_exposed))

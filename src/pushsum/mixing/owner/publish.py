@@ -81,19 +81,19 @@ class Publisher:
             return False
         return self._configuration.weight >= self._configuration.by_peer_id[sender.peer_id].pending_weight
 
-    def record_upload(self, purpose: ShareKind) -> None:
+    def record_upload(self, kind: ShareKind) -> None:
         self.unpublished_upload_count += 1
-        self._gossip.record_upload(purpose)
+        self._gossip.record_upload(kind)
 
     def record_rebase(self, index: int) -> None:
         """Returning a sum costs a copy for each member, so it is forwarded wherever that cannot magnify an update."""
         if index in self._state.holding.sums and self._late_mass.has_dominant_peer:
             self._return_sum_to_members(self._state.stripes[index])
 
-    def record_masked_upload(self, sender: Contact, purpose: ShareKind) -> None:
+    def record_masked_upload(self, sender: Contact, kind: ShareKind) -> None:
         """`sender` takes the next report to include its upload, so it must not get one of an earlier publish."""
         self._unreported = {key: each for key, each in self._unreported.items() if key.peer_id != sender.peer_id}
-        self.record_upload(purpose)
+        self.record_upload(kind)
 
     def reconfigure(self, configuration: GroupConfiguration) -> None:
         state, own_id = self._state, self._state.ledger.peer_id

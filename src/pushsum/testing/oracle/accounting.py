@@ -31,10 +31,10 @@ class DiskTotals(Channels):
         """Return the holdings, with the shares that are in flight from one of these disks to the same or another."""
         channels: Channels = self
         opened_ids: set[str] = set()
-        # An estate in flight holds outboxes and inboxes, which decide what else is in flight.
-        while estate_ids := _select_in_flight(channels, channels.estates.keys() - opened_ids):
-            opened_ids.update(estate_ids)
-            channels = _merge_channels([channels, *(channels.estates[share_id] for share_id in estate_ids)])
+        # Handover records in flight hold outboxes and inboxes, which decide what else is in flight.
+        while records_share_ids := _select_in_flight(channels, channels.handovers.keys() - opened_ids):
+            opened_ids.update(records_share_ids)
+            channels = _merge_channels([channels, *(channels.handovers[share_id] for share_id in records_share_ids)])
         share_ids = _select_in_flight(channels, channels.committed)
         return sum((channels.committed[share_id] for share_id in share_ids), self.holdings)
 
@@ -43,7 +43,7 @@ def _merge_channels(parts: Iterable[Channels]) -> Channels:
     merged = Channels()
     for part in parts:
         merged.committed.update(part.committed)
-        merged.estates.update(part.estates)
+        merged.handovers.update(part.handovers)
         merged.refund_ids.update(part.refund_ids)
         for channel_id, number in part.cursors.items():
             merged.cursors[channel_id] = max(number, merged.cursors.get(channel_id, 0))

@@ -10,7 +10,7 @@ from pushsum.base.arrays import Float64Array
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.errors import InvalidInputError, PushsumError
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport, build_ledger_report
-from pushsum.ledger.handover_records import decode_estate
+from pushsum.ledger.handover_records import decode_handover_records
 from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, unseal_share
 from pushsum.ledger.shares import EMPTY_SHARE, Channel, Inbox, Outbox, RecordsShare, Share, get_weight
 from pushsum.ledger.state import PeerState, load_shares
@@ -57,8 +57,8 @@ class DiskReader:
                     mass = state.sum_blocks(state.list_share_blocks(share))
                     channels.committed[share_id] = project_amount(mass, get_weight(share))
                     if isinstance(share, RecordsShare):
-                        estate = decode_estate(share)
-                        channels.estates[share_id] = read_channels(estate.outboxes, estate.inboxes)
+                        handover = decode_handover_records(share)
+                        channels.handovers[share_id] = read_channels(handover.outboxes, handover.inboxes)
             for receiver, inbox in inboxes.items():
                 for sender, number in (inbox.cursors or {0: 0}).items():
                     channels.cursors[_format_id(sender, receiver)] = number
@@ -87,8 +87,8 @@ class DiskReader:
         for outbox in outboxes.values():
             for share in load_shares(outbox, partial(read_blob, files)):
                 if isinstance(share, RecordsShare):
-                    estate = decode_estate(share)
-                    self._keep_keys(estate.outboxes, estate.inboxes, files)
+                    handover = decode_handover_records(share)
+                    self._keep_keys(handover.outboxes, handover.inboxes, files)
 
     def _unseal(self, channel: Channel, number: int, share: Share, data_directory: Path) -> Share:
         sender, receiver = channel

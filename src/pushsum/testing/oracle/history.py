@@ -72,7 +72,7 @@ class Channels(Model):
     # By channel id, the number of the last share credited. Each inbox has at least one entry.
     cursors: dict[str, int] = {}
     # The outboxes and inboxes that a leaver has committed to a successor, by the id of the share that carries them.
-    estates: dict[str, "Channels"] = {}
+    handovers: dict[str, "Channels"] = {}
     # A masked upload's share id -> the id under which its sender credits it again, if the receiver refuses it.
     refund_ids: dict[str, str] = {}
 

@@ -11,7 +11,7 @@ import numpy as np
 from pushsum.base.arrays import Buffer
 from pushsum.codec.vectors import decode_vector
 from pushsum.ledger import records
-from pushsum.ledger.handover_records import decode_estate
+from pushsum.ledger.handover_records import decode_handover_records
 from pushsum.ledger.masked_uploads import build_upload_channel, reverse_channel
 from pushsum.ledger.shares import Channel, MassShare, RawBlock, RecordsShare, Share, WeightShare
 from pushsum.ledger.state import PeerState
@@ -61,8 +61,8 @@ class BatchAccountant:
             case records.ShareCommitted(receiver=receiver, share=share):
                 if isinstance(share, WeightShare):
                     share = self._find_next_share(receiver.incarnation) or share
-                estate = self._remove_estate(share) if isinstance(share, RecordsShare) and share.data else None
-                self._debit_share(receiver.incarnation, self._measure_share(share), estate)
+                handover = self._remove_records(share) if isinstance(share, RecordsShare) and share.data else None
+                self._debit_share(receiver.incarnation, self._measure_share(share), handover)
             case records.UploadCommitted(receiver=receiver, share=share):
                 self._debit_share(receiver.incarnation, self._measure_share(share), None, share.block.stripe_index)
             case records.BatchSummed():
@@ -178,16 +178,16 @@ class BatchAccountant:
         return _NOTHING
 
     def _debit_share(
-        self, receiver: int, amount: Amount, estate: Obligations | None = None, masked_stripe_index: int | None = None
+        self, receiver: int, amount: Amount, handover: Obligations | None = None, masked_stripe_index: int | None = None
     ) -> None:
         channel, number = share_id = self._get_next_id(receiver, masked_stripe_index)
         amount = replace(amount, generation=self._version.held.generation)
-        self._oracle.shares[share_id] = CommittedShare(amount, self._oracle.scheduler.now, estate)
+        self._oracle.shares[share_id] = CommittedShare(amount, self._oracle.scheduler.now, handover)
         self._version.committed_counts[channel] = number
         self._version.change_count += 1
         self._version.held.add(amount, -1)
         self.debits.append(amount)
-        if estate is not None or (amount.scale and len(amount.mass)):
+        if handover is not None or (amount.scale and len(amount.mass)):
             self._obligations.outbox.add(share_id)
 
     def _credit_share(self, record: records.ShareCredited) -> None:
@@ -205,8 +205,8 @@ class BatchAccountant:
             self.credited_mass_shares.append(share)
             age_s = self._oracle.scheduler.now - share.committed_at
             self.oldest_mass_share_age_s = max(self.oldest_mass_share_age_s, age_s)
-        if share.estate is not None:
-            self._add_estate(share.estate, channel[0], holders[None])
+        if share.handover is not None:
+            self._add_records(share.handover, channel[0], holders[None])
 
     def _credit_batch(self, record: records.BatchSummed) -> None:
         """The amounts are those that the members debited, so a sum that has wrapped fails the check of the mass."""
@@ -243,38 +243,40 @@ class BatchAccountant:
         self.oldest_mass_share_age_s = max(self.oldest_mass_share_age_s, age_s)
         return share.amount
 
-    def _add_estate(self, estate: Obligations, leaver: int, holder: int) -> None:
+    def _add_records(self, handover: Obligations, leaver: int, holder: int) -> None:
         own = self._obligations
 
         def extend_holders(holders: Holders) -> Holders:
             return {**holders, leaver: holders[None], None: holder} if holders else {None: holder}
 
-        own.outbox |= estate.outbox
-        own.join_ids |= estate.join_ids
-        inboxes = {key: extend_holders(each) for key, each in estate.inboxes.items()}
+        own.outbox |= handover.outbox
+        own.join_ids |= handover.join_ids
+        inboxes = {key: extend_holders(each) for key, each in handover.inboxes.items()}
         inboxes = {key: each for key, each in inboxes.items() if self._is_held(each)}
         added = inboxes.keys() - own.inboxes.keys()
         own.cursors = {channel: number for channel, number in own.cursors.items() if channel[1] not in added}
-        own.cursors |= {key: max(n, own.cursors.get(key, 0)) for key, n in estate.cursors.items() if key[1] in inboxes}
+        own.cursors |= {
+            key: max(n, own.cursors.get(key, 0)) for key, n in handover.cursors.items() if key[1] in inboxes
+        }
         own.inboxes = inboxes | own.inboxes
-        for key, (holders, chain) in estate.liabilities.items():
+        for key, (holders, chain) in handover.liabilities.items():
             if self._is_held(extend_holders(holders)):
                 own.liabilities[key] = extend_holders(holders), chain
 
-    def _remove_estate(self, share: RecordsShare) -> Obligations:
+    def _remove_records(self, share: RecordsShare) -> Obligations:
         """The product chooses which entries move. Their contents are the oracle's."""
-        estate, own, chain = decode_estate(share), self._obligations, self._version.chain
-        outbox = {share_id for share_id in own.outbox if share_id[0] in estate.outboxes}
+        handover, own, chain = decode_handover_records(share), self._obligations, self._version.chain
+        outbox = {share_id for share_id in own.outbox if share_id[0] in handover.outboxes}
         own.outbox -= outbox
-        if estate.liabilities.keys() - own.liabilities.keys():
+        if handover.liabilities.keys() - own.liabilities.keys():
             nothing = Amount(0, np.zeros(self._state.schema.size))
             self._version.chain = tuple(start._replace(owed=nothing) for start in chain)
         return Obligations(
             outbox,
-            {key: own.inboxes.pop(key) for key in estate.inboxes},
-            {channel: number for channel, number in own.cursors.items() if channel[1] in estate.inboxes},
-            {key: own.liabilities.pop(key, ({}, chain)) for key in estate.liabilities},
-            own.join_ids.intersection(estate.joins),
+            {key: own.inboxes.pop(key) for key in handover.inboxes},
+            {channel: number for channel, number in own.cursors.items() if channel[1] in handover.inboxes},
+            {key: own.liabilities.pop(key, ({}, chain)) for key in handover.liabilities},
+            own.join_ids.intersection(handover.joins),
         )
 
     def _list_chains(self) -> dict[int | None, Chain]:

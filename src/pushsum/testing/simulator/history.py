@@ -118,7 +118,7 @@ class Obligations:
 class CommittedShare(NamedTuple):
     amount: Amount
     committed_at: float
-    estate: Obligations | None
+    handover: Obligations | None
 
 
 def list_crediting_channels(channel: Channel) -> tuple[Channel, ...]:

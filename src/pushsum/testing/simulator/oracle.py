@@ -233,11 +233,11 @@ class Oracle:
                 )
             ]
             in_flight += found
-            # An estate in flight has inboxes and outboxes, which decide what else is in flight.
-            if not (estates := [estate for key in found if (estate := self.shares[key].estate) is not None]):
+            # Handover records in flight have inboxes and outboxes, which decide what else is in flight.
+            if not (handovers := [handover for key in found if (handover := self.shares[key].handover) is not None]):
                 return in_flight
-            holders += estates
-            everyone += estates
+            holders += handovers
+            everyone += handovers
 
     def compute_total(self, histories: Sequence[History]) -> Amount:
         """Return the joins and updates, less what the accounts place on other disks or in doubt with them."""

@@ -229,7 +229,7 @@ def _check_forks(swarm: Swarm) -> None:
 
 
 def _is_continuation(later: Version, leaver: Version) -> bool:
-    """Return whether `later` resumed the very last state of `leaver`, whose estate was by then committed."""
+    """Return whether `later` resumed the very last state of `leaver`, after it had committed its records."""
     return any(
         previous.incarnation == leaver.chain[-1].incarnation and start.change_count == leaver.change_count
         for previous, start in itertools.pairwise(later.chain)

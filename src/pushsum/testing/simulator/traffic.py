@@ -39,6 +39,6 @@ def _measure_share(share: Share) -> tuple[str, int]:
     if isinstance(share, PublishShare):
         return "publish", len(share.publish.data)
     if isinstance(share, MassShare):
-        kind = {ShareKind.GOSSIP: "gossip", ShareKind.RETURN: "handover"}.get(share.purpose, "upload")
+        kind = {ShareKind.GOSSIP: "gossip", ShareKind.RETURN: "handover"}.get(share.kind, "upload")
         return kind, len(share.block.data) if isinstance(share.block, CodedBlock) else share.block.values.nbytes
     return "handover", sum(map(len, share.copies.values())) if isinstance(share, WeightShare) else 0
