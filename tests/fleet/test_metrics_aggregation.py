@@ -5,7 +5,7 @@ import pytest
 from pushsum.fleet.metrics_recorder import MAX_NAME_COUNT, MAX_NAME_LENGTH
 from pushsum.settings import SwarmSettings
 from pushsum.wire.metrics_messages import MetricShare
-from tests.protocol.support import add_peer, create_swarm, get_router, restart_peer
+from tests.protocol.support import add_peer, create_swarm, get_protocol, restart_peer
 
 
 def run_until_round(swarm, swarm_round):
@@ -151,8 +151,8 @@ def test_the_most_and_longest_names_cost_under_2_kb_a_round_and_further_ones_are
                 record_metric(swarm, peer_name, f"{index + (peer_name == 'a'):é>{MAX_NAME_LENGTH}}", 1e30, 1e18)
         run_until_round(swarm, swarm_round)
         if swarm_round == 19:
-            get_router(swarm, "a").counters.clear()
-    assert 0 < get_router(swarm, "a").counters["metrics_bytes_sent"] / 20 < 2000
+            get_protocol(swarm, "a").counters.clear()
+    assert 0 < get_protocol(swarm, "a").counters["metrics_bytes_sent"] / 20 < 2000
     window = read_windows(swarm, "b")[24]
     assert window.has_omitted_names
     assert [value.mean for value in window.metrics.values()] == pytest.approx([1e30] * MAX_NAME_COUNT)
@@ -172,7 +172,7 @@ def test_mass_that_returns_late_does_not_falsify_a_window(resume_round):
     for name in swarm.devices:
         record_metric(swarm, name, "loss", 4 if name == "p23" else 1, 1)
     # No marker reveals that this peer's contribution has not mixed.
-    get_router(swarm, "p23").metrics._draw_marker_id = lambda: 2**32 - 1
+    get_protocol(swarm, "p23").metrics._draw_marker_id = lambda: 2**32 - 1
     run_until_round(swarm, 6.01)
     swarm.devices["p23"].node.is_paused = True
     run_until_round(swarm, resume_round)

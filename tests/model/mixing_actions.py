@@ -140,7 +140,7 @@ class Transaction:
             self._update_peer(old.owner, configuration=new)
 
     def credit_share(self, share_index):
-        """Mixer.handle_share and credit_share"""
+        """GroupMixer.handle_share and credit_share"""
         share = self.shares.pop(share_index)
         sender, index = share.channel[:2], share.channel.receiver
         peer = self.peers[index]
@@ -187,7 +187,7 @@ class Transaction:
             self.adopt_configuration(index)
 
     def adopt_configuration(self, index):
-        """Mixer._reconfigure"""
+        """GroupMixer._reconfigure"""
         peer = self.peers[index]
         old, new = peer.configuration or peer.announced, peer.announced
         removed = [each for each in old.members if each.index != index and not new.has_member(*each[:2])]

@@ -89,8 +89,8 @@ def list_owners(swarm):
     return [name for name, device in swarm.devices.items() if device.node and device.get_status().owned_stripe_count]
 
 
-def get_router(swarm, name):
-    return swarm.devices[name].node.core._router
+def get_protocol(swarm, name):
+    return swarm.devices[name].node.core._protocol
 
 
 def find_name(swarm, peer_id):
@@ -98,16 +98,16 @@ def find_name(swarm, peer_id):
 
 
 def find_coordinator(swarm, name):
-    return find_name(swarm, get_router(swarm, name).mixer.configuration.coordinator.peer_id)
+    return find_name(swarm, get_protocol(swarm, name).mixer.configuration.coordinator.peer_id)
 
 
 def get_contact(swarm, observer, name):
     """Return the peer `name` as `observer`, which must be connected to it, knows it."""
-    return get_router(swarm, observer).connections.get_by_peer_id(swarm.devices[name].state.ledger.peer_id).contact
+    return get_protocol(swarm, observer).connections.get_by_peer_id(swarm.devices[name].state.ledger.peer_id).contact
 
 
 def send_message(swarm, sender, receiver, message):
-    connections = get_router(swarm, sender).connections
+    connections = get_protocol(swarm, sender).connections
     connection = connections.get_by_peer_id(swarm.devices[receiver].state.ledger.peer_id)
     swarm.devices[sender].call(lambda core, now: connections.send(connection, message))
 

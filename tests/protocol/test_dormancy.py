@@ -8,7 +8,7 @@ from tests.protocol.support import (
     FixedWorkload,
     assert_converges_to,
     create_swarm,
-    get_router,
+    get_protocol,
     submit_update,
     sum_counter,
     wait_until,
@@ -55,7 +55,7 @@ def test_with_a_budget_dormant_peers_count_in_the_mean_of_the_steps(has_budget, 
     swarm = create_swarm("abcdef")
     make_dormant(swarm, "cdef")
     swarm.run_rounds(1)
-    get_router(swarm, "a").steps._has_budget = has_budget
+    get_protocol(swarm, "a").steps._has_budget = has_budget
     scale = swarm.submit_update("a", as_step=True).scale
     assert scale / 6 == pytest.approx(expected_fraction)
 

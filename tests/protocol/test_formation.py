@@ -18,7 +18,7 @@ from tests.protocol.support import (
     create_swarm,
     find_coordinator,
     get_contact,
-    get_router,
+    get_protocol,
     list_owners,
     send_message,
     submit_update,
@@ -32,7 +32,7 @@ def test_other_traffic_does_not_keep_a_former_member_in_its_group():
     coordinator = find_coordinator(swarm, "a")
     member = min(set("abc") - {coordinator})
     swarm.network.intercept = lambda _, __, message: None if isinstance(message, LeaveGroup | Shuffle) else message
-    swarm.devices[member].call(lambda core, now: get_router(swarm, member).mixer.formation.restart())
+    swarm.devices[member].call(lambda core, now: get_protocol(swarm, member).mixer.formation.restart())
     for _ in range(12):
         send_message(swarm, member, coordinator, Progress())
         swarm.run_rounds(0.25)
@@ -44,9 +44,9 @@ def test_a_member_stays_in_its_group_after_a_partition_has_raised_its_timeout():
     member = min(set("abc") - {find_coordinator(swarm, "a")})
     swarm.network.set_offline(member, True)
     swarm.run_rounds(60)
-    assert get_router(swarm, member).connections.timeouts.failure_s > 100
+    assert get_protocol(swarm, member).connections.timeouts.failure_s > 100
     swarm.network.heal()
-    wait_until(swarm, lambda: len(get_router(swarm, member).mixer.configuration.members) == 3, max_rounds=20)
+    wait_until(swarm, lambda: len(get_protocol(swarm, member).mixer.configuration.members) == 3, max_rounds=20)
     swarm.run_rounds(1)
     for _ in range(100):
         swarm.run_rounds(0.1)
@@ -113,8 +113,8 @@ def test_a_new_owner_does_not_gossip_before_the_previous_owner_can_forward_its_s
 
     swarm.run_rounds(0.55)
     swarm.network.intercept = record_gossip
-    mixer = swarm.devices[previous_owners[0]].node.core._router.mixer
-    mixer.is_releasing = True
+    mixer = swarm.devices[previous_owners[0]].node.core._protocol.mixer
+    mixer._drain._stage = type(mixer._drain._stage).RELEASING
     swarm.devices[previous_owners[0]].hand_over(60.0, is_permanent=False)
     swarm.run_rounds(0.2)
     assert set(list_owners(swarm)) - set(previous_owners)
@@ -136,5 +136,5 @@ def test_a_pause_during_a_dial_does_not_count_as_a_round_trip():
     swarm.run_rounds(5)
     device.node.resume()
     swarm.run_rounds(0.002)
-    connections = get_router(swarm, "b").connections
+    connections = get_protocol(swarm, "b").connections
     assert connections.timeouts.failure_s <= 2 * connections.timeouts.base_s

@@ -4,8 +4,7 @@ import pytest
 
 from pushsum.errors import UpdateConflictError
 from pushsum.ledger import receipts
-from pushsum.node import handover
-from pushsum.node import protocol_node as router
+from pushsum.node import handover, protocol_node
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update
 
@@ -44,7 +43,7 @@ def test_an_update_whose_receipt_has_expired_does_not_apply_again(monkeypatch):
 def test_a_peer_with_many_channels_starts_an_incarnation_without_a_rollback(monkeypatch):
     swarm = create_swarm("abcde")
     with monkeypatch.context() as patch:
-        patch.setattr(router, "MAX_CHANNEL_COUNT", 3)
+        patch.setattr(protocol_node, "MAX_CHANNEL_COUNT", 3)
         for name in "abcde" * 2:
             submit_update(swarm, name, 1.0)
             swarm.run_rounds(1)

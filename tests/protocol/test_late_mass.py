@@ -19,7 +19,7 @@ from tests.protocol.support import (
     assert_converges_to,
     create_swarm,
     find_non_owner,
-    get_router,
+    get_protocol,
     list_owners,
     restart_peer,
     submit_update,
@@ -92,7 +92,7 @@ def create_single_stripe_group(names, **options):
 
 def test_late_weight_from_gossip_survives_a_crash_in_the_same_round():
     swarm, owner, _ = create_single_stripe_group("ab")
-    device, late_mass = swarm.devices[owner], get_router(swarm, owner).mixer._late_mass
+    device, late_mass = swarm.devices[owner], get_protocol(swarm, owner).mixer._late_mass
     assert not device.state.has_late_mass
     heaviest = HeaviestPeer(1000.0, late_mass.find_heaviest().seen_at)
     late_mass.observe_heaviest(heaviest)
@@ -109,7 +109,7 @@ def test_publish_for_weight_that_has_moved_is_credited_whole_to_the_sum():
     stripe, change = state.stripes[0], np.ones(state.schema.size)
     grid_steps = np.zeros(len(stripe.bounds) - 1)
     publish = Publish(0, encode_exact(change, stripe.bounds, None), grid_steps, state.holding.get_digest(stripe))
-    share, mixer = PublishShare(publish, 3 * UNITS_PER_WEIGHT), get_router(swarm, member).mixer
+    share, mixer = PublishShare(publish, 3 * UNITS_PER_WEIGHT), get_protocol(swarm, member).mixer
     channel = sender.incarnation, state.own_contact.incarnation
     mixer._shares.handle_share(
         Origin(sender, is_direct=True, sender_incarnation=sender.incarnation, is_stale=False),
@@ -128,14 +128,14 @@ def test_publish_for_weight_that_has_moved_is_credited_whole_to_the_sum():
 )
 def test_late_correction_is_urgent_if_its_weight_can_withhold_a_publish(correction, is_urgent):
     swarm, _, member = create_single_stripe_group("ab")
-    mixer = get_router(swarm, member).mixer
+    mixer = get_protocol(swarm, member).mixer
     mixer._late_mass.add_pending(0, correction)
     assert mixer.uploader._is_urgent(0) == is_urgent
 
 
 def test_removed_member_receives_the_part_of_the_sum_for_weight_that_it_took():
     swarm, owner, member = create_single_stripe_group("abc", upload_mode="plain")
-    state, mixer = swarm.devices[owner].state, get_router(swarm, owner).mixer
+    state, mixer = swarm.devices[owner].state, get_protocol(swarm, owner).mixer
     state.holding.add_to_sum(state.stripes[0], np.ones(state.schema.size), 3.0)
     removed_id, group = swarm.devices[member].state.ledger.peer_id, mixer.configuration
     members = tuple(
@@ -154,7 +154,7 @@ def test_gossip_share_is_late_if_a_member_restarts_during_the_exchange(has_resta
     swarm = create_swarm("abcdef", stripe_count=1, group_size=3, upload_mode="plain")
     submit_update(swarm, "a", 6.0)
     initiator, responder = wait_for_delivery(swarm, "gossip", is_lost=True)
-    mixer = get_router(swarm, responder).mixer
+    mixer = get_protocol(swarm, responder).mixer
     group = mixer.configuration
     members = tuple(
         replace(each, contact=replace(each.contact, incarnation=each.contact.incarnation + 1))
@@ -169,7 +169,7 @@ def test_gossip_share_is_late_if_a_member_restarts_during_the_exchange(has_resta
 
 def test_owner_sums_its_own_heavy_correction_without_a_turn():
     swarm, owner, _ = create_single_stripe_group("ab")
-    state, mixer = swarm.devices[owner].state, get_router(swarm, owner).mixer
+    state, mixer = swarm.devices[owner].state, get_protocol(swarm, owner).mixer
     mixer.uploader._turn_end = -np.inf
     state.holding.add_pending(state.stripes[0], np.ones(state.schema.size), -0.5)
     mixer.uploader.record_rebase(0)

@@ -5,7 +5,7 @@ import pytest
 from pushsum.base import tuning
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from pushsum.wire.messages import GossipOffer, Ping
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_router, submit_update, wait_until
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_protocol, submit_update, wait_until
 
 
 @pytest.mark.parametrize(("mixing", "group_size"), [("groups", 48), ("groups", 6), ("pairs", 48)])
@@ -67,7 +67,7 @@ def test_a_peer_whose_weight_was_uninstalled_elsewhere_is_current_again(mixing):
 @pytest.mark.parametrize("request_type", [GossipOffer, Ping])
 def test_a_pause_before_a_reply_does_not_lengthen_later_timeouts(request_type, seed):
     swarm = create_swarm("ab", stripe_count=1, mixing="pairs", round_period_s=0.5, seed=seed)
-    node, connections = swarm.devices["a"].node, get_router(swarm, "a").connections
+    node, connections = swarm.devices["a"].node, get_protocol(swarm, "a").connections
 
     def pause_after_request(sender, receiver, message):
         node.is_paused |= sender == "a" and isinstance(message, request_type)

@@ -15,7 +15,7 @@ from tests.protocol.support import (
     create_swarm,
     find_coordinator,
     get_contact,
-    get_router,
+    get_protocol,
     submit_update,
     wait_until,
 )
@@ -46,7 +46,7 @@ class Replay:
         return self.swarm.devices[name].state.holding
 
     def call_formation(self, name, function):
-        self.swarm.devices[name].call(lambda core, now: function(get_router(self.swarm, name).mixer.formation))
+        self.swarm.devices[name].call(lambda core, now: function(get_protocol(self.swarm, name).mixer.formation))
         self.swarm.devices[name].get_status()
 
     def set_owner(self, name):
@@ -188,7 +188,10 @@ def replay_weight_left_elsewhere():
 
 
 def wait_for_gossip_share(replay, sender, receiver):
-    transfers, contact = get_router(replay.swarm, sender).transfers, get_router(replay.swarm, receiver).mixer._contact
+    transfers, contact = (
+        get_protocol(replay.swarm, sender).transfers,
+        get_protocol(replay.swarm, receiver).mixer._contact,
+    )
     wait_until(replay.swarm, lambda: transfers.count_unacknowledged(contact), max_rounds=20)
 
 

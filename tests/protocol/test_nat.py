@@ -18,7 +18,7 @@ from tests.protocol.support import (
     create_swarm,
     find_coordinator,
     get_contact,
-    get_router,
+    get_protocol,
     send_message,
     submit_update,
     sum_counter,
@@ -198,9 +198,9 @@ def test_a_phone_finds_its_weight_in_a_group_with_no_public_member():
         add_peer(swarm, name, nat_kind="home")
     swarm.run_rounds(20)
     # Move a quarter of a's weight to b, which leaves the public peer's group with none to spare.
-    router, state, receiver = get_router(swarm, "a"), swarm.devices["a"].state, get_contact(swarm, "a", "b")
+    protocol, state, receiver = get_protocol(swarm, "a"), swarm.devices["a"].state, get_contact(swarm, "a", "b")
     share = WeightShare(state.holding.weight // 4, tuple(map(state.holding.get_digest, state.stripes)), {})
-    swarm.devices["a"].call(lambda core, now: router.transfers.commit(receiver, share))
+    swarm.devices["a"].call(lambda core, now: protocol.transfers.commit(receiver, share))
     swarm.run_rounds(0.1)
     submit_update(swarm, "a", 3.0)
     assert assert_converges_to(swarm, 2.0) <= 20
@@ -268,7 +268,7 @@ def test_symmetric_nats_spread_over_the_groups_of_public_peers_and_then_stay():
     for name in "abc":
         add_peer(swarm, name)
     swarm.run_rounds(30)
-    groups = [get_router(swarm, name).mixer.configuration.summary for name in ("public", *"abc")]
+    groups = [get_protocol(swarm, name).mixer.configuration.summary for name in ("public", *"abc")]
     assert max(each.dependent_count / each.public_count for each in groups) <= 8
     join_count = sum_counter(swarm, "groups_joined")
     swarm.run_rounds(10)

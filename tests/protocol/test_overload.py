@@ -6,7 +6,7 @@ from tests.protocol.support import (
     assert_converges_to,
     create_swarm,
     find_non_owner,
-    get_router,
+    get_protocol,
     submit_update,
     wait_until,
 )
@@ -30,11 +30,11 @@ def test_slow_member_stays_connected_through_a_silence_that_drops_a_fast_one():
     swarm = create_swarm("abc", stripe_count=1)
     fast_member = find_non_owner(swarm)
     add_peer(swarm, "slow", slowdown=10.0)
-    wait_until(swarm, lambda: get_router(swarm, "slow").mixer.configuration.slow_ids, max_rounds=30)
+    wait_until(swarm, lambda: get_protocol(swarm, "slow").mixer.configuration.slow_ids, max_rounds=30)
     for name in (fast_member, "slow"):
         swarm.network.set_offline(name, True)
     swarm.run_rounds(2.5)
-    group = get_router(swarm, min({"a", "b", "c"} - {fast_member})).mixer.configuration
+    group = get_protocol(swarm, min({"a", "b", "c"} - {fast_member})).mixer.configuration
     assert len(group.members) == 3 and group.slow_ids
 
 

@@ -16,7 +16,7 @@ from pushsum.node.core import PeerCore
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.training import corpus, next_word
 from pushsum.wire import messages
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_router
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_protocol
 
 COMMON_WORD_COUNT, PLANTED_WORD_COUNT, PEER_COUNT, ROUND_COUNT = 96, 160, 20, 10
 SLOW_NAME, SUSPENDING_NAME, LEAVING_NAME = "phone17", "phone18", "phone19"
@@ -118,7 +118,7 @@ def run_training(upload_mode):
         add_peer(swarm, name, None, nat_kind=nat_kind, slowdown=5.0 if name == SLOW_NAME else 1.0)
     swarm.run_rounds(12)
     name_by_id = {device.state.ledger.peer_id: name for name, device in swarm.devices.items()}
-    groups = {name: {*map(name_by_id.get, get_router(swarm, name).mixer.configuration.by_peer_id)} for name in names}
+    groups = {name: {*map(name_by_id.get, get_protocol(swarm, name).mixer.configuration.by_peer_id)} for name in names}
     recording, rng, sequences = (
         Recording(swarm),
         np.random.default_rng(0),

@@ -2,7 +2,7 @@
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from pushsum.wire.messages import MemberReport, SyncRequest
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_router, submit_update, wait_until
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_protocol, submit_update, wait_until
 
 
 def test_updates_stay_pending_while_members_are_queued_for_a_sync():
@@ -10,7 +10,7 @@ def test_updates_stay_pending_while_members_are_queued_for_a_sync():
     swarm.network.intercept = lambda _, __, message: None if isinstance(message, SyncRequest) else message
     for name in "bcde":
         add_peer(swarm, name, 6.0, is_dial_only=True)
-    wait_until(swarm, lambda: get_router(swarm, "a").mixer.configuration.queued_ids)
+    wait_until(swarm, lambda: get_protocol(swarm, "a").mixer.configuration.queued_ids)
     submit_update(swarm, "a", 5.0)
     swarm.run_rounds(3)
     assert not swarm.devices["a"].state.holding.sums
@@ -38,4 +38,4 @@ def test_a_merge_for_weight_is_not_split_before_its_last_member_arrives():
     swarm.network._transmit = delay_reports
     heavy.start()
     swarm.run_rounds(20)
-    assert not get_router(swarm, "x").mixer.configuration.has_insufficient_weight
+    assert not get_protocol(swarm, "x").mixer.configuration.has_insufficient_weight

@@ -140,7 +140,7 @@ def test_two_old_disks_that_refuse_each_other_both_roll_back():
     evidence = PeerObservation(build_lineage(swarm.devices["b"].state.ledger.chain), 0, None, 0.0)
     swarm.restore_backup(other_backup, "b").start()
     swarm.restore_backup(backup, "a").start()
-    swarm.devices["a"].call(lambda core, now: core._router.forks.add_observation(evidence))
+    swarm.devices["a"].call(lambda core, now: core._protocol.forks.add_observation(evidence))
     wait_until(swarm, lambda: list_rollback_counts(swarm, "ab") == [1, 1])
 
 

@@ -13,7 +13,7 @@ from tests.protocol.support import (
     assert_converges_to,
     create_swarm,
     find_coordinator,
-    get_router,
+    get_protocol,
     list_owners,
     submit_update,
     wait_until,
@@ -104,8 +104,8 @@ def test_a_stale_group_gossips_before_it_is_current_again():
     swarm.network.intercept = lambda _, __, message: None if isinstance(message, GossipOffer) else message
     swarm.run_rounds(2.2)
     for name in "abcd":
-        router = get_router(swarm, name)
-        router.mixer.replica.record_mix(range(2), router.clock.swarm_time - 7 * swarm.period_s)
+        protocol = get_protocol(swarm, name)
+        protocol.mixer.replica.record_mix(range(2), protocol.clock.swarm_time - 7 * swarm.period_s)
     swarm.run_rounds(1)
     assert not any(device.get_estimate().is_current for device in swarm.devices.values())
     swarm.network.intercept = None
@@ -122,7 +122,7 @@ def test_an_owner_returns_an_upload_if_its_group_has_since_lost_the_weight(uploa
     wait_for_convergence(swarm)
     complete_handover(swarm, "heavy", is_permanent=False)
     wait_for_convergence(swarm, ["a", "b", "holder"])
-    get_router(swarm, "holder").mixer.formation._send_excess_weight = lambda _: None
+    get_protocol(swarm, "holder").mixer.formation._send_excess_weight = lambda _: None
     heavy.start()
     swarm.run_rounds(4)
     (owner,) = list_owners(swarm)
@@ -130,7 +130,7 @@ def test_an_owner_returns_an_upload_if_its_group_has_since_lost_the_weight(uploa
     holder.stop()
     swarm.run_rounds(0.02)
     swarm.network.intercept = lambda _, __, message: None if isinstance(message, CoordinatorReport) else message
-    swarm.devices[owner].call(lambda core, now: get_router(swarm, owner).mixer.formation.remove_member(holder_id))
+    swarm.devices[owner].call(lambda core, now: get_protocol(swarm, owner).mixer.formation.remove_member(holder_id))
     wait_until(swarm, lambda: swarm.devices[owner].get_status().group_size == 3)
     submit_update(swarm, "heavy", 1.0)
     swarm.run_rounds(0.05)
@@ -159,8 +159,8 @@ def test_a_coordinator_that_becomes_slow_keeps_counting_weight_in_transit():
     heavy.hand_over(20 * swarm.period_s, is_permanent=False)
     wait_until(swarm, lambda: deliveries)
     for _ in range(2):
-        get_router(swarm, coordinator).mixer.slowness.observe_upload(swarm.period_s)
+        get_protocol(swarm, coordinator).mixer.slowness.observe_upload(swarm.period_s)
     swarm.run_rounds(0.5)
-    assert to_float(get_router(swarm, "a").mixer.configuration.weight) == 100
+    assert to_float(get_protocol(swarm, "a").mixer.configuration.weight) == 100
     swarm.network.intercept = None
     wait_until(swarm, lambda: find_coordinator(swarm, "a") != coordinator)

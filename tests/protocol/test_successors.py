@@ -13,7 +13,7 @@ def commit_weight_and_stop(swarm, sender, receiver):
     contact = Contact(ledger.peer_id, ledger.head.incarnation, f"{receiver}:7400")
     share = WeightShare(state.holding.weight // 2, tuple(map(state.holding.get_digest, state.stripes)), {})
     swarm.network.intercept = lambda source, destination, message: None if isinstance(message, Delivery) else message
-    swarm.devices[sender].call(lambda core, now: core._router.transfers.commit(contact, share, Location.PENDING))
+    swarm.devices[sender].call(lambda core, now: core._protocol.transfers.commit(contact, share, Location.PENDING))
     swarm.devices[sender].stop()
     swarm.network.intercept = None
     return contact.incarnation

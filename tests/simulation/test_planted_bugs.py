@@ -10,7 +10,7 @@ from pushsum.ledger.local_mass import LocalMass
 from pushsum.ledger.shares import get_weight
 from pushsum.mixing.member.pending_weight import PendingWeight
 from pushsum.mixing.member.upload import Uploader
-from pushsum.mixing.mixer import Mixer
+from pushsum.mixing.mixer import GroupMixer
 from pushsum.mixing.owner.gossip import Gossip
 from pushsum.mixing.owner.publish import Publisher
 from pushsum.node import updates
@@ -85,8 +85,8 @@ def omit_joins(original, reports):
     return original([dataclasses.replace(report, joins={}) for report in reports])
 
 
-def ignore_base(original, router, delta, update_id, base_round_index, *arguments):
-    return original(router, delta, update_id, None, *arguments)
+def ignore_base(original, protocol, delta, update_id, base_round_index, *arguments):
+    return original(protocol, delta, update_id, None, *arguments)
 
 
 # Name -> (the attribute to replace and its new value, the faults to inject, the check that must fail)
@@ -123,7 +123,7 @@ BUGS = {
         "handover progress",
     ),
     "current for ever": (
-        (Mixer, "is_current", property(lambda mixer: mixer._clock.mixed_at is not None)),
+        (GroupMixer, "is_current", property(lambda mixer: mixer._clock.mixed_at is not None)),
         ("sleep",),
         "current",
     ),

@@ -10,8 +10,7 @@ import pytest
 from pushsum.base import tuning
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.member.upload import Uploader
-from pushsum.mixing.mixer import Mixer
-from pushsum.node.handover import Handover
+from pushsum.mixing.mixer import GroupMixer
 from pushsum.testing.simulator.faults import FaultSchedule
 from pushsum.testing.simulator.history import UNITS_PER_WEIGHT, Amount, CommittedShare, PromiseViolationError
 from pushsum.testing.simulator.marked_workload import MarkedWorkload, find_marker_indexes
@@ -89,7 +88,7 @@ def round_for_group_weight(uploader, stripe):
         # Both leave the counter `stale_shares_limited` as it is.
         ("stale peer rate", return_stale_peer, (tuning, "MAX_STALE_ROUNDS", 1)),
         ("stale share rate", deliver_stale_share, (tuning, "STALE_WEIGHT_FRACTION", math.inf)),
-        ("handover during faults", leave_during_faults, (Handover, "_drain", lambda *_: "it waits for c")),
+        ("handover during faults", leave_during_faults, (GroupMixer, "drain", lambda *_, **__: "it waits for c")),
         ("published update", stop_owner_between_updates, (PeerState, "list_updates_in_doubt", lambda state: [])),
     ],
 )
@@ -117,7 +116,7 @@ def test_wasted_bytes_and_a_reported_wait_for_weight_extend_no_deadline(run_chec
     add_peer(swarm, "heavy", weight=10.0)
     wait_for_convergence(swarm)
     swarm.destroy_disk("heavy")
-    monkeypatch.setattr(Mixer, "is_waiting_for_weight", property(lambda mixer: run_check is wait_for_convergence))
+    monkeypatch.setattr(GroupMixer, "is_waiting_for_weight", property(lambda mixer: run_check is wait_for_convergence))
     swarm.network.links = replace(swarm.network.links, model_scale=1e8)
     submit_update(swarm, "a", 3.0)
     start_time = swarm.scheduler.now

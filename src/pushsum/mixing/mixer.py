@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 from functools import lru_cache, partial
+from typing import Any
 
 from pushsum.base import tuning
 from pushsum.ledger.records import Location, PendingMerged
@@ -14,7 +15,9 @@ from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.coordinator.formation import Formation
 from pushsum.mixing.coordinator.weight_sender import WeightSender
 from pushsum.mixing.heavy_shares import HeavyShares
+from pushsum.mixing.interface import MixerStatus, Withdrawal
 from pushsum.mixing.late_mass import LateMass
+from pushsum.mixing.member.drain import Drain
 from pushsum.mixing.member.masked_upload import MaskedSender
 from pushsum.mixing.member.pending_weight import PendingWeight
 from pushsum.mixing.member.publication import PublicationTracker
@@ -36,12 +39,13 @@ from pushsum.settings import SwarmSettings
 from pushsum.transfer.share_receiver import Origin
 from pushsum.transfer.transfers import Transfers
 from pushsum.transfer.upload_settlement import Settlement
+from pushsum.wire import messages
 from pushsum.wire.configuration import Capability, Connectivity, GroupConfiguration, Member, get_min_size
 from pushsum.wire.messages import GossipOffer, OwnerReport, ReleaseReply, Shuffle, UploadInvitation, UploadOffer
 
 
-class Mixer:
-    """The mixing of one active incarnation."""
+class GroupMixer:
+    """Mixes in groups. `interface.Mixer` states the contracts of the methods that the node calls."""
 
     def __init__(
         self,
@@ -69,13 +73,12 @@ class Mixer:
         self._contact = state.own_contact
         # Every `advance` describes this peer, which rarely changes.
         self._build_member = lru_cache(maxsize=1)(partial(Member, self._contact))
-        self.is_reachable = is_reachable
-        self.connectivity = Connectivity.DEPENDENT
+        self._is_reachable = is_reachable
+        self._connectivity = Connectivity.DEPENDENT
         self._is_busy_relay = False
         self._max_size = 1 if settings.mixing == "pairs" else settings.group_size
         self.slowness = SlownessDetector(clock)
-        # A peer that is handing over gives up its stripes and its weight once its updates are published.
-        self.is_leaving = self.is_releasing = False
+        self._drain = Drain(state, clock, connections, transfers)
         self._is_synced = self._is_merged = True
         # Disk format 1 had no publishes, so its late mass is in the estimate itself.
         self._is_estimate_unverified = state.has_late_mass
@@ -160,6 +163,7 @@ class Mixer:
             may_magnify=settings.mixing == "pairs",
         )
         transfers.must_wait = self._shares.must_wait
+        self._handlers = self._build_handlers()
         self._reconfigure(group)
 
     @property
@@ -173,6 +177,33 @@ class Mixer:
     @property
     def is_withholding_mass(self) -> bool:
         return self.heavy_shares.is_waiting or bool(self.publisher.withheld_stripes)
+
+    @property
+    def settled_update_index(self) -> int:
+        return self.publication.settled_update_index
+
+    @property
+    def has_group(self) -> bool:
+        return len(self.configuration.members) > 1
+
+    @property
+    def avoids_relaying(self) -> bool:
+        return self._drain.is_leaving or self.slowness.is_slow
+
+    def get_status(self) -> MixerStatus:
+        group = self.configuration
+        return MixerStatus(
+            mean_partner_weight=to_float(group.weight) / len(group.members),
+            mixed_update_index=self.publication.find_last_published(self._state.receipts.count),
+            settled_update_index=self.settled_update_index,
+            staged_share_count=self.publisher.unpublished_upload_count,
+            is_leaf=self.slowness.is_slow,
+            is_waiting_for_weight=self.is_waiting_for_weight,
+            is_withholding_mass=self.is_withholding_mass,
+            group_id=group.group_id,
+            group_size=len(group.members),
+            owned_stripe_count=group.owner_ids.count(self._state.ledger.peer_id),
+        )
 
     def start_round(self) -> None:
         self.slowness.start_round()
@@ -189,7 +220,8 @@ class Mixer:
         elif self.gossip.lacks_partners(1):
             self._membership.sample(1, self.configuration.by_peer_id, may_retry=False)
 
-    def advance(self) -> None:
+    def advance(self, *, is_reachable: bool, connectivity: Connectivity) -> None:
+        self._is_reachable, self._connectivity = is_reachable, connectivity
         self._wait_after_pause()
         self._is_synced |= self.replica.is_synced
         if self._is_estimate_unverified and self.is_current:
@@ -207,12 +239,77 @@ class Mixer:
         self.replica.advance()
         may_publish = self._is_mixing and not self._is_forming and self._clock.now >= self._publish_at
         self.publisher.advance(may_publish=may_publish)
-        if self._is_mixing and not self.is_waiting_for_weight and (self.is_leaving or not self._is_forming):
+        if self._is_mixing and not self.is_waiting_for_weight and (self._drain.is_leaving or not self._is_forming):
             self.uploader.advance(self.replica.confirm_counted)
         self.batches.advance(self.configuration)
         self._record_releases(self.sum_release.advance(self.configuration))
         if self._may_gossip:
             self.gossip.advance()
+
+    def send_reports(self) -> None:
+        self.publisher.send_reports()
+
+    def handle_message(self, connection: Connection, message: messages.Message) -> None:
+        if (handler := self._handlers.get(type(message))) is not None:
+            if isinstance(message, messages.Timed):
+                self.replica.observe_partner(message.swarm_time)
+            handler(connection, message)
+            self.apply_configuration()
+
+    def handle_departure(self, peer_id: int) -> None:
+        self.formation.remove_member(peer_id)
+
+    def record_adoption(self, mixed_at: float | None) -> None:
+        self.replica.record_mix(range(self._state.stripe_count), mixed_at)
+
+    def scale_step(self, step_weight: int) -> float:
+        steps, max_group_size = self._steps, self._settings.group_size
+        if self.has_group:
+            return self.pending_weight.admit_step(
+                steps.compute_fraction(step_weight, self.configuration, max_group_size)
+            )
+        self.pending_weight.record_mass(self._state.joined_weight)
+        return steps.estimate_scale(step_weight, max_group_size)
+
+    def record_update(self, *, is_nonzero_delta: bool) -> None:
+        self.uploader.record_update()
+        if is_nonzero_delta and self.pending_weight.units < self._state.joined_weight:
+            self.pending_weight.record_mass(self._state.joined_weight)
+
+    def is_update_published(self, update_index: int) -> bool:
+        # A rebase on an owner that missed a publish makes published updates pending mass again.
+        return self.publication.is_published(update_index) and self.uploader.is_merge_published
+
+    def drain(self, *, has_unsettled_updates: bool) -> str | None:
+        if not self._drain.is_leaving:
+            self._drain.start()
+            self.uploader.start_flush()
+        return self._drain.finish_flush(
+            self.configuration,
+            is_flushed=self.uploader.is_idle and self.settled_update_index == self._state.receipts.count,
+            is_waiting_for_weight=self.is_waiting_for_weight,
+            has_unsettled_updates=has_unsettled_updates,
+        ) or self._drain.finish_release(
+            self.configuration, self.uploader, self.replica, is_waiting_for_weight=self.is_waiting_for_weight
+        )
+
+    def withdraw(self, *, is_permanent: bool) -> Withdrawal:
+        staying, connections = self._drain.list_staying_members(self.configuration), self._connections
+        self._rng.shuffle(staying)
+        staying.sort(key=lambda each: (connections.get_by_peer_id(each.contact.peer_id) is not None, each.capability))
+        if is_permanent:
+            self.pending_weight.withhold_waiting_mass()
+            if len(staying) > 1:
+                self.uploader.blind_remainders(staying[-2].contact)
+        withdrawal = Withdrawal(tuple(each.contact for each in staying), self.uploader.scale)
+        self.formation.may_merge = False
+        self.formation.restart()
+        self.apply_configuration()
+        return withdrawal
+
+    def cancel_handover(self) -> None:
+        self._drain.cancel()
+        self.uploader.stop_flush()
 
     def apply_configuration(self) -> None:
         if self.formation.configuration is not self.configuration:
@@ -265,7 +362,7 @@ class Mixer:
         self._late_mass.observe_heaviest(report.heaviest)
         for status in self.replica.handle_report(connection, report):
             # A handover does not wait for a withheld publish, since its updates have left this disk.
-            included_number = report.included_number if self.is_leaving or not status.is_withheld else None
+            included_number = report.included_number if self._drain.is_leaving or not status.is_withheld else None
             self._record_report(status.stripe_index, report.swarm_size, included_number, not status.is_withheld)
 
     def handle_release_reply(self, _: Connection, reply: ReleaseReply) -> None:
@@ -281,11 +378,33 @@ class Mixer:
             self.masking.decline_invitation(connection, invitation)
 
     def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
-        self._shares.handle_share(origin, share, credit, is_leaving=self.is_leaving, is_releasing=self.is_releasing)
+        self._shares.handle_share(
+            origin, share, credit, is_leaving=self._drain.is_leaving, is_releasing=self._drain.is_releasing
+        )
 
     def record_weight_share(self, share: WeightShare) -> None:
         for index in share.copies:
             self._late_mass.add_pending(index, Correction(to_float(share.weight)))
+
+    def _build_handlers(self) -> dict[type, Callable[[Connection, Any], object]]:
+        return {
+            messages.MemberReport: self.formation.handle_member_report,
+            messages.CoordinatorReport: self.formation.handle_coordinator_report,
+            messages.Redirect: self.formation.handle_redirect,
+            messages.LeaveGroup: lambda connection, _: self.handle_departure(connection.contact.peer_id),
+            messages.OwnerReport: self.handle_owner_report,
+            messages.SyncRequest: self.publisher.handle_sync_request,
+            messages.GossipOffer: self.handle_gossip_offer,
+            messages.GossipDecline: self.gossip.handle_decline,
+            messages.GossipMean: self.gossip.handle_mean,
+            messages.GossipRefinement: self.gossip.handle_refinement,
+            messages.UploadOffer: self.batches.handle_offer,
+            messages.UploadInvitation: self.handle_invitation,
+            messages.MaskedUpload: self.batches.handle_upload,
+            messages.UploadOutcome: self.masking.handle_outcome,
+            messages.ReleaseRequest: self.sum_release.handle_request,
+            messages.ReleaseReply: self.handle_release_reply,
+        }
 
     def _offer_to_self(self, offer: UploadOffer) -> None:
         self.batches.handle_offer(None, offer)
@@ -349,19 +468,19 @@ class Mixer:
         capability = (
             Capability.SLOW if self.slowness.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
         )
-        if not self.is_reachable or self.is_leaving:
-            capability = Capability.LEAVING if self.is_reachable else Capability.UNREACHABLE
+        if not self._is_reachable or self._drain.is_leaving:
+            capability = Capability.LEAVING if self._is_reachable else Capability.UNREACHABLE
         return self._build_member(
             self._state.holding.weight,
-            0 if self.is_releasing else self._state.joined_weight,
+            0 if self._drain.is_releasing else self._state.joined_weight,
             capability,
             self._is_synced,
             self._is_merged,
             is_training=self._steps.is_training,
-            step_weight=0 if self.is_leaving else self._steps.step_weight,
+            step_weight=0 if self._drain.is_leaving else self._steps.step_weight,
             pending_weight=self.pending_weight.units,
             is_estimate_unverified=self._is_estimate_unverified,
-            connectivity=self.connectivity,
+            connectivity=self._connectivity,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:

@@ -19,6 +19,7 @@ from pushsum.ledger import audit
 from pushsum.ledger.generations import Generation
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState
 from pushsum.ledger.weights import to_float, to_units
+from pushsum.mixing.interface import MixerStatus
 from pushsum.mixing.member.step_scale import StepScaler
 from pushsum.node import updates
 from pushsum.node.handover import Throttle
@@ -59,7 +60,7 @@ class PeerCore:
         self._archive = archive
         self._address = address
         self._clock = Clock(state.clock, settings, now, wall_time)
-        self._router = ProtocolNode(
+        self._protocol = ProtocolNode(
             state,
             settings,
             settings_version,
@@ -81,22 +82,22 @@ class PeerCore:
     def phase(self) -> str:
         if self.state.is_joining:
             return "joining"
-        return self._router.handover.phase or ("frozen" if self._router.mixer is None else "active")
+        return self._protocol.handover.phase or ("frozen" if self._protocol.mixer is None else "active")
 
     @property
     def is_making_first_contact(self) -> bool:
         """True while dials are open that may yet copy a new peer's join, or tell a restarted one the swarm's time."""
-        connections = self._router.connections
-        return self._router.joins.is_under_way or (connections.is_dialing and not connections)
+        connections = self._protocol.connections
+        return self._protocol.joins.is_under_way or (connections.is_dialing and not connections)
 
     @property
     def settings(self) -> SwarmSettings:
-        return self._router.settings
+        return self._protocol.settings
 
     @property
     def partner_generation_number(self) -> int:
         """The latest generation that a connected peer is in, or 0. Its signed document may not have arrived yet."""
-        return self._router.models.partner_generation_number
+        return self._protocol.models.partner_generation_number
 
     def apply_settings(self, settings: SwarmSettings, version: int, now: float) -> None:
         """Use signed settings. If their values differ, the peer reconnects and looks for a group again."""
@@ -110,10 +111,10 @@ class PeerCore:
 
     def find_model_mismatch(self) -> str | None:
         """Return how the swarm's model differs, if this peer has only ever met peers with another one."""
-        return None if self.state.ledger.observations else self._router.handshake.model_mismatch
+        return None if self.state.ledger.observations else self._protocol.handshake.model_mismatch
 
     def list_seed_failures(self) -> dict[str, str]:
-        outcomes = {seed: self._router.connections.get_outcome(seed) for seed in self._router.membership.seeds}
+        outcomes = {seed: self._protocol.connections.get_outcome(seed) for seed in self._protocol.membership.seeds}
         return {
             seed: (outcome and outcome.failure) or "no answer yet"
             for seed, outcome in outcomes.items()
@@ -121,7 +122,7 @@ class PeerCore:
         }
 
     def take_effects(self) -> Effects:
-        return self._router.effects.take()
+        return self._protocol.effects.take()
 
     def handle_connected(
         self, connection_id: int, remote_host: str, now: float, remote_port: int = 0, local_address: str | None = None
@@ -139,18 +140,18 @@ class PeerCore:
                 connection.punch_addresses = (join_address(remote_host, remote_port),)
 
     def handle_message(self, connection_id: int, message: Message, now: float) -> None:
-        router = self._set_time(now)
-        connection = router.connections.get(connection_id)
-        if connection is None or router.handover.is_finished:
+        protocol = self._set_time(now)
+        connection = protocol.connections.get(connection_id)
+        if connection is None or protocol.handover.is_finished:
             return
         if isinstance(message, AuditRequest | AuditReply):
-            route_audit_message(router.connections, connection, message, lambda: self.get_ledger_report(now))
+            route_audit_message(protocol.connections, connection, message, lambda: self.get_ledger_report(now))
         elif isinstance(message, ExportRequest):
-            router.connections.record_message(connection)
-            refusal = None if router.is_current else describe_health(self.get_status(now)).estimate
-            router.adoption.handle_export_request(connection, refusal)
+            protocol.connections.record_message(connection)
+            refusal = None if protocol.is_current else describe_health(self.get_status(now)).estimate
+            protocol.adoption.handle_export_request(connection, refusal)
         else:
-            router.handle_message(connection, message)
+            protocol.handle_message(connection, message)
 
     def handle_progress(self, connection_id: int, now: float) -> None:
         """Report that part of a still incomplete message has arrived, or that a slow dial has reached its host."""
@@ -164,21 +165,21 @@ class PeerCore:
         self, connection_id: int, now: float, refusal: str | None = None, failure: str | None = None
     ) -> None:
         """Report a closed connection, with the reason if TLS or framing refused it, or a failed dial and its cause."""
-        router = self._set_time(now)
-        connection = router.connections.get(connection_id)
-        router.connections.end_relay(connection_id)
+        protocol = self._set_time(now)
+        connection = protocol.connections.get(connection_id)
+        protocol.connections.end_relay(connection_id)
         if refusal is not None:
-            router.handshake.record_refusal(connection, refusal)
+            protocol.handshake.record_refusal(connection, refusal)
         if connection is not None:
             # An established connection may be cut at any time; only a failed dial says that the peer is gone.
             reason = refusal or failure or "the connection failed"
-            router.connections.remove(connection, reason if connection.remote is None else None)
+            protocol.connections.remove(connection, reason if connection.remote is None else None)
 
     def handle_version_refusal(self, connection_id: int, error: IncompatibleProtocolError, now: float) -> None:
         """Report a connection that was closed because the remote peer uses another protocol version."""
-        router = self._set_time(now)
-        if (connection := router.connections.get(connection_id)) is not None:
-            router.refuse_connection(connection, error)
+        protocol = self._set_time(now)
+        if (connection := protocol.connections.get(connection_id)) is not None:
+            protocol.refuse_connection(connection, error)
 
     def get_deadline(self) -> float:
         """Return the latest time at which to call `advance`, which may be infinity."""
@@ -199,10 +200,10 @@ class PeerCore:
         return self._clock.round_slack_s
 
     def start_round(self, now: float) -> None:
-        router = self._set_time(now)
+        protocol = self._set_time(now)
         self._started_round = max(self._started_round + 1, self._clock.swarm_round)
-        if not router.handover.is_finished:
-            router.start_round()
+        if not protocol.handover.is_finished:
+            protocol.start_round()
 
     def submit_update(
         self,
@@ -217,9 +218,9 @@ class PeerCore:
         generation: int | None = None,
     ) -> Receipt:
         """Save `delta`, a validated flat vector that the caller must not modify afterwards."""
-        router = self._set_time(now)
+        protocol = self._set_time(now)
         units = None if step_weight is None else to_units(step_weight)
-        return updates.save_update(router, delta, update_id, base_round_index, as_step, checkpoint, units, generation)
+        return updates.save_update(protocol, delta, update_id, base_round_index, as_step, checkpoint, units, generation)
 
     def get_receipt(self, update_id: str) -> Receipt | None:
         return updates.get_receipt(self.state.receipts, update_id)
@@ -242,21 +243,20 @@ class PeerCore:
 
     def has_mixed(self, update_index: int, now: float) -> bool:
         """Return whether the estimate is current and has all of that update; 0 stands for no update."""
-        router = self._set_time(now)
-        if not router.is_current or (mixer := router.mixer) is None:
+        protocol = self._set_time(now)
+        if not protocol.is_current or (mixer := protocol.mixer) is None:
             return False
-        # A rebase on an owner that missed a publish makes published updates pending mass again.
-        return update_index <= 0 or (mixer.publication.is_published(update_index) and mixer.uploader.is_merge_published)
+        return update_index <= 0 or mixer.is_update_published(update_index)
 
     def request_partner_estimate(self, now: float) -> None:
         self._set_time(now).adoption.request()
 
     def take_partner_estimate(self) -> Estimate | None:
-        values = self._router.adoption.take_values()
+        values = self._protocol.adoption.take_values()
         return None if values is None else self._build_estimate(values, self._clock.round_index, is_current=True)
 
     def record_metric(self, name: str, value: float, example_count: float) -> None:
-        self._router.metrics.recorder.record_value(name, value, example_count)
+        self._protocol.metrics.recorder.record_value(name, value, example_count)
 
     def hand_over_metrics(self, now: float) -> None:
         self._set_time(now).metrics.hand_over()
@@ -271,17 +271,17 @@ class PeerCore:
         self._clock.schedule(now)
 
     def cancel_handover(self, now: float) -> None:
-        router = self._set_time(now)
-        router.handover.cancel(router.mixer)
+        protocol = self._set_time(now)
+        protocol.handover.cancel(protocol.mixer)
         self._clock.schedule(now)
 
     def apply_throttle(self, throttle: Throttle, now: float) -> None:
         """Call it before each `advance` of a peer that has a budget."""
-        router = self._set_time(now)
-        router.handover.apply_throttle(throttle, router.mixer)
+        protocol = self._set_time(now)
+        protocol.handover.apply_throttle(throttle, protocol.mixer)
 
     def describe_handover_blocker(self) -> str:
-        return self._router.handover.blocker
+        return self._protocol.handover.blocker
 
     def get_ledger_report(self, now: float) -> audit.LedgerReport:
         self._set_time(now)
@@ -291,18 +291,18 @@ class PeerCore:
                 each.address,
                 self._clock.local_time - each.seen_at,
                 each.has_left,
-                self._router.connections.get_by_peer_id(key) is not None,
+                self._protocol.connections.get_by_peer_id(key) is not None,
             )
             for key, each in self.state.ledger.observations.items()
         )
         return audit.build_ledger_report(self.state, self._address, contacts)
 
     def get_status(self, now: float) -> Status:
-        router, state, clock = self._set_time(now), self.state, self._clock
-        is_current, mixer = router.is_current, router.mixer
-        group = mixer.configuration if mixer else None
-        counters = dict(+router.counters)
-        if durations_s := sorted(router.transfers.durations_s):
+        protocol, state, clock = self._set_time(now), self.state, self._clock
+        is_current = protocol.is_current
+        mixing = protocol.mixer.get_status() if protocol.mixer else MixerStatus(to_float(state.joined_weight))
+        counters = dict(+protocol.counters)
+        if durations_s := sorted(protocol.transfers.durations_s):
             for percentile in (50, 99):
                 counters[f"exchange_p{percentile}_us"] = round(durations_s[len(durations_s) * percentile // 100] * 1e6)
         return Status(
@@ -314,44 +314,44 @@ class PeerCore:
             staleness_limit_rounds=self.settings.staleness_limit_rounds,
             is_current=is_current,
             is_stale=clock.mixed_at is not None and not clock.is_recent(clock.mixed_at),
-            is_leaf=mixer is not None and mixer.slowness.is_slow,
+            is_leaf=mixing.is_leaf,
             parameter_count=state.schema.size,
             joined_weight=to_float(state.joined_weight),
             weight=to_float(max(0, state.holding.weight)),
             owed_weight=to_float(max(0, -state.holding.weight)),
-            mean_partner_weight=to_float(group.weight) / len(group.members) if group else to_float(state.joined_weight),
+            mean_partner_weight=mixing.mean_partner_weight,
             join_copy_count=len(state.ledger.join_holders),
             update_count=state.receipts.count,
-            mixed_update_index=mixer.publication.find_last_published(state.receipts.count) if mixer else 0,
-            settled_update_index=mixer.publication.settled_update_index if mixer else 0,
+            mixed_update_index=mixing.mixed_update_index,
+            settled_update_index=mixing.settled_update_index,
             in_doubt_update_count=sum(end - start for start, end in state.list_updates_in_doubt()),
             rounds_since_mix=(clock.local_time - (clock.mixed_at or 0.0)) / clock.period_s,
             rollback_count=state.ledger.rollback_count,
-            staged_share_count=mixer.publisher.unpublished_upload_count if mixer else 0,
+            staged_share_count=mixing.staged_share_count,
             unacknowledged_share_count=sum(outbox.count_open_shares() for outbox in state.outboxes.values()),
-            contact_count=router.membership.contact_count,
-            connection_count=len(router.connections),
-            last_refusal=router.handshake.last_refusal,
+            contact_count=protocol.membership.contact_count,
+            connection_count=len(protocol.connections),
+            last_refusal=protocol.handshake.last_refusal,
             counters=counters,
             reachability="public"
-            if router.reachability.is_public
+            if protocol.reachability.is_public
             else "punchable"
-            if router.is_reachable
+            if protocol.is_reachable
             else "outbound",
-            relayed_connection_count=sum(each.is_relayed for each in router.connections),
-            relay_count=router.connections.relay_count,
+            relayed_connection_count=sum(each.is_relayed for each in protocol.connections),
+            relay_count=protocol.connections.relay_count,
             swarm_round_index=clock.swarm_round,
-            group_id=audit.format_peer_id(group.group_id) if group else None,
-            group_size=len(group.members) if group else 0,
-            owned_stripe_count=group.owner_ids.count(state.ledger.peer_id) if group else 0,
-            is_waiting_for_weight=mixer is not None and mixer.is_waiting_for_weight,
-            is_withholding_mass=mixer is not None and mixer.is_withholding_mass,
+            group_id=None if mixing.group_id is None else audit.format_peer_id(mixing.group_id),
+            group_size=mixing.group_size,
+            owned_stripe_count=mixing.owned_stripe_count,
+            is_waiting_for_weight=mixing.is_waiting_for_weight,
+            is_withholding_mass=mixing.is_withholding_mass,
             generation=state.generation_number,
             pending_generation=state.download.generation.number if state.download else None,
-            settings_version=router.settings_version,
+            settings_version=protocol.settings_version,
             protocol_version=PROTOCOL_VERSION,
-            incompatible_version=router.connections.incompatible.get_recent_version(),
-            incompatible_contact_count=len(router.connections.incompatible.list_addresses()),
+            incompatible_version=protocol.connections.incompatible.get_recent_version(),
+            incompatible_contact_count=len(protocol.connections.incompatible.list_addresses()),
         )
 
     def _build_estimate(self, values: Array, round_index: int, is_current: bool) -> Estimate:
@@ -361,9 +361,9 @@ class PeerCore:
         clock = self._clock
         stall_s, clock.now = now - max(clock.now, clock.deadline), now
         if stall_s <= tuning.MIN_TIMEOUT_S / 8:
-            return self._router
-        self._router.connections.extend_deadlines(stall_s)
+            return self._protocol
+        self._protocol.connections.extend_deadlines(stall_s)
         # What has waited in the sockets for that long must not count as recent contact.
-        if stall_s > max(clock.staleness_limit_s / 2, self._router.connections.timeouts.failure_s):
-            self._router.connections.close_all()
-        return self._router
+        if stall_s > max(clock.staleness_limit_s / 2, self._protocol.connections.timeouts.failure_s):
+            self._protocol.connections.close_all()
+        return self._protocol

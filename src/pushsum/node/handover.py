@@ -12,7 +12,6 @@ from collections.abc import Callable
 from dataclasses import replace
 from itertools import islice
 
-from pushsum.base import tuning
 from pushsum.base.arrays import Buffer
 from pushsum.errors import PeerStateError
 from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
@@ -21,7 +20,7 @@ from pushsum.ledger.masked_uploads import is_upload_channel, seal_outbox
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Channel, Contact
-from pushsum.mixing.mixer import Mixer
+from pushsum.mixing.interface import Mixer, Withdrawal
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connections
 from pushsum.overlay.membership import Membership
@@ -32,8 +31,6 @@ from pushsum.wire.messages import DepartureNotice
 # Each batch of join records goes to a random member. With one successor for all of them, they would collect on ever
 # fewer peers (journal/resource-bounds.md).
 JOIN_BATCH_SIZE = 4096
-# Until this phase of a round, an owner keeps its stripes for the members that have not acknowledged its publish.
-_DELIVERY_PHASE = 0.25
 
 
 class Throttle(enum.Enum):
@@ -88,9 +85,7 @@ class Handover:
         self._goal = _Goal.SUSPEND
         # The updates that an earlier run saved, or that any incarnation of this run has seen published.
         self._settled_update_count = writer.state.receipts.count
-        self._successors: list[Contact] = []
-        self._pending_scale = 1.0
-        self._weight_deadline = clock.now
+        self._withdrawal = Withdrawal(())
         # Why the handover has not finished.
         self.blocker = "the peer is frozen after a restart"
 
@@ -137,8 +132,7 @@ class Handover:
         if self._stage is _Stage.DRAINING:
             self._stage = _Stage.IDLE
         if mixer is not None:
-            mixer.is_leaving = mixer.is_releasing = False
-            mixer.uploader.stop_flush()
+            mixer.cancel_handover()
 
     def restart(self) -> None:
         """Start over in a new incarnation."""
@@ -147,11 +141,13 @@ class Handover:
 
     def advance(self, mixer: Mixer | None) -> None:
         if mixer is not None and self._settled_update_count < self._state.receipts.count:
-            self._settled_update_count = max(self._settled_update_count, mixer.publication.settled_update_index)
+            self._settled_update_count = max(self._settled_update_count, mixer.settled_update_index)
         if self._stage is _Stage.DRAINING and not self._is_permanent and self._has_nothing_to_hand_over(mixer):
             self._finish()
         if self._stage is _Stage.DRAINING and mixer is not None:
-            if (blocker := self._drain(mixer)) is not None:
+            if (
+                blocker := mixer.drain(has_unsettled_updates=self._settled_update_count < self._state.receipts.count)
+            ) is not None:
                 self.blocker = blocker
             else:
                 self._withdraw(mixer)
@@ -167,71 +163,13 @@ class Handover:
         return self._goal is _Goal.LEAVE
 
     def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:
-        has_group = mixer is not None and len(mixer.configuration.members) > 1
+        has_group = mixer is not None and mixer.has_group
         is_empty = self._state.holding.weight == 0 and self._state.receipts.count == self._settled_update_count
         return self._membership.is_alone or (is_empty and not has_group and not self._connections)
 
-    def _drain(self, mixer: Mixer) -> str | None:
-        """Take the next step, and return what the peer is waiting for."""
-        state, uploader, configuration = self._state, mixer.uploader, mixer.configuration
-        if not mixer.is_leaving:
-            mixer.is_leaving = True
-            uploader.start_flush()
-            self._weight_deadline = self._clock.now + self._connections.timeouts.handover_weight_s
-            self._clock.schedule(self._clock.now)
-        staying = [
-            each
-            for each in configuration.members
-            if each.joined_weight and each.contact.peer_id != state.ledger.peer_id
-        ]
-        if not mixer.is_releasing:
-            if len(configuration.members) == 1:
-                return "no reachable peer has taken the mass"
-            is_published = uploader.is_idle and mixer.publication.settled_update_index == state.receipts.count
-            if mixer.is_waiting_for_weight:
-                # Updates for which no weight comes stay pending, on this disk or on the successor's.
-                if self._settled_update_count < state.receipts.count and not self._clock.is_due(self._weight_deadline):
-                    return "its group has too little weight to take its updates"
-            elif not is_published or self._transfers.is_delivering_upload:
-                return "its updates are not published yet"
-            if state.ledger.peer_id in configuration.stripes_by_owner and not self._can_release_stripes():
-                return "its group is waiting for its publish"
-            mixer.is_releasing = True
-            self._clock.schedule(self._clock.now)
-        if state.holding.weight < 0:
-            return "the peer has a debt to pay"
-        own = configuration.by_peer_id[state.ledger.peer_id]
-        if state.holding.weight or own.weight or own.joined_weight or not staying:
-            return "no reachable peer has taken the mass"
-        is_owner = own.contact.peer_id in configuration.stripes_by_owner
-        if (state.holding.sums and not is_owner) or not mixer.replica.confirm_uncounted():
-            return "an owner of its group has not answered"
-        if not (uploader.is_idle or mixer.is_waiting_for_weight):
-            return "an owner of its group has not taken its pending mass"
-        self._rng.shuffle(staying)
-        staying.sort(
-            key=lambda each: (self._connections.get_by_peer_id(each.contact.peer_id) is not None, each.capability)
-        )
-        self._successors = [each.contact for each in staying]
-        return None
-
-    def _can_release_stripes(self) -> bool:
-        """Return whether the last publish has arrived, and a new owner has the time to take over before the next."""
-        clock = self._clock
-        if clock.now >= clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE):
-            return False
-        return not self._transfers.is_delivering or clock.is_due(clock.get_time(clock.swarm_round + _DELIVERY_PHASE))
-
     def _withdraw(self, mixer: Mixer) -> None:
         self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"
-        if self._is_permanent:
-            mixer.pending_weight.withhold_waiting_mass()
-        if self._is_permanent and len(self._successors) > 1:
-            mixer.uploader.blind_remainders(self._successors[-2])
-        self._pending_scale = mixer.uploader.scale
-        mixer.formation.may_merge = False
-        mixer.formation.restart()
-        mixer.apply_configuration()
+        self._withdrawal = mixer.withdraw(is_permanent=self._is_permanent)
 
     def _close(self) -> None:
         """Called whenever every share is acknowledged or in doubt."""
@@ -244,7 +182,7 @@ class Handover:
             # Weight has arrived late, or the successor has failed.
             self._renew_incarnation()
         elif self._is_permanent and state.ledger.inboxes:
-            self._commit_records(self._successors[-1])
+            self._commit_records(self._withdrawal.successors[-1])
             self._clock.schedule(self._clock.now)
         else:
             self._finish()
@@ -267,12 +205,12 @@ class Handover:
         handovers += map(self._detach_outbox, filter(is_upload_channel, channels))
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         handovers.append(HandoverRecords(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
-        self._transfers.write_commits(PendingCommitted(successor, self._pending_scale), [successor])
+        self._transfers.write_commits(PendingCommitted(successor, self._withdrawal.pending_scale), [successor])
         for handover in handovers:
             self._transfers.commit(successor, encode_handover_records(handover))
         while batch := dict(islice(joins, JOIN_BATCH_SIZE)):
             self._transfers.commit(
-                self._rng.choice(self._successors), encode_handover_records(HandoverRecords(joins=batch))
+                self._rng.choice(self._withdrawal.successors), encode_handover_records(HandoverRecords(joins=batch))
             )
 
     def _load_blobs(self, names: set[str]) -> dict[str, Buffer]:
@@ -290,7 +228,7 @@ class Handover:
         self._writer.write(Left() if self._is_permanent else self._clock.build_record(), sync=True)
         self._before_goodbye()
         self._connections.broadcast(
-            DepartureNotice(self._successors[-1] if self._is_permanent else None, self._writer.sequence)
+            DepartureNotice(self._withdrawal.successors[-1] if self._is_permanent else None, self._writer.sequence)
         )
         if self._goal is _Goal.DORMANCY:
             self._stop_mixing()

@@ -22,8 +22,9 @@ from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import MassShare, PublishShare, RecordsShare, Share, WeightShare
 from pushsum.ledger.state import PeerState
+from pushsum.mixing.interface import Mixer
 from pushsum.mixing.member.step_scale import StepScaler
-from pushsum.mixing.mixer import Mixer
+from pushsum.mixing.mixer import GroupMixer
 from pushsum.node.adoption import Adoption
 from pushsum.node.handover import Handover
 from pushsum.overlay.clock import Clock
@@ -125,7 +126,6 @@ class ProtocolNode:
         )
         # None while the peer is joining or fenced.
         self.mixer: Mixer | None = None
-        self._group_handlers: _Handlers = {}
         self._handlers: _Handlers = {
             messages.Ping: connections.handle_ping,
             messages.Progress: lambda connection, _: connections.record_progress(connection, is_inbound=False),
@@ -221,14 +221,12 @@ class ProtocolNode:
             self._activate_if_possible()
         self.joins.advance()
         if self.mixer is not None:
-            self.mixer.is_reachable = self.is_reachable
-            self.mixer.connectivity = self._connectivity
-            self.traversal.avoids_relaying = self.mixer.is_leaving or self.mixer.slowness.is_slow
-            if not (self.mixer.is_reachable or self.reachability.is_symmetric):
+            self.traversal.avoids_relaying = self.mixer.avoids_relaying
+            if not (self.is_reachable or self.reachability.is_symmetric):
                 self.traversal.test_punching(self._state.recent_partners[: len(self._state.counted) - 1])
-            self.mixer.advance()
+            self.mixer.advance(is_reachable=self.is_reachable, connectivity=self._connectivity)
             self.transfers.advance()
-            self.mixer.publisher.send_reports()
+            self.mixer.send_reports()
         self.metrics.advance()
         self.handover.advance(self.mixer)
 
@@ -269,7 +267,7 @@ class ProtocolNode:
         """Drop the group and all connections. The next `advance` starts over as a group of one."""
         self.connections.close_all()
         self.handover.restart()
-        self.mixer, self._group_handlers = None, {}
+        self.mixer = None
         self.clock.schedule(self.clock.now)
 
     def _handle_switch(self) -> None:
@@ -303,7 +301,12 @@ class ProtocolNode:
         self.forks.advance()
         if self.forks.is_fenced:
             return
-        mixer = self.mixer = Mixer(
+        self.mixer = self._create_mixer()
+        if has_adopted:
+            self.mixer.record_adoption(self.adoption.adopted_mixed_at)
+
+    def _create_mixer(self) -> Mixer:
+        return GroupMixer(
             self.writer,
             self.clock,
             self.connections,
@@ -315,39 +318,16 @@ class ProtocolNode:
             self.steps,
             self.is_reachable,
         )
-        if has_adopted:
-            mixer.replica.record_mix(range(self._state.stripe_count), self.adoption.adopted_mixed_at)
-        self._group_handlers = {
-            messages.MemberReport: mixer.formation.handle_member_report,
-            messages.CoordinatorReport: mixer.formation.handle_coordinator_report,
-            messages.Redirect: mixer.formation.handle_redirect,
-            messages.LeaveGroup: lambda connection, _: mixer.formation.remove_member(connection.contact.peer_id),
-            messages.OwnerReport: mixer.handle_owner_report,
-            messages.SyncRequest: mixer.publisher.handle_sync_request,
-            messages.GossipOffer: mixer.handle_gossip_offer,
-            messages.GossipDecline: mixer.gossip.handle_decline,
-            messages.GossipMean: mixer.gossip.handle_mean,
-            messages.GossipRefinement: mixer.gossip.handle_refinement,
-            messages.UploadOffer: mixer.batches.handle_offer,
-            messages.UploadInvitation: mixer.handle_invitation,
-            messages.MaskedUpload: mixer.batches.handle_upload,
-            messages.UploadOutcome: mixer.masking.handle_outcome,
-            messages.ReleaseRequest: mixer.sum_release.handle_request,
-            messages.ReleaseReply: mixer.handle_release_reply,
-        }
 
     def _dispatch(self, connection: Connection, message: messages.Message) -> None:
-        if (swarm_time := getattr(message, "swarm_time", None)) is not None:
-            self.clock.observe(swarm_time)
-        if (sequence := getattr(message, "sequence", None)) is not None:
-            self.forks.observe_sequence(connection, sequence)
+        if isinstance(message, messages.Timed):
+            self.clock.observe(message.swarm_time)
+        if isinstance(message, messages.Sequenced):
+            self.forks.observe_sequence(connection, message.sequence)
         if (handler := self._handlers.get(type(message))) is not None:
             handler(connection, message)
-        elif self.mixer is not None and (handler := self._group_handlers.get(type(message))) is not None:
-            if swarm_time is not None:
-                self.mixer.replica.observe_partner(swarm_time)
-            handler(connection, message)
-            self.mixer.apply_configuration()
+        elif self.mixer is not None:
+            self.mixer.handle_message(connection, message)
 
     def _build_hello(self, connection: Connection) -> messages.Hello:
         return self.handshake.build_hello(
@@ -404,7 +384,7 @@ class ProtocolNode:
     def _handle_departure_notice(self, connection: Connection, notice: messages.DepartureNotice) -> None:
         contact = connection.contact
         if self.mixer is not None:
-            self.mixer.formation.remove_member(contact.peer_id)
+            self.mixer.handle_departure(contact.peer_id)
         if notice.successor is not None and (observation := self._state.ledger.observations.get(contact.peer_id)):
             self.writer.write(records.PeerObserved(replace(observation, has_left=True, successor=notice.successor)))
             self.membership.remove_leaver(contact)

@@ -18,7 +18,7 @@ _DIGEST_CHUNK_SIZE = 32_768
 
 
 def save_update(
-    router: ProtocolNode,
+    protocol: ProtocolNode,
     delta: Array,
     update_id: str,
     base_round_index: int | None,
@@ -27,29 +27,27 @@ def save_update(
     step_weight: int | None,
     generation: int | None,
 ) -> Receipt:
-    state, clock, mixer, settings = router.writer.state, router.clock, router.mixer, router.settings
+    state, clock, mixer, settings = protocol.writer.state, protocol.clock, protocol.mixer, protocol.settings
     digest = _compute_digest(delta, as_step)
     receipt = get_receipt(state.receipts, update_id)
     if receipt is not None:
         if receipt.digest != digest:
             raise UpdateConflictError(f"update_id {update_id!r} was already used for different data")
         return receipt
-    if router.handover.is_throttled:
+    if protocol.handover.is_throttled:
         raise BudgetError("the peer has spent what its budget allows so far; retry once Status.is_throttled is false")
-    if router.handover.phase is not None or state.is_joining:
+    if protocol.handover.phase is not None or state.is_joining:
         raise PeerStateError("the peer takes no updates while it is joining or handing over its mass")
-    if reason := _describe_staleness(router, base_round_index, generation):
-        router.counters["stale_updates_refused"] += 1
+    if reason := _describe_staleness(protocol, base_round_index, generation):
+        protocol.counters["stale_updates_refused"] += 1
         raise StaleUpdateError(reason)
     _check_norm(delta, settings.max_update_norm)
-    scale = _scale_step(router, step_weight or state.joined_weight) if as_step else 1.0
+    scale = _scale_step(protocol, step_weight or state.joined_weight) if as_step else 1.0
     receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest, state.generation_number)
-    router.writer.write(clock.build_record())
-    router.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint, as_step), sync=True)
+    protocol.writer.write(clock.build_record())
+    protocol.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint, as_step), sync=True)
     if mixer is not None:
-        mixer.uploader.record_update()
-        if not as_step and mixer.pending_weight.units < state.joined_weight and delta.any():
-            mixer.pending_weight.record_mass(state.joined_weight)
+        mixer.record_update(is_nonzero_delta=not as_step and bool(delta.any()))
     clock.schedule(clock.now)
     return receipt
 
@@ -64,24 +62,21 @@ def get_receipt(receipts: Receipts, update_id: str) -> Receipt | None:
     return receipts.recent.get(update_id)
 
 
-def _scale_step(router: ProtocolNode, step_weight: int) -> float:
-    mixer, steps, max_group_size = router.mixer, router.steps, router.settings.group_size
-    steps.record_step(step_weight)
-    if mixer is not None and len(mixer.configuration.members) > 1:
-        return mixer.pending_weight.admit_step(steps.compute_fraction(step_weight, mixer.configuration, max_group_size))
-    if mixer is not None:
-        mixer.pending_weight.record_mass(router.writer.state.joined_weight)
-    return steps.estimate_scale(step_weight, max_group_size)
+def _scale_step(protocol: ProtocolNode, step_weight: int) -> float:
+    protocol.steps.record_step(step_weight)
+    if protocol.mixer is None:
+        return protocol.steps.estimate_scale(step_weight, protocol.settings.group_size)
+    return protocol.mixer.scale_step(step_weight)
 
 
-def _describe_staleness(router: ProtocolNode, base_round_index: int | None, generation: int | None) -> str | None:
+def _describe_staleness(protocol: ProtocolNode, base_round_index: int | None, generation: int | None) -> str | None:
     """Return why an update is stale, or None if it is not."""
-    own_generation, limit_rounds = router.writer.state.generation_number, router.settings.staleness_limit_rounds
+    own_generation, limit_rounds = protocol.writer.state.generation_number, protocol.settings.staleness_limit_rounds
     if generation not in (None, own_generation):
         return f"the update is for generation {generation}, but the peer is in generation {own_generation}"
-    if router.models.is_outdated:
+    if protocol.models.is_outdated:
         return f"generation {own_generation} has been replaced, and the peer is downloading the new model"
-    age_rounds = 0 if base_round_index is None else router.clock.round_index - base_round_index
+    age_rounds = 0 if base_round_index is None else protocol.clock.round_index - base_round_index
     if age_rounds > limit_rounds:
         return f"base last mixed {age_rounds} rounds ago; staleness_limit_rounds is {limit_rounds}"
     # A restart can set the round counter back a little, so a small negative age is possible.

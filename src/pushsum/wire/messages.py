@@ -25,6 +25,20 @@ MAX_TENSOR_RATIO = 1024.0
 MAX_CHAIN_VISIT_COUNT = 12
 
 
+class Timed:
+    """A message with the sender's swarm time, which the receiver's clock observes before any handler runs."""
+
+    __slots__ = ()
+    swarm_time: float
+
+
+class Sequenced:
+    """A message with the sender's log sequence number, which the receiver records as evidence against forks."""
+
+    __slots__ = ()
+    sequence: int
+
+
 @dataclass(frozen=True, slots=True)
 class Addresses:
     """How to reach the sender. It is sent again whenever it changes."""
@@ -87,14 +101,14 @@ class ForkCheckReply:
 
 
 @dataclass(frozen=True, slots=True)
-class Activation:
+class Activation(Sequenced):
     """The sender is no longer fenced."""
 
     sequence: int
 
 
 @dataclass(frozen=True, slots=True)
-class DepartureNotice:
+class DepartureNotice(Sequenced):
     """The sender has suspended or, if it names a successor, left."""
 
     successor: Contact | None
@@ -134,7 +148,7 @@ class JoinRecord:
 
 
 @dataclass(frozen=True, slots=True)
-class Delivery:
+class Delivery(Timed, Sequenced):
     channel: Channel
     first_number: int
     shares: tuple[Share, ...]
@@ -150,7 +164,7 @@ class Delivery:
 
 
 @dataclass(frozen=True, slots=True)
-class Acknowledgment:
+class Acknowledgment(Sequenced):
     channel: Channel
     # The receiver's cursor, or None if it cannot credit the channel's shares.
     number: int | None
@@ -177,7 +191,7 @@ class LocateReply:
 
 
 @dataclass(frozen=True, slots=True)
-class MemberReport:
+class MemberReport(Timed, Sequenced):
     """A member's heartbeat to its coordinator. From anyone else, it asks to join."""
 
     group_id: int
@@ -193,7 +207,7 @@ class MemberReport:
 
 
 @dataclass(frozen=True, slots=True)
-class CoordinatorReport:
+class CoordinatorReport(Timed, Sequenced):
     """Answers a MemberReport, and is also sent whenever the configuration changes."""
 
     # None if the member has it, or gets `delta` instead.
@@ -241,7 +255,7 @@ class StripeStatus:
 
 
 @dataclass(frozen=True, slots=True)
-class OwnerReport:
+class OwnerReport(Timed):
     """Follows each round's publishes, also if there were none, and answers a SyncRequest."""
 
     # Empty if the sender cannot answer yet.
@@ -263,7 +277,7 @@ class SyncRequest:
 
 
 @dataclass(frozen=True, slots=True)
-class GossipOffer:
+class GossipOffer(Timed):
     stripe_index: int
     exchange_id: int
     group_id: int
@@ -290,7 +304,7 @@ class GossipDecline:
 
 
 @dataclass(frozen=True, slots=True)
-class GossipMean:
+class GossipMean(Timed):
     stripe_index: int
     exchange_id: int
     summary: MeanSummary
@@ -466,7 +480,7 @@ class UploadInvitation:
 
 
 @dataclass(frozen=True, slots=True)
-class MaskedUpload:
+class MaskedUpload(Sequenced):
     stripe_index: int
     batch_id: int
     # Its number on the upload channel. Zero declines the invitation.
@@ -477,7 +491,7 @@ class MaskedUpload:
 
 
 @dataclass(frozen=True, slots=True)
-class UploadOutcome:
+class UploadOutcome(Sequenced):
     stripe_index: int
     number: int
     # Less than `number` if the upload was refused.
