@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from pushsum.base.arrays import Array, Buffer
 from pushsum.codec.updates import LoggedUpdate
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.lineage import Lineage, LineageEntry
 from pushsum.ledger.records import Location, Record
 from pushsum.ledger.shares import Block, Contact, Share, ShareKind
@@ -87,7 +88,7 @@ def create_value(annotation, rng):
         return tuple(create_value(each, rng) for each in arguments)
     if annotation in VALIDATED_VALUES:
         return VALIDATED_VALUES[annotation]
-    if dataclasses.is_dataclass(annotation):
+    if dataclasses.is_dataclass(annotation) or annotation is Channel:
         return annotation(*(create_value(each, rng) for each in typing.get_type_hints(annotation).values()))
     if isinstance(annotation, enum.EnumType):
         return rng.choice(list(annotation))

@@ -1,9 +1,9 @@
 """Typed binary serialization of dataclasses, for the wire and the disk alike.
 
 Layout: a little-endian u32 header length, a JSON header, then raw buffers. The header is
-`[value, [buffer lengths]]`. A dataclass is the list of its fields, a union of dataclasses is `[tag, fields]`,
-a dict is a list of pairs, and bytes and flat arrays refer to buffers, which are never copied when encoding.
-A long header of remote data is a zlib stream.
+`[value, [buffer lengths]]`. A dataclass or named tuple is the list of its fields, a union of dataclasses is
+`[tag, fields]`, a dict is a list of pairs, and bytes and flat arrays refer to buffers, which are never copied when
+encoding. A long header of remote data is a zlib stream.
 Both directions check every value against its annotation, so nothing is written that could not be read.
 
 A tag is the member's index in its union. Renaming anything, appending a member to a union, or appending a field that
@@ -152,6 +152,9 @@ def _compile(annotation: Any, is_remote: bool) -> tuple[_Encoder, _Decoder]:
         return _compile_collection(dict, *_compile(types.GenericAlias(tuple, arguments), is_remote), dict.items)
     if origin is tuple:
         return _compile_product(arguments, len(arguments), partial(_check_length, len(arguments)), tuple, is_remote)
+    if issubclass(annotation, tuple):
+        members = tuple(typing.get_type_hints(annotation).values())
+        return _compile_product(members, len(members), partial(_check_length, len(members)), annotation, is_remote)
     fields = dataclasses.fields(annotation)
     names = [field.name for field in fields]
     required_count = sum(field.default is field.default_factory is dataclasses.MISSING for field in fields)
@@ -191,7 +194,7 @@ def _compile_product(
     def decode_product(tree: Any, buffers: list[memoryview]) -> Any:
         count = len(_check_type(tree, list))
         if not required_count <= count <= len(annotations):
-            if count < required_count or product_type is tuple or not is_remote:
+            if count < required_count or issubclass(product_type, tuple) or not is_remote:
                 raise TypeError(f"expected a list of {required_count} to {len(annotations)} values, got {count}")
             del tree[len(annotations) :]
         for index, expected_type in plain:

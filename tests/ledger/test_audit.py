@@ -4,6 +4,7 @@ import pytest
 
 from pushsum.ledger import records
 from pushsum.ledger.audit import build_ledger_report, compute_audit, compute_running_audit
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
 from pushsum.results import AuditReport
 from tests.ledger.support import UNIT, apply_records, commit_share, create_peer, create_weight_share, credit_share
@@ -15,9 +16,9 @@ def create_states(committed_count, credited_count, acknowledged_count):
     for _ in range(committed_count):
         commit_share(sender, 2, create_weight_share(sender, 1))
     for _ in range(credited_count):
-        credit_share(receiver, (1, 2), create_weight_share(sender, 1))
+        credit_share(receiver, Channel(1, 2), create_weight_share(sender, 1))
     if acknowledged_count:
-        apply_records(sender, records.SharesAcknowledged((1, 2), acknowledged_count, 2))
+        apply_records(sender, records.SharesAcknowledged(Channel(1, 2), acknowledged_count, 2))
     apply_records(sender, records.JoinsReplicated({2: 3 * UNIT}))
     return sender, apply_records(receiver, records.JoinsReplicated({1: 5 * UNIT}))
 
@@ -100,8 +101,8 @@ def test_outbox_that_the_first_pass_sees_on_neither_disk_makes_the_audit_provisi
     states = leaver, _, successor = [*create_states(1, 0, 0), create_peer(3, weight=1)]
     early_report = build_ledger_report(successor)
     commit_share(leaver, 3, handover := encode_handover_records(HandoverRecords(outboxes=leaver.outboxes)))
-    credit_share(successor, (1, 3), handover)
-    apply_records(leaver, records.SharesAcknowledged((1, 3), 1, 3))
+    credit_share(successor, Channel(1, 3), handover)
+    apply_records(leaver, records.SharesAcknowledged(Channel(1, 3), 1, 3))
     reports = [build_ledger_report(state) for state in states]
     audit = audit_passes([*reports[:2], early_report], reports)
     assert (audit.is_balanced, audit.departed_weight, audit.is_provisional) == (True, 1, True)
@@ -130,7 +131,7 @@ def test_peer_that_leaves_between_the_passes_explains_exactly_what_it_debited(de
 @pytest.mark.parametrize("credited_weight", [1, 2])
 def test_weight_that_passes_through_an_unread_peer_is_excused_only_up_to_the_later_debit(credited_weight):
     receiver = create_peer(3, weight=1)
-    credit_share(receiver, (2, 3), create_weight_share(receiver, 3 + credited_weight))
+    credit_share(receiver, Channel(2, 3), create_weight_share(receiver, 3 + credited_weight))
     audit = audit_passes(*([create_reports(*[count] * 3)[0], build_ledger_report(receiver)] for count in (0, 1)))
     assert (audit.is_balanced, audit.departed_weight) == (credited_weight == 1, 1 - credited_weight)
     assert audit.is_provisional
@@ -145,7 +146,7 @@ def compute_weights(*states):
 
 def test_expired_share_is_departed_although_both_ends_are_audited():
     sender, receiver = create_states(3, 1, 1)
-    assert compute_weights(apply_records(sender, records.OutboxExpired((1, 2))), receiver) == (6, 0, 2)
+    assert compute_weights(apply_records(sender, records.OutboxExpired(Channel(1, 2))), receiver) == (6, 0, 2)
 
 
 def pass_inboxes(states, leaver_id):
@@ -155,9 +156,9 @@ def pass_inboxes(states, leaver_id):
         leaver, leaver_id + 1, handover := encode_handover_records(HandoverRecords(inboxes=leaver.ledger.inboxes))
     )
     yield 0
-    credit_share(successor, (leaver_id, leaver_id + 1), handover)
+    credit_share(successor, Channel(leaver_id, leaver_id + 1), handover)
     assert successor.ledger.inboxes[leaver_id + 1].audit_cursors == {leaver_id: 1}
-    credit_share(successor, (1, 2), create_weight_share(successor, 1))
+    credit_share(successor, Channel(1, 2), create_weight_share(successor, 1))
     yield 1
 
 

@@ -3,6 +3,7 @@ from dataclasses import replace
 import pytest
 
 from pushsum.errors import ProtocolError
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records, encode_handover_records
 from pushsum.ledger.ledger import Incarnation, Liability, ResumedMass
 from pushsum.ledger.shares import ArchivedShares, Inbox, Outbox, RecordsShare
@@ -25,7 +26,7 @@ def create_liability_records(blob_name="mass-1", weight=UNIT):
         replace(create_liability_records(), blobs={}),
         HandoverRecords(blobs={"adopted-estimate": b""}),
         HandoverRecords(liabilities={2: Liability([])}),
-        HandoverRecords(outboxes={(2, 3): replace(OUTBOX, archived=ArchivedShares("blob", 1, 1))}),
+        HandoverRecords(outboxes={Channel(2, 3): replace(OUTBOX, archived=ArchivedShares("blob", 1, 1))}),
     ],
 )
 def test_invalid_handover_is_refused(handover):
@@ -39,7 +40,7 @@ def test_fuzzed_handover_is_credited_or_changes_nothing():
     def credit_records(data):
         state = create_peer()
         try:
-            credit_share(state, (2, 1), RecordsShare(data))
+            credit_share(state, Channel(2, 1), RecordsShare(data))
         except ProtocolError:
             assert encode_state(state) == initial
             raise

@@ -7,6 +7,7 @@ import pytest
 from pushsum.errors import ProtocolError
 from pushsum.ledger import records
 from pushsum.ledger.audit import build_ledger_report, compute_audit
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
 from pushsum.ledger.ledger import Account, Incarnation, Liability
 from pushsum.ledger.lineage import SHARE_INCREMENT
@@ -77,7 +78,7 @@ def test_mass_leaves_and_enters_the_named_location(location, field):
     sender, receiver = create_peer(1), create_peer(2)
     for time_s in (5.0, 7.0):
         commit_share(apply_records(sender, SavedClock(local_time=time_s)), 2, create_mass_share(2), location)
-        credit_share(receiver, (1, 2), create_mass_share(2), location)
+        credit_share(receiver, Channel(1, 2), create_mass_share(2), location)
     assert [getattr(state.holding, field)[0][0] for state in (sender, receiver)] == [-4, 4]
     assert sender.ledger.head.sequence == receiver.ledger.head.sequence == 2 * SHARE_INCREMENT
     assert (sender.outboxes[1, 2].committed_at, receiver.ledger.inboxes[2].cursors) == (7, {1: 2})
@@ -89,8 +90,8 @@ def test_mass_leaves_and_enters_the_named_location(location, field):
         (records.PendingMerged(), [3, 3]),
         (records.StripeRebased(1, create_publish(5.0).data), [2, 5]),
         (records.StripePublished(create_publish(5.0)), [2, 7]),
-        (records.ShareCredited((3, 1), PublishShare(create_publish(5.0), UNIT), Location.ESTIMATE), [2, 7]),
-        (records.ShareCredited((3, 1), PublishShare(create_publish(5.0), UNIT), Location.PENDING), [2, 2]),
+        (records.ShareCredited(Channel(3, 1), PublishShare(create_publish(5.0), UNIT), Location.ESTIMATE), [2, 7]),
+        (records.ShareCredited(Channel(3, 1), PublishShare(create_publish(5.0), UNIT), Location.PENDING), [2, 2]),
     ],
 )
 def test_committed_weight_keeps_its_mass_when_the_estimate_changes(record, expected_estimate):
@@ -106,11 +107,11 @@ def test_only_the_addressed_incarnation_releases_a_share():
     for weight in (1, 2, 4):
         commit_share(state, 2, create_weight_share(state, weight))
     outbox, account = state.outboxes[1, 2], state.ledger.accounts[1, 2]
-    apply_records(state, records.SharesAcknowledged((1, 2), 3, 9))
+    apply_records(state, records.SharesAcknowledged(Channel(1, 2), 3, 9))
     assert (len(outbox.shares), outbox.count_open_shares(), account.unacknowledged) == (3, 0, 7 * UNIT)
-    apply_records(state, records.SharesAcknowledged((1, 2), 2, 2))
+    apply_records(state, records.SharesAcknowledged(Channel(1, 2), 2, 2))
     assert (outbox.first_number, outbox.count_open_shares(), account.unacknowledged) == (3, 1, 4 * UNIT)
-    apply_records(state, records.SharesAcknowledged((1, 2), 3, 2))
+    apply_records(state, records.SharesAcknowledged(Channel(1, 2), 3, 2))
     assert (state.outboxes, account) == ({}, Account(7 * UNIT, 0, 0))
     commit_share(state, 2, create_mass_share(1))
     assert state.outboxes[1, 2].first_number == 4
@@ -118,8 +119,8 @@ def test_only_the_addressed_incarnation_releases_a_share():
 
 def test_committing_pending_mass_includes_sums_and_skips_zero_stripes():
     state = create_peer()
-    credit_share(state, (2, 1), create_mass_share(4, 0), Location.SUM)
-    credit_share(state, (2, 1), create_mass_share(0, 1))
+    credit_share(state, Channel(2, 1), create_mass_share(4, 0), Location.SUM)
+    credit_share(state, Channel(2, 1), create_mass_share(0, 1))
     apply_records(state, records.PendingCommitted(create_contact(2)))
     assert (get_mass(state), list_share_values(state.outboxes[1, 2].shares)) == ([6, 6], [4])
 
@@ -138,7 +139,7 @@ def test_committing_pending_mass_includes_sums_and_skips_zero_stripes():
 def test_invalid_share_changes_nothing(share):
     state = create_peer()
     with pytest.raises(ProtocolError):
-        credit_share(state, (2, 1), share, Location.ESTIMATE)
+        credit_share(state, Channel(2, 1), share, Location.ESTIMATE)
     assert encode_state(state) == encode_state(create_peer())
 
 
@@ -146,7 +147,7 @@ def test_migrated_share_is_credited_once():
     state = create_peer()
     state.staged[2, 40] = StagedMass("blob", UNIT, 1)
     blocks = create_peer(2, 5.0, 1).list_blocks()
-    apply_records(state, *[records.ShareCredited((2, 1), StagedShare(40, UNIT), Location.PENDING, blocks)] * 2)
+    apply_records(state, *[records.ShareCredited(Channel(2, 1), StagedShare(40, UNIT), Location.PENDING, blocks)] * 2)
     assert (state.holding.weight, get_mass(state), state.staged) == (4 * UNIT, [11, 11], {})
 
 
@@ -154,7 +155,7 @@ def test_handover_moves_every_record_to_the_successor():
     leaver = apply_records(create_peer(1), records.Started(11, 0, None))
     successor = apply_records(create_peer(2), SavedClock(local_time=50.0))
     commit_share(leaver, 3, create_mass_share(4))
-    credit_share(leaver, (3, 11), create_mass_share(1))
+    credit_share(leaver, Channel(3, 11), create_mass_share(1))
     leaver.staged[3, 40], leaver.ledger.liabilities[7] = StagedMass("blob", 0, 1), Liability([Incarnation(7, 0)])
     inherited = HandoverRecords(
         {1: UNIT}, (), leaver.outboxes, leaver.ledger.inboxes, leaver.staged, leaver.ledger.liabilities, {"blob": b""}
@@ -162,7 +163,7 @@ def test_handover_moves_every_record_to_the_successor():
     for handover in (inherited, HandoverRecords(liabilities={11: Liability(leaver.ledger.chain)})):
         assert leaver.ledger.head.resumed
         commit_share(leaver, 2, share := encode_handover_records(handover))
-        credit_share(successor, (11, 2), share)
+        credit_share(successor, Channel(11, 2), share)
     assert list(leaver.outboxes) == [(11, 2)]
     assert not any([leaver.ledger.inboxes, leaver.staged, leaver.ledger.liabilities, leaver.ledger.head.resumed])
     ledger, outbox = successor.ledger, successor.outboxes[11, 3]
@@ -173,14 +174,14 @@ def test_handover_moves_every_record_to_the_successor():
         [(3, 40)],
     )
     assert [(each.holder_incarnation, each.received_at) for each in ledger.liabilities.values()] == [(2, 50)] * 2
-    credit_share(successor, (3, 11), create_weight_share(successor, 1))
+    credit_share(successor, Channel(3, 11), create_weight_share(successor, 1))
     assert ledger.accounts == {(2, 0): Account(credited=UNIT)}
 
 
 def create_records_share(numbers):
     outbox = Outbox(create_contact(3), 0.0, numbers[0], [create_mass_share(number) for number in numbers])
     return encode_handover_records(
-        HandoverRecords(outboxes={(5, 3): outbox}, inboxes={5: Inbox(5, None, {3: numbers[-1]})})
+        HandoverRecords(outboxes={Channel(5, 3): outbox}, inboxes={5: Inbox(5, None, {3: numbers[-1]})})
     )
 
 
@@ -192,7 +193,7 @@ def create_records_share(numbers):
 def test_handovers_of_two_copies_merge_without_renumbering_a_share(parts, expected, order):
     state = create_peer()
     for numbers in parts[::order]:
-        credit_share(state, (2, 1), create_records_share(numbers))
+        credit_share(state, Channel(2, 1), create_records_share(numbers))
     outbox = state.outboxes[5, 3]
     assert (outbox.first_number, list_share_values(outbox.shares)) == (expected[0], expected)
     assert state.ledger.inboxes[5].cursors == {3: 3}
@@ -201,7 +202,11 @@ def test_handovers_of_two_copies_merge_without_renumbering_a_share(parts, expect
 @pytest.mark.parametrize(("numbers", "expected"), [([3], [3]), ([1], [])])
 def test_merging_an_handover_keeps_archived_shares(numbers, expected):
     state, archived = create_peer(), ArchivedShares("blob", 1, 1)
-    credit_share(state, (2, 1), create_records_share([2]))
-    credit_share(apply_records(state, records.OutboxArchived((5, 3), archived)), (2, 1), create_records_share(numbers))
+    credit_share(state, Channel(2, 1), create_records_share([2]))
+    credit_share(
+        apply_records(state, records.OutboxArchived(Channel(5, 3), archived)),
+        Channel(2, 1),
+        create_records_share(numbers),
+    )
     outbox = state.outboxes[5, 3]
     assert (outbox.first_number, outbox.archived, list_share_values(outbox.shares)) == (2, archived, expected)

@@ -8,6 +8,7 @@ from unittest.mock import Mock
 import pytest
 
 from pushsum.base import tuning
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import Location, OutboxExpired
 from pushsum.ledger.shares import Inbox, PublishShare, ShareKind
 from pushsum.overlay.clock import Clock
@@ -31,7 +32,7 @@ from tests.ledger.support import (
     list_share_values,
 )
 
-CHANNEL, RECEIVER = (1, 2), create_contact(2)
+CHANNEL, RECEIVER = Channel(1, 2), create_contact(2)
 ROUND_PERIOD_S = 10
 
 

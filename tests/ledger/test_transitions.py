@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from pushsum.ledger import receipts, records
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.ledger import (
     LINEAGE_LENGTH,
     Incarnation,
@@ -160,7 +161,7 @@ def test_losing_branch_stays_charged_for_a_leaver_that_only_it_succeeded():
 def test_expiry_compacts_only_records_that_ended_before_the_cutoff(cutoff, is_kept):
     state = create_peer()
     commit_share(state, 9, create_weight_share(state, 2))
-    credit_share(state, (9, 1), create_weight_share(state, 1))
+    credit_share(state, Channel(9, 1), create_weight_share(state, 1))
     assert (state.ledger.compute_outflow(9), state.ledger.compute_outflow(8)) == (UNIT, 0)
     for incarnation, time_s in ((2, 10.0), (3, 20.0)):
         restart_peer(apply_records(state, SavedClock(local_time=time_s)), incarnation, {})

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from pushsum.base.arrays import Buffer
 from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.ledger.audit import LedgerReport
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords
 from pushsum.wire.messages import Message
 from pushsum.wire.versions import PROTOCOL_VERSION
@@ -39,6 +40,8 @@ def describe_type(annotation):
         return ["optional" if types.NoneType in arguments else "union", *map(describe_type, arguments)]
     if origin is list or Ellipsis in arguments:
         return ["list", describe_type(arguments[0])]
+    if annotation is Channel:
+        return ["tuple", *map(describe_type, typing.get_type_hints(annotation).values())]
     if dataclasses.is_dataclass(annotation):
         fields, hints = dataclasses.fields(annotation), typing.get_type_hints(annotation)
         required_count = sum(field.default is field.default_factory is dataclasses.MISSING for field in fields)

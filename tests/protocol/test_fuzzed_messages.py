@@ -47,7 +47,7 @@ def mutate_value(value, rng):
         case tuple() | list() if value:
             item = value[index := rng.randrange(len(value))]
             items = [mutate_value(item, rng)] if rng.random() < 0.8 else [item] * rng.choice([0, 2])
-            return type(value)([*value[:index], *items, *value[index + 1 :]])
+            return (list if isinstance(value, list) else tuple)([*value[:index], *items, *value[index + 1 :]])
     return value
 
 

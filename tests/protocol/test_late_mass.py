@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from pushsum.codec.vectors import encode_exact
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import ShareCredited
 from pushsum.ledger.shares import Correction, Publish, PublishShare
 from pushsum.ledger.state import HeaviestPeer
@@ -110,7 +111,7 @@ def test_publish_for_weight_that_has_moved_is_credited_whole_to_the_sum():
     grid_steps = np.zeros(len(stripe.bounds) - 1)
     publish = Publish(0, encode_exact(change, stripe.bounds, None), grid_steps, state.holding.get_digest(stripe))
     share, mixer = PublishShare(publish, 3 * UNITS_PER_WEIGHT), get_protocol(swarm, member).mixer
-    channel = sender.incarnation, state.own_contact.incarnation
+    channel = Channel(sender.incarnation, state.own_contact.incarnation)
     mixer._shares.handle_share(
         Origin(sender, is_direct=True, sender_incarnation=sender.incarnation, is_stale=False),
         share,

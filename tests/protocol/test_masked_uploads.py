@@ -3,7 +3,6 @@ import pytest
 
 from pushsum.codec.rotation import rotate_segment
 from pushsum.errors import InvalidInputError
-from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.ledger.totals import DiskTotals
 from pushsum.settings import SwarmSettings
@@ -62,7 +61,7 @@ def update_until(swarm, message_type, *, is_lost=False):
 
 def list_upload_outboxes(swarm):
     outboxes = [item for device in swarm.devices.values() for item in device.state.outboxes.items()]
-    return [outbox for channel, outbox in outboxes if is_upload_channel(channel)]
+    return [outbox for channel, outbox in outboxes if channel.is_upload]
 
 
 def test_simultaneous_updates_go_up_in_one_batch():
@@ -161,7 +160,7 @@ def test_successor_cannot_read_an_upload_in_doubt_and_still_settles_it(lost_type
     swarm.devices[owner].stop()
     swarm.network.intercept = None
     leaver = next(sender for sender, _, message in sent if isinstance(message, MaskedUpload))
-    (outbox,) = (each for key, each in swarm.devices[leaver].state.outboxes.items() if is_upload_channel(key))
+    (outbox,) = (each for key, each in swarm.devices[leaver].state.outboxes.items() if key.is_upload)
     data, sealing_key = bytes(outbox.shares[0].block.data), outbox.sealing_key
     wait_for_convergence(swarm, members)
     complete_handover(swarm, leaver, is_permanent=True)

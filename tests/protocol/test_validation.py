@@ -6,6 +6,7 @@ import random
 import numpy as np
 import pytest
 
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.shares import CodedBlock, MassShare, RawBlock, ShareKind
 from pushsum.storage.store import read_state
 from pushsum.testing.simulator.oracle import Oracle
@@ -23,6 +24,8 @@ def generate_variants(value):
         for field in dataclasses.fields(value):
             for variant in generate_variants(getattr(value, field.name)):
                 yield dataclasses.replace(value, **{field.name: variant})
+    elif isinstance(value, Channel):
+        yield from map(Channel._make, generate_variants(tuple(value)))
     elif isinstance(value, tuple) and value:
         yield from ((*value[:-1], variant) for variant in generate_variants(value[-1]))
     elif isinstance(value, dict):

@@ -14,6 +14,7 @@ from dataclasses import dataclass, replace
 from typing import TypeVar
 
 from pushsum.ledger.channel_summaries import compute_deliverable_weights, list_inboxes, summarize_channels
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.shares import ChannelSummary
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
@@ -214,7 +215,10 @@ def _list_inherited(report: LedgerReport) -> set[object]:
     """Return the inboxes and the shares on this disk that belong to another disk's incarnations."""
     share_ids = {share_id for summary in report.channels for share_id in summary.weights}
     inboxes = list_inboxes(report.channels).difference(report.incarnations)
-    return {*inboxes, *((channel, number) for channel, number in share_ids if channel[0] not in report.incarnations)}
+    return {
+        *inboxes,
+        *((channel, number) for channel, number in share_ids if channel.sender not in report.incarnations),
+    }
 
 
 def _sum_redirected_debits(first: _Pass, later: _Pass) -> int:
@@ -260,7 +264,7 @@ def _explain_edges(first: _Pass, later: _Pass, mismatches: list[str]) -> tuple[i
                 f"{format_peer_id(edge[1])}, which credited {to_float(credited):g}"
             )
         # The outbox or the inbox has expired or is not audited, or a successor has credited the weight.
-        lost = max(0, explained - credit_growth - first.deliverable[edge])
+        lost = max(0, explained - credit_growth - first.deliverable[Channel(*edge)])
         in_flight += explained - lost
         undeliverable += lost
     return in_flight, undeliverable

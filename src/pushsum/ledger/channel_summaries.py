@@ -3,18 +3,9 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import decode_handover_records
-from pushsum.ledger.shares import (
-    Channel,
-    ChannelSummary,
-    Inbox,
-    Outbox,
-    RecordsShare,
-    Share,
-    ShareId,
-    get_weight,
-    is_audited,
-)
+from pushsum.ledger.shares import ChannelSummary, Inbox, Outbox, RecordsShare, Share, ShareId, get_weight, is_audited
 
 
 def summarize_channels(
@@ -62,9 +53,9 @@ def compute_deliverable_weights(summaries: Sequence[ChannelSummary]) -> Counter[
             for receiver, numbers in summary.cursors.items():
                 cursors[receiver] = cursors.get(receiver, Counter()) | Counter(numbers)
         in_flight = [
-            ((sender, receiver), number)
-            for (sender, receiver), number in weights
-            if receiver in cursors and number > cursors[receiver][sender]
+            (channel, number)
+            for channel, number in weights
+            if channel.receiver in cursors and number > cursors[channel.receiver][channel.cursor_key]
         ]
         opened_ids |= next_ids
         next_ids = {share_id for share_id in in_flight if share_id not in opened_ids}

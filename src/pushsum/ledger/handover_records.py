@@ -4,8 +4,9 @@ from dataclasses import dataclass, field
 
 from pushsum.base.arrays import Buffer
 from pushsum.errors import ProtocolError
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Liability, PeerObservation
-from pushsum.ledger.shares import Channel, Inbox, Outbox, RecordsShare
+from pushsum.ledger.shares import Inbox, Outbox, RecordsShare
 from pushsum.ledger.state import StagedMass
 from pushsum.ledger.weights import MAX_UNITS
 from pushsum.serialization import DecodeError, Serializer

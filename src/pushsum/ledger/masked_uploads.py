@@ -15,44 +15,29 @@ from dataclasses import replace
 
 from pushsum.codec.masking import apply_keystream, decrypt_authenticated, encrypt_authenticated
 from pushsum.ledger import records
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.ledger import Ledger
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.share_transitions import append_share
-from pushsum.ledger.shares import Channel, CodedBlock, MassShare, Outbox, Share, read_block
+from pushsum.ledger.shares import CodedBlock, MassShare, Outbox, Share, read_block
 from pushsum.ledger.state import PeerState
 
-# The sender of an upload channel is the member's incarnation plus this multiple of (stripe index + 1).
-_STRIPE_OFFSET = 1 << 64
 # Starts a sealed upload, unless pushsum 0.2 sealed it. The two formats use different keystreams, so an upload whose
 # prefix is removed decrypts to random bytes.
 _AUTHENTICATED_PREFIX = b"pushsum sealed 2"
 
 
-def build_upload_channel(member_incarnation: int, owner_incarnation: int, stripe_index: int) -> Channel:
-    return member_incarnation + (stripe_index + 1) * _STRIPE_OFFSET, owner_incarnation
-
-
-def is_upload_channel(channel: Channel) -> bool:
-    return channel[0] >= _STRIPE_OFFSET
-
-
-def reverse_channel(channel: Channel) -> Channel:
-    """Return the channel to the member whose cursor is the last number of the upload channel that was refunded."""
-    multiple, member_incarnation = divmod(channel[0], _STRIPE_OFFSET)
-    return channel[1] - multiple * _STRIPE_OFFSET, member_incarnation
-
-
 def get_cursor(ledger: Ledger, channel: Channel) -> int | None:
-    """Return None if this disk does not answer for the channel's receiver."""
-    inbox = ledger.inboxes.get(channel[1])
-    return None if inbox is None else inbox.cursors.get(channel[0], 0)
+    """Return the last number credited on `channel`, or None if `ledger` has no inbox for its receiver."""
+    inbox = ledger.inboxes.get(channel.receiver)
+    return None if inbox is None else inbox.cursors.get(channel.cursor_key, 0)
 
 
 def commit_upload(state: PeerState, record: records.UploadCommitted) -> None:
     stripe, values, scale = read_block(record.share.block, state.stripes)
     state.holding.add_pending(stripe, values, -scale)
-    append_share(state, record.receiver, record.share, (stripe.index + 1) * _STRIPE_OFFSET)
-    channel = build_upload_channel(state.ledger.head.incarnation, record.receiver.incarnation, stripe.index)
+    channel = Channel.for_upload(state.ledger.head.incarnation, record.receiver.incarnation, stripe.index)
+    append_share(state, record.receiver, record.share, channel)
     state.outboxes[channel].sealing_key = record.sealing_key
 
 
@@ -103,12 +88,12 @@ def sum_batch(state: PeerState, record: records.BatchSummed) -> None:
 
 
 def refund_upload(state: PeerState, record: records.UploadRefunded) -> None:
-    outbox, (sender, receiver) = state.outboxes[record.channel], reverse_channel(record.channel)
+    outbox, refunds = state.outboxes[record.channel], record.channel.refund_channel
     if isinstance(share := outbox.shares[record.number - outbox.first_number], MassShare):
         stripe, values, scale = read_block(share.block, state.stripes)
         state.holding.add_pending(stripe, values, -scale if record.is_reversal else scale)
         state.holding.private_stripe_bits |= 1 << stripe.index
-    state.ledger.inboxes[receiver].cursors[sender] = record.number - record.is_reversal
+    state.ledger.inboxes[refunds.receiver].cursors[refunds.cursor_key] = record.number - record.is_reversal
     state.ledger.head.sequence += SHARE_INCREMENT
 
 

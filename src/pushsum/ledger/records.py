@@ -5,9 +5,10 @@ from dataclasses import dataclass, field
 
 from pushsum.base.arrays import Buffer
 from pushsum.codec.updates import LoggedUpdate
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.generations import Generation
 from pushsum.ledger.ledger import PeerObservation, ResumedMass
-from pushsum.ledger.shares import ArchivedShares, Block, Channel, Contact, MassShare, Publish, Share
+from pushsum.ledger.shares import ArchivedShares, Block, Contact, MassShare, Publish, Share
 from pushsum.ledger.state import CountedMember, HeaviestPeer, SavedClock, SavedContacts, StripePublication
 from pushsum.results import Receipt
 

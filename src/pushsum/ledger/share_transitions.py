@@ -16,12 +16,12 @@ from pushsum.base.arrays import Buffer, Float64Array
 from pushsum.codec.vectors import MAX_MAGNITUDE, decode_vector, encode_exact, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger import records
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
 from pushsum.ledger.ledger import Liability
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import (
-    Channel,
     Contact,
     Inbox,
     MassShare,
@@ -114,7 +114,7 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
 def acknowledge_shares(state: PeerState, record: records.SharesAcknowledged) -> None:
     outbox = state.outboxes[record.channel]
     outbox.acknowledged_number, outbox.acknowledger_incarnation = record.number, record.acknowledger_incarnation
-    if record.acknowledger_incarnation != record.channel[1]:
+    if record.acknowledger_incarnation != record.channel.receiver:
         # The wait for the original of a clone starts now, however old the commit is.
         outbox.committed_at = state.clock.local_time
         return
@@ -153,11 +153,11 @@ def attach_stripes(state: PeerState, share: WeightShare, stripes: Sequence[Strip
     return replace(share, copies=share.copies | copies)
 
 
-def append_share(state: PeerState, receiver: Contact, share: Share, channel_offset: int = 0) -> None:
-    """A `channel_offset` selects an upload channel."""
-    ledger, now, key = state.ledger, state.clock.local_time, receiver.incarnation + channel_offset
-    number = ledger.committed_counts[key] = ledger.committed_counts.get(key, 0) + 1
-    channel = (ledger.head.incarnation + channel_offset, receiver.incarnation)
+def append_share(state: PeerState, receiver: Contact, share: Share, channel: Channel | None = None) -> None:
+    """Put `share` in the outbox of `channel`, which defaults to the ordinary channel to `receiver`."""
+    ledger, now = state.ledger, state.clock.local_time
+    channel = channel or Channel(ledger.head.incarnation, receiver.incarnation)
+    number = ledger.committed_counts[channel.commit_key] = ledger.committed_counts.get(channel.commit_key, 0) + 1
     if (outbox := state.outboxes.get(channel)) is None:
         outbox = state.outboxes[channel] = Outbox(receiver, now, number, waiting_since=now)
     outbox.shares.append(share)

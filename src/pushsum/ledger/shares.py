@@ -12,12 +12,11 @@ from dataclasses import dataclass, field
 from pushsum.base.arrays import Array, Buffer, Float64Array
 from pushsum.codec.vectors import check_magnitude, read_vector
 from pushsum.errors import ProtocolError
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.weights import MAX_UNITS, to_float
 from pushsum.serialization import Serializer
 from pushsum.tensors.stripes import Stripe
 
-# (sender incarnation, receiver incarnation)
-Channel = tuple[int, int]
 # A share's channel, and its number on it.
 ShareId = tuple[Channel, int]
 

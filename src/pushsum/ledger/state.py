@@ -9,6 +9,7 @@ import numpy as np
 
 from pushsum.base.arrays import Array, Buffer, Float64Array
 from pushsum.errors import CorruptDataError
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.generations import Generation
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Ledger
 from pushsum.ledger.local_mass import LocalMass
@@ -17,7 +18,6 @@ from pushsum.ledger.shares import (
     BLOCKS_SERIALIZER,
     SHARES_SERIALIZER,
     Block,
-    Channel,
     CodedBlock,
     Contact,
     MassShare,

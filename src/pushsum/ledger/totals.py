@@ -7,10 +7,11 @@ import numpy as np
 
 from pushsum.base.arrays import Buffer, Float64Array
 from pushsum.codec.masking import derive_sealing_key
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
-from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, unseal_share
+from pushsum.ledger.masked_uploads import unseal_share
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import Block, Channel, Inbox, Outbox, RecordsShare, Share, StagedShare, get_weight
+from pushsum.ledger.shares import Block, Inbox, Outbox, RecordsShare, Share, StagedShare, get_weight
 from pushsum.ledger.state import PeerState, StagedMass
 
 
@@ -49,18 +50,20 @@ class DiskTotals:
                 for channel, outbox in handover.outboxes.items():
                     for number, share in enumerate(outbox.shares, outbox.first_number):
                         self._add_share(channel, outbox, number, share)
-        for ((sender, receiver), number), share in self._list_in_flight():
-            if self._sealed.get(((sender, receiver), number)):
-                share = unseal_share(number, share, derive_sealing_key(self._inbox_keys[receiver], sender))
+        for (channel, number), share in self._list_in_flight():
+            if self._sealed.get((channel, number)):
+                share = unseal_share(
+                    number, share, derive_sealing_key(self._inbox_keys[channel.receiver], channel.cursor_key)
+                )
             blocks, weight = self._first.list_share_blocks(share), get_weight(share)
             if isinstance(share, StagedShare):
-                blocks, weight = self._staged.get((sender, share.number), ((), 0))
+                blocks, weight = self._staged.get((channel.sender, share.number), ((), 0))
             self._first.sum_blocks(blocks, self._mass)
             self._weight += weight
         return self._mass, self._weight
 
     def _add_share(self, channel: Channel, outbox: Outbox, number: int, share: Share) -> None:
-        self._sealed[channel, number] = is_upload_channel(channel) and not outbox.sealing_key
+        self._sealed[channel, number] = channel.is_upload and not outbox.sealing_key
         self._shares[channel, -share.number if isinstance(share, StagedShare) else number] = share
 
     def _add_receivers(
@@ -78,14 +81,14 @@ class DiskTotals:
 
     def _list_in_flight(self) -> list[tuple[tuple[Channel, int], Share]]:
         return [
-            (((sender, receiver), number), share)
-            for ((sender, receiver), number), share in self._shares.items()
-            if isinstance(share, StagedShare) or self._is_uncredited((sender, receiver), number)
+            ((channel, number), share)
+            for (channel, number), share in self._shares.items()
+            if isinstance(share, StagedShare) or self._is_uncredited(channel, number)
         ]
 
     def _is_uncredited(self, channel: Channel, number: int) -> bool:
-        channels = (channel, reverse_channel(channel)) if is_upload_channel(channel) else (channel,)
+        channels = (channel, channel.refund_channel) if channel.is_upload else (channel,)
         return all(
-            receiver in self._cursors and number > self._cursors[receiver].get(sender, 0)
-            for sender, receiver in channels
+            each.receiver in self._cursors and number > self._cursors[each.receiver].get(each.cursor_key, 0)
+            for each in channels
         )

@@ -24,7 +24,7 @@ from pushsum.network.dialing import DialError, connect_socket
 from pushsum.network.events import Connected, Disconnected, FrameProgressed
 from pushsum.network.framing import FRAME_HEADER, PREAMBLE, FrameReader, FrameWriter
 from pushsum.network.link import Link
-from pushsum.network.multiplexer import Channel, Multiplexer, is_tunnel_frame
+from pushsum.network.multiplexer import Multiplexer, TunnelChannel, is_tunnel_frame
 from pushsum.network.pipe import Pipe
 from pushsum.network.tunnel import TunnelPipe
 from pushsum.wire.versions import IncompatibleProtocolError
@@ -132,7 +132,7 @@ class Connection:
         self._budget = self._link.tunnel_budget
         self._start_handshake(TunnelPipe(channel, self._link.loop, self))
 
-    def open_channel(self, token: int) -> Channel | None:
+    def open_channel(self, token: int) -> TunnelChannel | None:
         """Return None unless this is an open direct connection on which `token` is unused."""
         if self._is_closing or not self._is_reported or not isinstance(self._pipe, Pipe):
             return None

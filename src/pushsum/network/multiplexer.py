@@ -34,13 +34,13 @@ def is_tunnel_frame(frame: memoryview) -> bool:
 
 class ChannelConsumer(Protocol):
     def take_output(self, max_size_bytes: int) -> bytes:
-        """Return at most `max_size_bytes`. After an empty result, the next call needs `Channel.request_output`."""
+        """Return at most `max_size_bytes`. After an empty result, the next call needs a `request_output`."""
 
     def handle_change(self) -> None:
         """The channel has new input, or its input has ended."""
 
 
-class Channel:
+class TunnelChannel:
     """One token on one carrier. Each end sends CLOSE once, after which the token is free."""
 
     def __init__(self, multiplexer: "Multiplexer", token: int) -> None:
@@ -137,15 +137,15 @@ class Multiplexer:
     def __init__(self, loop: asyncio.AbstractEventLoop, on_output: Callable[[], None]) -> None:
         self.loop = loop
         self._on_output = on_output
-        self._channels: dict[int, Channel] = {}
+        self._channels: dict[int, TunnelChannel] = {}
         # An ordered set: the round-robin queue.
-        self._scheduled: dict[Channel, None] = {}
-        self._expiry_timers: dict[Channel, asyncio.TimerHandle] = {}
+        self._scheduled: dict[TunnelChannel, None] = {}
+        self._expiry_timers: dict[TunnelChannel, asyncio.TimerHandle] = {}
 
-    def open_channel(self, token: int) -> Channel | None:
+    def open_channel(self, token: int) -> TunnelChannel | None:
         """Return the channel of `token` with any input that arrived early, or None if the token is in use."""
         if (channel := self._channels.get(token)) is None:
-            channel = self._channels[token] = Channel(self, token)
+            channel = self._channels[token] = TunnelChannel(self, token)
             self.schedule_expiry(channel)
         return None if channel.consumer or channel.is_closed else channel
 
@@ -188,27 +188,27 @@ class Multiplexer:
         for channel in channels:
             channel.handle_carrier_end()
 
-    def schedule_channel(self, channel: Channel) -> None:
+    def schedule_channel(self, channel: TunnelChannel) -> None:
         if self._channels.get(channel.token) is channel:
             if not self._scheduled:
                 self.loop.call_soon(self._on_output)
             self._scheduled[channel] = None
 
-    def schedule_expiry(self, channel: Channel) -> None:
+    def schedule_expiry(self, channel: TunnelChannel) -> None:
         self.cancel_expiry(channel)
         if self._channels.get(channel.token) is channel:
             self._expiry_timers[channel] = self.loop.call_later(_UNATTACHED_TIMEOUT_S, self._expire_channel, channel)
 
-    def cancel_expiry(self, channel: Channel) -> None:
+    def cancel_expiry(self, channel: TunnelChannel) -> None:
         if timer := self._expiry_timers.pop(channel, None):
             timer.cancel()
 
-    def remove_channel(self, channel: Channel) -> None:
+    def remove_channel(self, channel: TunnelChannel) -> None:
         self.cancel_expiry(channel)
         self._scheduled.pop(channel, None)
         del self._channels[channel.token]
 
-    def _expire_channel(self, channel: Channel) -> None:
+    def _expire_channel(self, channel: TunnelChannel) -> None:
         if channel.is_closed or channel.has_input_ended:
             self.remove_channel(channel)
         else:

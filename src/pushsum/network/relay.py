@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from pushsum.network.link import Link
-from pushsum.network.multiplexer import Channel
+from pushsum.network.multiplexer import TunnelChannel
 from pushsum.network.shaping import RateLimiter
 
 
@@ -12,7 +12,12 @@ class Relay:
     """`on_end` is called when either end is gone and its data is forwarded. It must call `close`."""
 
     def __init__(
-        self, first: Channel, second: Channel, link: Link, quota: RateLimiter | None, on_end: Callable[[], None]
+        self,
+        first: TunnelChannel,
+        second: TunnelChannel,
+        link: Link,
+        quota: RateLimiter | None,
+        on_end: Callable[[], None],
     ) -> None:
         self._sides = [_RelaySide(channel, link, quota, on_end) for channel in (first, second)]
         for side, other in zip(self._sides, reversed(self._sides), strict=True):
@@ -31,7 +36,9 @@ class _RelaySide:
 
     other: "_RelaySide"
 
-    def __init__(self, channel: Channel, link: Link, quota: RateLimiter | None, on_end: Callable[[], None]) -> None:
+    def __init__(
+        self, channel: TunnelChannel, link: Link, quota: RateLimiter | None, on_end: Callable[[], None]
+    ) -> None:
         self.channel = channel
         self.quota_timer: asyncio.TimerHandle | None = None
         self._link = link

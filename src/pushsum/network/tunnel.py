@@ -2,14 +2,14 @@
 
 import asyncio
 
-from pushsum.network.multiplexer import MAX_DATA_SIZE_BYTES, Channel
+from pushsum.network.multiplexer import MAX_DATA_SIZE_BYTES, TunnelChannel
 from pushsum.network.pipe import PipeOwner
 
 _TLS_RECORD_OVERHEAD_BYTES = 22
 
 
 class TunnelPipe:
-    def __init__(self, channel: Channel, loop: asyncio.AbstractEventLoop, owner: PipeOwner) -> None:
+    def __init__(self, channel: TunnelChannel, loop: asyncio.AbstractEventLoop, owner: PipeOwner) -> None:
         self._channel = channel
         self._loop = loop
         self._owner = owner

@@ -14,12 +14,13 @@ from itertools import islice
 
 from pushsum.base.arrays import Buffer
 from pushsum.errors import PeerStateError
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
-from pushsum.ledger.masked_uploads import is_upload_channel, seal_outbox
+from pushsum.ledger.masked_uploads import seal_outbox
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import Channel, Contact
+from pushsum.ledger.shares import Contact
 from pushsum.mixing.interface import Mixer, Withdrawal
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connections
@@ -190,7 +191,7 @@ class Handover:
     def _commit_records(self, successor: Contact) -> None:
         state, ledger = self._state, self._state.ledger
         channels = [each for each in state.outboxes if each != (ledger.head.incarnation, successor.incarnation)]
-        handovers = [self._detach_outbox(channel) for channel in channels if not is_upload_channel(channel)]
+        handovers = [self._detach_outbox(channel) for channel in channels if not channel.is_upload]
         liabilities = dict(ledger.liabilities)
         if any(entry.resumed for entry in ledger.chain):
             liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
@@ -202,7 +203,7 @@ class Handover:
         staged_blobs = self._load_blobs({each.blob_name for each in state.staged.values()})
         handovers.append(HandoverRecords(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
         # A masked upload is refunded through its sender's inbox.
-        handovers += map(self._detach_outbox, filter(is_upload_channel, channels))
+        handovers += [self._detach_outbox(channel) for channel in channels if channel.is_upload]
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         handovers.append(HandoverRecords(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
         self._transfers.write_commits(PendingCommitted(successor, self._withdrawal.pending_scale), [successor])

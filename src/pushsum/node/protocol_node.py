@@ -18,7 +18,6 @@ from pushsum.fleet.metrics import MetricsAggregator
 from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.ledger import records
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
-from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import MassShare, PublishShare, RecordsShare, Share, WeightShare
 from pushsum.ledger.state import PeerState
@@ -404,7 +403,7 @@ class ProtocolNode:
             self.forks.handle_announcement(connection, announcement)
 
     def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
-        if is_upload_channel(delivery.channel) and self.mixer is not None:
+        if delivery.channel.is_upload and self.mixer is not None:
             acknowledgment = self.transfers.uploads.build_acknowledgment(delivery.channel, delivery.first_number)
             self.connections.send(connection, acknowledgment)
             return
@@ -415,7 +414,7 @@ class ProtocolNode:
         owner = self.connections.get_by_peer_id(message.peer_id)
         if not message.is_complete:
             self.transfers.forwarder.forward(connection, message)
-        elif owner is not None and owner.contact.incarnation == message.delivery.channel[0]:
+        elif owner is not None and owner.contact.incarnation == message.delivery.channel.sender:
             self._dispatch(owner, message.delivery)
 
     def _handle_share(self, origin: Origin, share: Share, credit: Callable[[Location], None]) -> None:

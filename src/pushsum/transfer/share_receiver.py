@@ -8,9 +8,10 @@ from functools import partial
 from pushsum.base.arrays import Buffer
 from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.ledger import records
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.local_mass import compute_digest
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import Channel, Contact, Share, StagedShare, WeightShare, get_stripe, is_empty
+from pushsum.ledger.shares import Contact, Share, StagedShare, WeightShare, get_stripe, is_empty
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.writer import StateWriter
@@ -69,38 +70,38 @@ class ShareReceiver:
 
     def handle_delivery(self, connection: Connection, delivery: Delivery, *, can_credit: bool) -> None:
         channel, number, missing_stripes = delivery.channel, None, []
-        if can_credit and (inbox := self._state.ledger.inboxes.get(channel[1])) is not None:
+        if can_credit and (inbox := self._state.ledger.inboxes.get(channel.receiver)) is not None:
             is_direct = channel == (connection.contact.incarnation, self._state.ledger.head.incarnation)
             if is_direct:
                 connection.backlog_count = delivery.backlog_count
             # The sender may not know how long it was off. Few shares are committed after their addressee has ended.
             inbox_age_s = 0.0 if inbox.ended_at is None else self._clock.local_time - inbox.ended_at
             age_s = max(inbox_age_s, self._clock.swarm_time - delivery.committed_at)
-            origin = Origin(connection.contact, is_direct, channel[0], age_s > self._clock.staleness_limit_s)
+            origin = Origin(connection.contact, is_direct, channel.sender, age_s > self._clock.staleness_limit_s)
             shares = delivery.shares
             if delivery.residues and shares and isinstance(shares[0], WeightShare):
                 shares = (self._decode_residues(shares[0], delivery.residues), *shares[1:])
             missing_stripes = self.credit_shares(origin, channel, delivery.first_number, shares)
-            number = inbox.cursors.get(channel[0], 0)
+            number = inbox.cursors.get(channel.cursor_key, 0)
             if any(isinstance(share, StagedShare) for share in delivery.shares):
                 number = min(number, delivery.first_number + len(delivery.shares) - 1)
         self._connections.send(
             connection, Acknowledgment(channel, number, tuple(missing_stripes), self._writer.sequence)
         )
         # Whoever delivers for an incarnation that has ended may also receive for it.
-        reverse = self._state.outboxes.get((channel[1], channel[0]))
+        reverse = None if channel.is_upload else self._state.outboxes.get(Channel(channel.receiver, channel.sender))
         if reverse is not None and reverse.receiver.peer_id != connection.contact.peer_id:
-            self._connections.send(connection, LocateRequest({channel[0]: reverse.receiver.peer_id}))
+            self._connections.send(connection, LocateRequest({channel.sender: reverse.receiver.peer_id}))
 
     def credit_shares(
         self, origin: Origin, channel: Channel, first_number: int, shares: tuple[Share, ...]
     ) -> list[int]:
         """Credit the shares that are next on `channel`. Return the stripes that the first uncredited one lacks."""
         state = self._state
-        credited_count = state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) - first_number + 1
+        credited_count = state.ledger.inboxes[channel.receiver].cursors.get(channel.cursor_key, 0) - first_number + 1
         for index, share in enumerate(shares if credited_count >= 0 else ()):
             # Copies of a format 1 disk number their shares independently, so the staged mass decides, not the cursor.
-            is_staged = isinstance(share, StagedShare) and (channel[0], share.number) in state.staged
+            is_staged = isinstance(share, StagedShare) and (channel.sender, share.number) in state.staged
             if index < credited_count and not is_staged:
                 continue
             if isinstance(share, WeightShare):
@@ -138,9 +139,9 @@ class ShareReceiver:
 
     def _credit(self, channel: Channel, share: Share, destination: Location) -> None:
         state, ledger, writer = self._state, self._state.ledger, self._writer
-        staged = state.staged.get((channel[0], share.number)) if isinstance(share, StagedShare) else None
+        staged = state.staged.get((channel.sender, share.number)) if isinstance(share, StagedShare) else None
         staged_blocks = () if staged is None else writer.load_blocks(staged.blob_name, staged.weight)
-        previous_weight, depths = state.holding.weight, ledger.find_holder_depths(ledger.inboxes[channel[1]])
+        previous_weight, depths = state.holding.weight, ledger.find_holder_depths(ledger.inboxes[channel.receiver])
         writer.write(records.ShareCredited(channel, share, destination, staged_blocks), sync=True)
         self._counters["shares_received"] += 1
         # A copy of this disk, or of a leaver's, may credit the same share, so a rollback must give it up.

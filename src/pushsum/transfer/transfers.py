@@ -16,13 +16,12 @@ from pushsum.base import tuning
 from pushsum.base.arrays import Buffer
 from pushsum.ledger import records
 from pushsum.ledger.channel_summaries import summarize_shares
-from pushsum.ledger.masked_uploads import is_upload_channel
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import Location
 from pushsum.ledger.share_transitions import attach_stripes, detach_shares
 from pushsum.ledger.shares import (
     SHARES_SERIALIZER,
     ArchivedShares,
-    Channel,
     CodedBlock,
     Contact,
     MassShare,
@@ -105,7 +104,7 @@ class Transfers:
     @property
     def is_delivering_upload(self) -> bool:
         """Whether a masked upload may be refunded soon."""
-        return any(map(self.is_delivering_on, filter(is_upload_channel, self._state.outboxes)))
+        return any(self.is_delivering_on(each) for each in self._state.outboxes if each.is_upload)
 
     def observe_upload(self, duration_s: float) -> None:
         self._fastest_upload_s = min(duration_s, self._fastest_upload_s or duration_s)
@@ -196,7 +195,7 @@ class Transfers:
     def locate_receivers(self, connection: Connection) -> None:
         """Ask who now answers for the receivers that have failed, or for which another incarnation has acknowledged."""
         receivers = [
-            (channel[1], outbox.receiver.peer_id)
+            (channel.receiver, outbox.receiver.peer_id)
             for channel, outbox in self._state.outboxes.items()
             if self._needs_locating(channel, outbox)
         ]
@@ -206,7 +205,7 @@ class Transfers:
 
     def handle_locate_reply(self, connection: Connection, reply: LocateReply) -> None:
         for channel, outbox in self._state.outboxes.items():
-            contact = reply.contacts.get(channel[1])
+            contact = reply.contacts.get(channel.receiver)
             if contact is not None and self._needs_locating(channel, outbox):
                 is_own_claim = contact.incarnation == connection.contact.incarnation
                 if is_own_claim or contact.incarnation != self._get_attempts(channel).refuser_incarnation:
@@ -229,11 +228,11 @@ class Transfers:
             attempts.refuser_incarnation = incarnation
         if number is not None and number >= _get_next_number(outbox, incarnation):
             first = outbox.shares[0]
-            if isinstance(first, MassShare) and first.kind.has_update and not is_upload_channel(channel):
+            if isinstance(first, MassShare) and first.kind.has_update and not channel.is_upload:
                 self.observe_upload(duration_s)
             is_caught_up = number >= attempts.committed_number and duration_s < self._clock.staleness_limit_s / 4
             number = min(number, outbox.last_number)
-            if is_upload_channel(channel):
+            if channel.is_upload:
                 self.uploads.settle_upload(acknowledgment, incarnation)
             else:
                 self._writer.write(records.SharesAcknowledged(channel, number, incarnation, is_caught_up))
@@ -247,7 +246,7 @@ class Transfers:
             attempts.missing_stripes |= missing_stripes
 
     def _get_channel(self, receiver: Contact) -> Channel:
-        return self._state.ledger.head.incarnation, receiver.incarnation
+        return Channel(self._state.ledger.head.incarnation, receiver.incarnation)
 
     def _get_attempts(self, channel: Channel) -> _Attempts:
         if (attempts := self._attempts.get(channel)) is None:
@@ -300,8 +299,8 @@ class Transfers:
         connection = self._connections.get_by_peer_id(outbox.receiver.peer_id)
         if connection is not None and channel in connection.requests:
             return
-        is_addressee = connection is not None and connection.contact.incarnation == channel[1]
-        is_local = channel[1] in self._state.ledger.inboxes and not is_addressee
+        is_addressee = connection is not None and connection.contact.incarnation == channel.receiver
+        is_local = channel.receiver in self._state.ledger.inboxes and not is_addressee
         receiver = connection.contact if connection else outbox.receiver
         acknowledger = self._state.ledger.head.incarnation if is_local else receiver.incarnation
         number, attempts = _get_next_number(outbox, acknowledger), self._get_attempts(channel)
@@ -324,15 +323,19 @@ class Transfers:
             self._postpone(attempts, is_local=True)
             return
         self.restore_outbox(channel)
-        shares = [] if is_upload_channel(channel) else outbox.list_shares_after(number - 1)
+        shares = [] if channel.is_upload else outbox.list_shares_after(number - 1)
         if is_local and not shares:
             self.uploads.settle_upload(self.uploads.build_acknowledgment(channel, number), acknowledger)
             return
         if connection is None or is_local:
-            origin = Origin(None, is_direct=False, sender_incarnation=channel[0], is_stale=True, is_overdue=is_overdue)
+            origin = Origin(
+                None, is_direct=False, sender_incarnation=channel.sender, is_stale=True, is_overdue=is_overdue
+            )
             self._postpone(attempts, is_local=True)
             self._receiver.credit_shares(origin, channel, number, tuple(shares))
-            if self._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0) >= (last := number + len(shares) - 1):
+            if self._state.ledger.inboxes[channel.receiver].cursors.get(channel.cursor_key, 0) >= (
+                last := number + len(shares) - 1
+            ):
                 self._writer.write(records.SharesAcknowledged(channel, last, self._state.ledger.head.incarnation))
             return
         self._send_shares(connection, channel, outbox, number, shares[:_MAX_DELIVERY_SHARE_COUNT])

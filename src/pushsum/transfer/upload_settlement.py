@@ -10,8 +10,9 @@ from dataclasses import dataclass, replace
 
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.ledger import records
-from pushsum.ledger.masked_uploads import get_cursor, reverse_channel
-from pushsum.ledger.shares import Channel, MassShare, Share, ShareKind, is_empty
+from pushsum.ledger.channels import Channel
+from pushsum.ledger.masked_uploads import get_cursor
+from pushsum.ledger.shares import MassShare, Share, ShareKind, is_empty
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.writer import StateWriter
 from pushsum.wire.messages import Acknowledgment
@@ -40,10 +41,10 @@ class UploadSettlement:
 
     def build_acknowledgment(self, channel: Channel, number: int) -> Acknowledgment:
         """Return the outcome of the upload `number`, or acknowledge only its predecessors if its batch is open."""
-        if (inbox := self._state.ledger.inboxes.get(channel[1])) is None:
+        if (inbox := self._state.ledger.inboxes.get(channel.receiver)) is None:
             return Acknowledgment(channel, None, (), self._writer.sequence)
-        is_open, cursor = self.is_in_open_batch(channel), inbox.cursors.get(channel[0], 0)
-        sealing_key = None if is_open or cursor >= number else derive_sealing_key(inbox.key, channel[0])
+        is_open, cursor = self.is_in_open_batch(channel), inbox.cursors.get(channel.cursor_key, 0)
+        sealing_key = None if is_open or cursor >= number else derive_sealing_key(inbox.key, channel.cursor_key)
         return Acknowledgment(channel, number - is_open, (), self._writer.sequence, cursor, sealing_key)
 
     def settle_upload(self, outcome: Acknowledgment, acknowledger_incarnation: int) -> None:
@@ -57,7 +58,7 @@ class UploadSettlement:
             self._counters["exposed_uploads"] += 1
         share = outbox.shares[number - outbox.first_number] if outbox.sealing_key else None
         # Without the member's inbox, this disk has lost a fork, and the winner gets the refund.
-        refunded_number = get_cursor(self._state.ledger, reverse_channel(channel))
+        refunded_number = get_cursor(self._state.ledger, channel.refund_channel)
         if share is not None and refunded_number is not None:
             # A copy of the owner's disk refuses what the original has summed.
             is_reversal = summed_number == refunded_number == number
@@ -68,7 +69,7 @@ class UploadSettlement:
         # A new generation empties the share.
         is_final = summed_number >= number or all(map(is_empty, outbox.shares))
         self._writer.write(
-            records.SharesAcknowledged(channel, number, channel[1] if is_final else acknowledger_incarnation)
+            records.SharesAcknowledged(channel, number, channel.receiver if is_final else acknowledger_incarnation)
         )
 
     def _refund_upload(self, record: records.UploadRefunded, share: Share) -> None:
@@ -77,7 +78,7 @@ class UploadSettlement:
         if not isinstance(share, MassShare):
             return
         ledger, channel = self._state.ledger, record.channel
-        inbox = ledger.inboxes[reverse_channel(channel)[1]]
+        inbox = ledger.inboxes[channel.refund_channel.receiver]
         block = replace(share.block, scale=-share.block.scale) if record.is_reversal else share.block
         refund = MassShare(ShareKind.RETURN, block, share.correction.mark_late())
         self._writer.record_resumed_mass(ledger.find_holder_depths(inbox), (block,), 0)

@@ -7,8 +7,9 @@ from dataclasses import dataclass, field
 
 from pushsum.base.arrays import Array, Buffer, Float32Array, Float64Array
 from pushsum.codec.batch_plan import SegmentDeclaration, SegmentFormat
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.lineage import Lineage
-from pushsum.ledger.shares import Channel, Contact, Correction, Share, ShareKind
+from pushsum.ledger.shares import Contact, Correction, Share, ShareKind
 from pushsum.ledger.state import HeaviestPeer
 from pushsum.serialization import Serializer
 from pushsum.tensors.schema import TensorSchema

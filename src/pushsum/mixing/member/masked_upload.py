@@ -19,9 +19,9 @@ from pushsum.codec.masking import BatchCodec, MaskKeys
 from pushsum.codec.random_bits import draw_secret_words
 from pushsum.codec.rotation import rotate_segment
 from pushsum.codec.vectors import STEP_EXACT, STEP_FLOAT32, STEP_OMITTED, encode_rounded
-from pushsum.ledger.masked_uploads import build_upload_channel
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import PrivateBitCleared, UploadCommitted
-from pushsum.ledger.shares import Channel, CodedBlock, Contact, Correction, MassShare, ShareKind
+from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.member.masked_deferral import compute_tensor_ratios, measure_pending_tensors
@@ -106,7 +106,7 @@ class MaskedSender:
         return self.get_channel(index, owner) in self._state.outboxes
 
     def get_channel(self, index: int, owner: Contact) -> Channel:
-        return build_upload_channel(self._state.ledger.head.incarnation, owner.incarnation, index)
+        return Channel.for_upload(self._state.ledger.head.incarnation, owner.incarnation, index)
 
     def offer_stripe(
         self,
@@ -198,7 +198,7 @@ class MaskedSender:
     def handle_outcome(self, connection: Connection, outcome: UploadOutcome) -> None:
         channel = self.get_channel(outcome.stripe_index, connection.contact)
         acknowledgment = Acknowledgment(channel, outcome.number, (), outcome.sequence, outcome.summed_number)
-        self._transfers.uploads.settle_upload(acknowledgment, channel[1])
+        self._transfers.uploads.settle_upload(acknowledgment, channel.receiver)
         if outcome.duration_s > 0:
             self._transfers.observe_upload(outcome.duration_s)
 

@@ -6,7 +6,6 @@
 Nobody dials for this. The two ends meet anyway, because each has a share for the other (`Publisher.reconfigure`).
 """
 
-from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.shares import MassShare, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.member.publication import PublicationTracker
@@ -84,7 +83,7 @@ class SumRelease:
     def _has_open_upload(self, peer_id: int, indexes: tuple[int, ...]) -> bool:
         """Return whether `peer_id` may yet return an update. A request can overtake a share that awaits delivery."""
         return any(
-            (is_upload_channel(channel) and outbox.count_open_shares())
+            (channel.is_upload and outbox.count_open_shares())
             or any(
                 isinstance(share, MassShare) and share.kind.has_update and share.block.stripe_index in indexes
                 for share in outbox.list_shares_after(outbox.acknowledged_number)

@@ -19,9 +19,10 @@ from pushsum.base import tuning
 from pushsum.base.arrays import Array
 from pushsum.codec.batch_plan import check_declarations, plan_batch
 from pushsum.codec.masking import BatchCodec, derive_sealing_key
-from pushsum.ledger.masked_uploads import build_upload_channel, get_cursor
+from pushsum.ledger.channels import Channel
+from pushsum.ledger.masked_uploads import get_cursor
 from pushsum.ledger.records import BatchSummed
-from pushsum.ledger.shares import Channel, CodedBlock, Correction, ShareKind
+from pushsum.ledger.shares import CodedBlock, Correction, ShareKind
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.masked_deferral import coarsen_offer, is_group_streaming, should_defer
 from pushsum.mixing.member.masked_upload import can_fill_batch
@@ -262,7 +263,7 @@ class BatchCollector:
         for position, connection in enumerate(offers):
             neighbor_keys = keys[position - 1], keys[(position + 1) % len(keys)]
             channel = self._get_channel(connection, index)
-            sealing_key = derive_sealing_key(self._state.ledger.inboxes[channel[1]].key, channel[0])
+            sealing_key = derive_sealing_key(self._state.ledger.inboxes[channel.receiver].key, channel.cursor_key)
             invitation = UploadInvitation(
                 index, is_exposed, batch_id, formats, limits[position], *neighbor_keys, sealing_key
             )
@@ -272,7 +273,9 @@ class BatchCollector:
     def _sum_batch(self, batch: _Batch) -> None:
         index, codec = batch.stripe_index, batch.codec
         arrivals = {connection: arrival for connection, arrival in batch.arrivals.items() if arrival is not None}
-        numbers = {self._get_channel(connection, index)[0]: each.number for connection, each in arrivals.items()}
+        numbers = {
+            self._get_channel(connection, index).cursor_key: each.number for connection, each in arrivals.items()
+        }
         block = CodedBlock(index, 1.0, codec.encode_plain(codec.convert_to_indexes(batch.residues)))
         self._writer.write(BatchSummed(numbers, block), sync=True)
         for (connection, arrival), kind in zip(arrivals.items(), batch.kinds, strict=True):
@@ -308,4 +311,4 @@ class BatchCollector:
             self._connections.send(connection, outcome)
 
     def _get_channel(self, connection: Connection, index: int) -> Channel:
-        return build_upload_channel(connection.contact.incarnation, self._state.ledger.head.incarnation, index)
+        return Channel.for_upload(connection.contact.incarnation, self._state.ledger.head.incarnation, index)

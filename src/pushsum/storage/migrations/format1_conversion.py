@@ -12,6 +12,7 @@ import numpy as np
 
 from pushsum.base.arrays import Buffer
 from pushsum.base.tuning import VIEW_SIZE
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.ledger import Account, Incarnation, Ledger
 from pushsum.ledger.local_mass import LocalMass
 from pushsum.ledger.shares import BLOCKS_SERIALIZER, EMPTY_SHARE, Inbox, Outbox, RawBlock, StagedShare
@@ -113,7 +114,7 @@ def _convert_outgoing_shares(old: format1.State, state: PeerState) -> None:
     """An uncommitted share is still part of the holding."""
     for (sender, number), share in old.outgoing.items():
         if share.is_committed:
-            channel = sender, share.receiver.incarnation
+            channel = Channel(sender, share.receiver.incarnation)
             outbox = state.outboxes.setdefault(channel, Outbox(share.receiver, state.clock.local_time, 1))
             outbox.shares.append(StagedShare(number, share.weight))
             if (account := state.ledger.accounts.get(channel)) is not None:
@@ -132,7 +133,7 @@ def _convert_incoming_shares(old: format1.State, state: PeerState) -> BlobEncode
             blobs[blob_name] = partial(_encode_blocks, state, share.mass)
             # The sender may be unable to dial this peer.
             outbox = Outbox(share.sender, state.clock.local_time, 1, [EMPTY_SHARE])
-            state.outboxes.setdefault((receiver, sender), outbox)
+            state.outboxes.setdefault(Channel(receiver, sender), outbox)
     return blobs
 
 

@@ -10,9 +10,10 @@ from pushsum.base.arrays import Float64Array
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.errors import InvalidInputError, PushsumError
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport, build_ledger_report
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import decode_handover_records
-from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel, unseal_share
-from pushsum.ledger.shares import EMPTY_SHARE, Channel, Inbox, Outbox, RecordsShare, Share, get_weight
+from pushsum.ledger.masked_uploads import unseal_share
+from pushsum.ledger.shares import EMPTY_SHARE, Inbox, Outbox, RecordsShare, Share, get_weight
 from pushsum.ledger.state import PeerState, load_shares
 from pushsum.serialization import DecodeError
 from pushsum.storage.files import LocalDirectory
@@ -51,8 +52,8 @@ class DiskReader:
             for channel, outbox in outboxes.items():
                 for number, share in enumerate(load_shares(outbox, load_blob), outbox.first_number):
                     share_id = _format_id(*channel, number)
-                    if is_upload_channel(channel):
-                        channels.refund_ids[share_id] = _format_id(*reverse_channel(channel), number)
+                    if channel.is_upload:
+                        channels.refund_ids[share_id] = _format_id(*channel.refund_channel, number)
                         share = share if outbox.sealing_key else self._unseal(channel, number, share, data_directory)
                     mass = state.sum_blocks(state.list_share_blocks(share))
                     channels.committed[share_id] = project_amount(mass, get_weight(share))
@@ -91,7 +92,7 @@ class DiskReader:
                     self._keep_keys(handover.outboxes, handover.inboxes, files)
 
     def _unseal(self, channel: Channel, number: int, share: Share, data_directory: Path) -> Share:
-        sender, receiver = channel
+        receiver = channel.receiver
         for directory in data_directory.parent.iterdir():
             if receiver not in self._inbox_keys:
                 with contextlib.suppress(PushsumError):
@@ -99,7 +100,7 @@ class DiskReader:
         if receiver not in self._inbox_keys:
             _logger.warning("warning: sealed upload %s counts as zero, since its key is on no local disk", channel)
             return EMPTY_SHARE
-        return unseal_share(number, share, derive_sealing_key(self._inbox_keys[receiver], sender))
+        return unseal_share(number, share, derive_sealing_key(self._inbox_keys[receiver], channel.cursor_key))
 
 
 def _format_id(*parts: int) -> str:
@@ -109,9 +110,9 @@ def _format_id(*parts: int) -> str:
 def _count_commits(state: PeerState) -> dict[str, int]:
     ledger, counts = state.ledger, {}
     for key, count in ledger.committed_counts.items():
-        # The bits above the receiver's incarnation select an upload channel.
-        if (receiver := key % 2**64) not in ledger.inboxes:
-            counts[_format_id(ledger.head.incarnation + key - receiver, receiver)] = count
+        channel = Channel.from_commit_key(ledger.head.incarnation, key)
+        if channel.receiver not in ledger.inboxes:
+            counts[_format_id(*channel)] = count
     return counts
 
 

@@ -11,9 +11,9 @@ import numpy as np
 from pushsum.base.arrays import Buffer
 from pushsum.codec.vectors import decode_vector
 from pushsum.ledger import records
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import decode_handover_records
-from pushsum.ledger.masked_uploads import build_upload_channel, reverse_channel
-from pushsum.ledger.shares import Channel, MassShare, RawBlock, RecordsShare, Share, WeightShare
+from pushsum.ledger.shares import MassShare, RawBlock, RecordsShare, Share, WeightShare
 from pushsum.ledger.state import PeerState
 from pushsum.testing.simulator.history import (
     UNITS_PER_WEIGHT,
@@ -54,7 +54,7 @@ class BatchAccountant:
         match record:
             case records.ShareCredited():
                 self._credit_share(record)
-            case records.SharesAcknowledged() if record.acknowledger_incarnation == record.channel[1]:
+            case records.SharesAcknowledged() if record.acknowledger_incarnation == record.channel.receiver:
                 obligations.outbox -= {
                     e for e in obligations.outbox if e[0] == record.channel and e[1] <= record.number
                 }
@@ -149,9 +149,9 @@ class BatchAccountant:
         self._obligations.join_ids |= {peer_id}
 
     def _get_next_id(self, receiver: int, masked_stripe_index: int | None = None) -> ShareId:
-        channel = self._version.chain[-1].incarnation, receiver
+        channel = Channel(self._version.chain[-1].incarnation, receiver)
         if masked_stripe_index is not None:
-            channel = build_upload_channel(*channel, masked_stripe_index)
+            channel = Channel.for_upload(*channel, masked_stripe_index)
         return channel, self._version.committed_counts.get(channel, 0) + 1
 
     def _find_next_share(self, receiver: int) -> Share | None:
@@ -193,9 +193,9 @@ class BatchAccountant:
     def _credit_share(self, record: records.ShareCredited) -> None:
         version, obligations, channel = self._version, self._obligations, record.channel
         number = obligations.cursors[channel] = obligations.cursors.get(channel, 0) + 1
-        is_due = (channel, number) in self._oracle.shares and channel[1] in obligations.inboxes
+        is_due = (channel, number) in self._oracle.shares and channel.receiver in obligations.inboxes
         require(is_due, "exactly-once", f"{self._name} credited share {number} of {channel}, which was not due to it")
-        share, holders = self._oracle.take_share((channel, number)), obligations.inboxes[channel[1]]
+        share, holders = self._oracle.take_share((channel, number)), obligations.inboxes[channel.receiver]
         is_early = share.amount.generation_number > version.held.generation_number
         require(not is_early, "generation", f"{self._name} credited a share of a generation that it has not reached")
         version.change_count += 1
@@ -206,31 +206,31 @@ class BatchAccountant:
             age_s = self._oracle.scheduler.now - share.committed_at
             self.oldest_mass_share_age_s = max(self.oldest_mass_share_age_s, age_s)
         if share.handover is not None:
-            self._add_records(share.handover, channel[0], holders[None])
+            self._add_records(share.handover, channel.sender, holders[None])
 
     def _credit_batch(self, record: records.BatchSummed) -> None:
         """The amounts are those that the members debited, so a sum that has wrapped fails the check of the mass."""
         self._version.change_count += 1
         for sender, number in record.numbers.items():
-            channel = sender, self._version.chain[-1].incarnation
+            channel = Channel(sender, self._version.chain[-1].incarnation)
             is_due = number > self._obligations.cursors.get(channel, 0)
-            is_due &= bool(self._oracle.copy_count) or not self._is_last_credited(reverse_channel(channel), number)
+            is_due &= bool(self._oracle.copy_count) or not self._is_last_credited(channel.refund_channel, number)
             self._version.held.add(self._take_upload((channel, number), is_due, record))
             self._obligations.cursors[channel] = number
 
     def _refund_upload(self, record: records.UploadRefunded) -> None:
-        obligations, channel, number = self._obligations, reverse_channel(record.channel), record.number
+        obligations, channel, number = self._obligations, record.channel.refund_channel, record.number
         cursor, is_summed = obligations.cursors.get(channel, 0), self._is_last_credited(record.channel, number)
         if record.is_reversal:
             is_due, sign = cursor == number and is_summed, -1
         else:
             # Only a copy of the owner's disk can refuse an upload that the original has summed.
             is_due, sign = cursor < number and (bool(self._oracle.copy_count) or not is_summed), 1
-        amount = self._take_upload((record.channel, number), is_due and channel[1] in obligations.inboxes, record)
+        amount = self._take_upload((record.channel, number), is_due and channel.receiver in obligations.inboxes, record)
         obligations.cursors[channel] = number - record.is_reversal
         self._version.change_count += 1
         self._version.held.add(amount, sign)
-        self._add_owed(obligations.inboxes[channel[1]], amount, sign)
+        self._add_owed(obligations.inboxes[channel.receiver], amount, sign)
 
     def _is_last_credited(self, channel: Channel, number: int) -> bool:
         return any(each.current.obligations.cursors.get(channel) == number for each in self._oracle.list_restartable())
@@ -254,7 +254,7 @@ class BatchAccountant:
         inboxes = {key: extend_holders(each) for key, each in handover.inboxes.items()}
         inboxes = {key: each for key, each in inboxes.items() if self._is_held(each)}
         added = inboxes.keys() - own.inboxes.keys()
-        own.cursors = {channel: number for channel, number in own.cursors.items() if channel[1] not in added}
+        own.cursors = {channel: number for channel, number in own.cursors.items() if channel.receiver not in added}
         own.cursors |= {
             key: max(n, own.cursors.get(key, 0)) for key, n in handover.cursors.items() if key[1] in inboxes
         }
@@ -274,7 +274,7 @@ class BatchAccountant:
         return Obligations(
             outbox,
             {key: own.inboxes.pop(key) for key in handover.inboxes},
-            {channel: number for channel, number in own.cursors.items() if channel[1] in handover.inboxes},
+            {channel: number for channel, number in own.cursors.items() if channel.receiver in handover.inboxes},
             {key: own.liabilities.pop(key, ({}, chain)) for key in handover.liabilities},
             own.join_ids.intersection(handover.joins),
         )

@@ -9,7 +9,6 @@ from typing import Any, TypeVar
 
 from pushsum.base.arrays import Array, Buffer
 from pushsum.errors import CorruptDataError, PeerStateError, StaleUpdateError, StorageError
-from pushsum.ledger.masked_uploads import is_upload_channel
 from pushsum.ledger.state import PeerState
 from pushsum.node.core import FINAL_PHASES, PeerCore
 from pushsum.overlay.effects import Effects
@@ -211,7 +210,7 @@ class Device:
     def observe_send(self, message: Message) -> None:
         self._pass_crash_point("send")
         if isinstance(message, Acknowledgment) and message.number:
-            number = message.summed_number if is_upload_channel(message.channel) else message.number
+            number = message.summed_number if message.channel.is_upload else message.number
             self._oracle.check_acknowledgment(self.history, message.channel, number)
 
     def _reset_clock(self, wall_error_s: float) -> None:

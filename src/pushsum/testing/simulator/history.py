@@ -5,8 +5,7 @@ from fractions import Fraction
 from typing import NamedTuple
 
 from pushsum.base.arrays import Array, Float64Array
-from pushsum.ledger.masked_uploads import is_upload_channel, reverse_channel
-from pushsum.ledger.shares import Channel
+from pushsum.ledger.channels import Channel
 from pushsum.results import Receipt
 
 UNITS_PER_WEIGHT = 2**64
@@ -123,7 +122,7 @@ class CommittedShare(NamedTuple):
 
 def list_crediting_channels(channel: Channel) -> tuple[Channel, ...]:
     """Return the channels whose cursors end the flight of a share on `channel`. A refund has its own."""
-    return (channel, reverse_channel(channel)) if is_upload_channel(channel) else (channel,)
+    return (channel, channel.refund_channel) if channel.is_upload else (channel,)
 
 
 @dataclass(slots=True)

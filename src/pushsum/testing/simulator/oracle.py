@@ -12,7 +12,7 @@ import xxhash
 
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.ledger import records
-from pushsum.ledger.shares import Channel
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.state import PeerState, SavedClock
 from pushsum.results import Receipt
 from pushsum.testing.simulator.accounts import BatchAccountant

@@ -41,7 +41,7 @@ def list_withheld_shares(swarm: Swarm, devices: Sequence[Device], *, may_wait: b
     return [
         (channel, number)
         for channel, number in oracle.list_in_flight(histories)
-        if channel[0] == channel[1]
+        if channel.sender == channel.receiver
         and (amount := oracle.shares[channel, number].amount).weight == 0
         and max_weight < abs(amount.scale) <= joined_weight
     ]
