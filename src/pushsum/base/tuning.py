@@ -17,6 +17,8 @@ RETRY_ROUNDS = 1 / 8
 MAX_RETRY_S = 0.25
 # Periodic work moves by up to this much to share a wake-up, which costs more CPU than most handlers do.
 TIMER_SLACK_S = 0.25
+# The receiver of a large message reports its progress this often.
+PROGRESS_INTERVAL_S = MIN_TIMEOUT_S / 4
 # An idle connection costs a descriptor, and a new one 4 kB and 5 ms of CPU.
 IDLE_TIMEOUT_ROUNDS = 4
 MIN_IDLE_TIMEOUT_S = 10.0
@@ -58,6 +60,8 @@ RELAY_LOAD = 8
 # Relaying this many pairs costs about as much as owning two stripes, so such a peer owns none if others can.
 BUSY_RELAY_COUNT = 40
 MAX_RELAY_COUNT = 512
+# A peer with this load relays only if nobody else can.
+FULL_LOAD = RELAY_LOAD * MAX_RELAY_COUNT
 # Connections to and through a relay get one more timeout for each multiple of this many pairs that it relays.
 RELAYS_PER_TIMEOUT = 100
 # Punches and tunnels that a peer starts at one time.

@@ -114,7 +114,9 @@ class PeerCore:
         return None if self.state.ledger.observations else self._protocol.handshake.model_mismatch
 
     def list_seed_failures(self) -> dict[str, str]:
-        outcomes = {seed: self._protocol.connections.get_outcome(seed) for seed in self._protocol.membership.seeds}
+        outcomes = {
+            seed: self._protocol.connections.dials.get_outcome(seed) for seed in self._protocol.membership.seeds
+        }
         return {
             seed: (outcome and outcome.failure) or "no answer yet"
             for seed, outcome in outcomes.items()
@@ -362,7 +364,7 @@ class PeerCore:
         stall_s, clock.now = now - max(clock.now, clock.deadline), now
         if stall_s <= tuning.MIN_TIMEOUT_S / 8:
             return self._protocol
-        self._protocol.connections.extend_deadlines(stall_s)
+        self._protocol.connections.requests.extend_deadlines(stall_s)
         # What has waited in the sockets for that long must not count as recent contact.
         if stall_s > max(clock.staleness_limit_s / 2, self._protocol.connections.timeouts.failure_s):
             self._protocol.connections.close_all()

@@ -81,12 +81,12 @@ class ProtocolNode:
         self.writer = writer = StateWriter(state, archive, self.effects, rng)
         self._start_incarnation(int(wall_time))
         self._expire_at = clock.now
-        self.handshake = Handshake(state, clock, self.counters, constants)
+        self.handshake = Handshake(state, clock, self.counters, constants, settings_version)
         self.connections = connections = Connections(
             clock,
             self.effects,
             self.counters,
-            self._build_hello,
+            self.handshake,
             lambda contact: self.traversal.connect(contact),
             self._handle_closed,
         )
@@ -126,7 +126,7 @@ class ProtocolNode:
         # None while the peer is joining or fenced.
         self.mixer: Mixer | None = None
         self._handlers: _Handlers = {
-            messages.Ping: connections.handle_ping,
+            messages.Ping: connections.requests.handle_ping,
             messages.Progress: lambda connection, _: connections.record_progress(connection, is_inbound=False),
             messages.ForkCheckReply: forks.handle_reply,
             messages.Activation: lambda connection, _: transfers.resume_with(connection),
@@ -220,7 +220,7 @@ class ProtocolNode:
             self._activate_if_possible()
         self.joins.advance()
         if self.mixer is not None:
-            self.traversal.avoids_relaying = self.mixer.avoids_relaying
+            self.connections.avoids_relaying = self.mixer.avoids_relaying
             if not (self.is_reachable or self.reachability.is_symmetric):
                 self.traversal.test_punching(self._state.recent_partners[: len(self._state.counted) - 1])
             self.mixer.advance(is_reachable=self.is_reachable, connectivity=self._connectivity)
@@ -248,6 +248,7 @@ class ProtocolNode:
 
     def apply_settings(self, settings: SwarmSettings, version: int) -> None:
         previous, self.settings, self.settings_version = self.settings, settings, version
+        self.handshake.set_settings_version(version)
         # `save_update` reads the norm limit for each update, so tightening it in an incident interrupts nothing.
         if settings != replace(previous, max_update_norm=settings.max_update_norm):
             self.clock.apply_settings(settings)
@@ -328,11 +329,6 @@ class ProtocolNode:
         elif self.mixer is not None:
             self.mixer.handle_message(connection, message)
 
-    def _build_hello(self, connection: Connection) -> messages.Hello:
-        return self.handshake.build_hello(
-            connection, self.reachability.addresses, self.traversal.load, self.settings_version
-        )
-
     def _handle_addresses(self, connection: Connection, addresses: messages.Addresses) -> None:
         connection.addresses = addresses
         connection.remote = identify_sender(connection, connection.contact.peer_id, connection.contact.incarnation)
@@ -353,7 +349,7 @@ class ProtocolNode:
         contact = identify_sender(connection, hello.lineage.peer_id, hello.lineage.head.incarnation)
         # The answering Hello goes out first, so that a refused dialer learns the reason too.
         if not connection.is_outbound:
-            self.connections.send(connection, self._build_hello(connection))
+            self.connections.send_hello(connection)
         connection.features = negotiate_features(hello.features, hello.required_features)
         if not self.handshake.has_compatible_model(hello):
             self.connections.send(connection, self.handshake.describe_model())

@@ -49,6 +49,11 @@ class Clock:
         return 2 * self.retry_s
 
     @property
+    def failure_retry_s(self) -> float:
+        """The shortest pause before repeating an attempt that has failed."""
+        return 4 * self.retry_s
+
+    @property
     def swarm_round(self) -> int:
         # The tolerance keeps a timer that was set for the start of a round from rounding to the one before.
         return math.floor(self.swarm_time / self.period_s + 1e-6)

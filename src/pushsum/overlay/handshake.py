@@ -14,7 +14,7 @@ from pushsum.ledger.ledger import build_lineage
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import PeerState
 from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection
+from pushsum.overlay.connection import Connection
 from pushsum.tensors.schema import format_names
 from pushsum.wire import messages
 from pushsum.wire.messages import Addresses, Hello, ModelDescription
@@ -54,7 +54,9 @@ class Handshake:
         clock: Clock,
         counters: Counter[str],
         constants: Mapping[str, str] | None,
+        settings_version: int,
     ) -> None:
+        self._settings_version = settings_version
         self._state = state
         self._clock = clock
         self._counters = counters
@@ -67,7 +69,10 @@ class Handshake:
         # How the model of the last peer that this one dialed and refused differs.
         self.model_mismatch: str | None = None
 
-    def build_hello(self, connection: Connection, addresses: Addresses, load: int, settings_version: int) -> Hello:
+    def set_settings_version(self, version: int) -> None:
+        self._settings_version = version
+
+    def build_hello(self, connection: Connection, addresses: Addresses, load: int) -> Hello:
         state = self._state
         return Hello(
             state.swarm_id,
@@ -83,7 +88,7 @@ class Handshake:
             self._clock.swarm_time,
             state.generation_number,
             self._clock.period_s,
-            settings_version,
+            self._settings_version,
             SUPPORTED_FEATURES.value,
             REQUIRED_FEATURES.value,
         )

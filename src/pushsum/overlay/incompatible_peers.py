@@ -86,7 +86,7 @@ class IncompatiblePeers:
         """
         interval_s = self._compute_interval_s(ISOLATED_RECHECK_ROUNDS if is_isolated else RECHECK_ROUNDS)
         if self._rechecked_address not in self._blocked:
-            interval_s = 4 * self._clock.retry_s
+            interval_s = self._clock.failure_retry_s
         if not self._blocked or not self._clock.is_due(self._rechecked_at + interval_s):
             return None
         self._prefers_requested = not self._prefers_requested

@@ -38,7 +38,7 @@ class Introducer:
     def advance(self) -> None:
         pending, self._pending = self._pending, []
         for address, token, chain in pending:
-            if self._connections.get_dial(address) is not None:
+            if self._connections.dials.get(address) is not None:
                 self._pending.append((address, token, chain))
             else:
                 self.extend_chain(token, chain)
@@ -102,7 +102,7 @@ class Introducer:
         address = find_known_address(self._state, target) or target.rendezvous
         if address is None:
             return None
-        outcome, has_failed = self._connections.get_outcome(address), self._connections.has_dial_failed(address)
+        outcome, has_failed = self._connections.dials.get_outcome(address), self._connections.dials.has_failed(address)
         cutoff = self._clock.now - tuning.MAX_REDELIVERY_ROUNDS * self._clock.period_s
         if has_failed and outcome is not None and outcome.ended_at > cutoff:
             return None

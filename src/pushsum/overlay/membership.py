@@ -150,7 +150,7 @@ class Membership:
         """Move `address` to the lost addresses. If it `is_incompatible`, it is blocked instead, and not retried."""
         self._dialed.discard(address)
         self._failed_seeds.update({address} & set(self.seeds))
-        outcome = self._connections.get_outcome(address)
+        outcome = self._connections.dials.get_outcome(address)
         if address in self.seeds and address not in self._logged_seeds and outcome and not self._connections:
             self._logged_seeds.add(address)
             _logger.warning("Cannot reach seed %s: %s", address, outcome.failure)
@@ -189,7 +189,7 @@ class Membership:
         return len(self._view) < count
 
     def _get_answerer(self, address: str | None) -> int | None:
-        outcome = self._connections.get_outcome(address)
+        outcome = self._connections.dials.get_outcome(address)
         return outcome.peer_id if outcome else None
 
     def _sample_indirect(self, excluded_ids: Container[int]) -> None:

@@ -36,7 +36,6 @@ class Reachability:
         self._membership = membership
         self._listen_address = listen_address
         self._alternate_address = alternate_address
-        self.addresses = Addresses()
         # Whether two peers have seen the punch port at different ports of one host.
         self.is_symmetric = False
         self._observed_host: str | None = None
@@ -51,7 +50,7 @@ class Reachability:
 
     @property
     def is_public(self) -> bool:
-        return self.addresses.public is not None
+        return self._connections.addresses.public is not None
 
     def handle_hello(self, connection: Connection, hello: Hello) -> None:
         if connection.connection_id < 0:
@@ -82,9 +81,9 @@ class Reachability:
 
     def handle_dial_back_request(self, connection: Connection, request: DialBackRequest) -> None:
         """Dial only the host that the request came from, and at most once a timeout."""
-        if connection.connection_id < 0 and connection.remote_host and self._clock.now >= connection.dial_back_at:
-            connection.dial_back_at = self._clock.now + tuning.MIN_TIMEOUT_S
-            self._connections.probe(join_address(connection.remote_host, request.port), from_punch_port=False)
+        host = connection.remote_host if connection.connection_id < 0 else None
+        if host and connection.dial_back_bucket.try_take(self._clock.now, tuning.MIN_TIMEOUT_S):
+            self._connections.probe(join_address(host, request.port), from_punch_port=False)
 
     def advance(self) -> None:
         if self._listen_address is not None:
@@ -155,14 +154,18 @@ class Reachability:
         if local_port == self._punch_port:
             self.is_symmetric, self._observed_port = self._observed_port not in (None, port), port
             if not self.is_public:
-                self._announce(replace(self.addresses, local=connection.local_address))
+                self._connections.announce_addresses(
+                    replace(self._connections.addresses, local=connection.local_address)
+                )
 
     def _set_public(self, is_public: bool) -> None:
         if is_public == self.is_public:
             return
         _logger.debug("the peer is %s", "public" if is_public else "not reachable from outside")
-        self._connections.dials_from_punch_port, self._rendezvous = not is_public, None
-        self._announce(Addresses(self._listen_address, self._alternate_address) if is_public else Addresses())
+        self._rendezvous = None
+        self._connections.announce_addresses(
+            Addresses(self._listen_address, self._alternate_address) if is_public else Addresses()
+        )
         # Neighbors have not seen the punch port on these.
         for connection in () if is_public else self._list_dialed():
             if connection.local_address is None:
@@ -171,11 +174,6 @@ class Reachability:
     def _set_rendezvous(self, connection: Connection) -> None:
         self._rendezvous = connection
         self._membership.save_rendezvous(connection.dialed_address)
-        self._announce(replace(self.addresses, rendezvous=connection.dialed_address))
+        self._connections.announce_addresses(replace(self._connections.addresses, rendezvous=connection.dialed_address))
         if connection.addresses.alternate is not None:
             self._connections.probe(connection.addresses.alternate, from_punch_port=True)
-
-    def _announce(self, addresses: Addresses) -> None:
-        if addresses != self.addresses:
-            self.addresses = addresses
-            self._connections.broadcast(addresses, includes_dials=True)

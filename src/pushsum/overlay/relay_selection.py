@@ -13,8 +13,6 @@ from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.wire.messages import RouteRequest
 
-# A peer with this load relays only if nobody else can.
-FULL_LOAD = tuning.RELAY_LOAD * tuning.MAX_RELAY_COUNT
 # A relay outside the group cannot forward publishes from its own copy, which more than doubles the added bytes.
 _NON_MEMBER_COST = tuning.RELAY_LOAD * tuning.BUSY_RELAY_COUNT
 # A tunnel moves only for this gain, since several may move to one relay at the same time.
@@ -33,7 +31,7 @@ class RelaySelection:
     def sample_neighbors(self, target: Contact, count: int, carrier: Connection | None) -> list[Connection]:
         """Return `count` direct neighbors, preferably members only if `target` is one, and some public ones."""
         neighbors, member_ids = [each for each in self._connections if not each.is_relayed], self._list_member_ids()
-        if carrier is not None and carrier.load < FULL_LOAD:
+        if carrier is not None and carrier.load < tuning.FULL_LOAD:
             # By their last known loads. Once those are even, a review sends nothing to them.
             neighbors = [each for each in neighbors if self.is_better(each, carrier, target)]
         self._rng.shuffle(neighbors)
@@ -51,7 +49,7 @@ class RelaySelection:
     def is_better(self, relay: Connection, carrier: Connection, target: Contact) -> bool:
         """Return whether the tunnel to `target` should move from `carrier` to `relay`."""
         cost = _MIN_COST_RATIO * self.compute_cost(relay, target) + _MIN_COST_DIFFERENCE
-        return relay.load < FULL_LOAD and cost < self.compute_cost(carrier, target)
+        return relay.load < tuning.FULL_LOAD and cost < self.compute_cost(carrier, target)
 
     def take_due_tunnels(self, max_count: int) -> list[Connection]:
         """Return up to `max_count` tunnels to review now."""
@@ -61,7 +59,7 @@ class RelaySelection:
         member_ids = self._list_member_ids()
         for tunnel, reviewed_at in self._reviewed_at.items():
             carrier = self._connections.find_carrier(tunnel)
-            is_full = carrier is not None and carrier.load >= FULL_LOAD
+            is_full = carrier is not None and carrier.load >= tuning.FULL_LOAD
             max_interval_s = timeouts.full_relay_review_s if is_full else timeouts.max_tunnel_review_s
             is_member = tunnel.contact.peer_id in member_ids
             min_interval_s = timeouts.member_tunnel_review_s if is_member else timeouts.other_tunnel_review_s
@@ -77,7 +75,7 @@ class RelaySelection:
         """Ask the relay of `tunnel` for its load, and stay connected to the public members that could replace it."""
         connections = self._connections
         contacts = [each.contact for each in self._state.counted if each.contact.address]
-        public = [each for each in contacts if not connections.has_dial_failed(each.address)][: tuning.SAMPLE_COUNT]
+        public = [each for each in contacts if not connections.dials.has_failed(each.address)][: tuning.SAMPLE_COUNT]
         others = filter(
             None, (connections.connect(each) for each in public if each.peer_id != self._state.ledger.peer_id)
         )

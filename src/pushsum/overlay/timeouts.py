@@ -36,6 +36,8 @@ class Timeouts:
     recently_heard_s = _Interval(failure=1 / 8)
     # A ping follows a request that is unanswered for this long.
     request_s = _Interval(failure=1 / 2)
+    # A ping is repeated after this long, if other messages have kept its connection open.
+    lost_ping_s = _Interval(failure=2)
     # With a round trip above this, dials that can wait do.
     congested_round_trip_s = _Interval(base=1 / 2)
     # The longest timeout of a dial that has not reached its host: a device that has been offline must soon dial again.

@@ -1,0 +1,80 @@
+"""What the core knows about one connection. Its bytes are the driver's concern."""
+
+import math
+from collections.abc import Hashable
+from dataclasses import dataclass, field
+
+from pushsum.base.limits import BoundedDict, TokenBucket
+from pushsum.ledger.lineage import Lineage
+from pushsum.ledger.shares import Contact
+from pushsum.wire.messages import Addresses
+from pushsum.wire.versions import REQUIRED_FEATURES, Feature
+
+_MAX_NAMED_COUNT = 256
+
+
+@dataclass(eq=False, slots=True)
+class Connection:
+    connection_id: int
+    dialed_address: str | None
+    opened_at: float
+    used_at: float
+    heard_at: float
+    # Silence counts from here. It leaves out the time that nothing was awaited, or that this peer itself stood still.
+    silent_since: float
+    # Whether this end sends the first Hello.
+    is_outbound: bool = False
+    is_probe: bool = False
+    is_relayed: bool = False
+    is_from_punch_port: bool = False
+    # Set for a dial whose TCP connection is established, and for the accepting end.
+    has_reached_host: bool = False
+    remote_host: str | None = None
+    # This end's socket, if it is the punch port.
+    local_address: str | None = None
+    # Where the other end's punch port has been observed, by this peer or by the one that introduced it.
+    punch_addresses: tuple[str, ...] = ()
+    # For a punch or a tunnel, the public address at which the introducer knows the other end.
+    introduced_address: str | None = None
+    addresses: Addresses = field(default_factory=Addresses)
+    load: int = 0
+    # The shares that were still waiting behind its last delivery.
+    backlog_count: int = 0
+    relay_count: int = 0
+    dial_back_bucket: TokenBucket = field(default_factory=TokenBucket)
+    # The peers that the other end has named last, to which it is probably connected.
+    named_ids: BoundedDict[int, None] = field(default_factory=lambda: BoundedDict(_MAX_NAMED_COUNT))
+    # Set by the other end's Hello.
+    remote: Contact | None = None
+    lineage: Lineage | None = None
+    generation_number: int = 0
+    # What both ends have. An incompatible connection is closed instead.
+    features: Feature = REQUIRED_FEATURES
+    is_incompatible: bool = False
+    # False if the other end has another generation or round period; see `handshake.restrict_message`.
+    can_mix: bool = True
+    # Request key -> when it was sent.
+    requests: dict[Hashable, float] = field(default_factory=dict)
+    ping_number: int = 0
+    ping_sent_at: float | None = None
+    # When a large message last made progress, in either direction.
+    progressed_at: float = -math.inf
+    progress_bucket: TokenBucket = field(default_factory=TokenBucket)
+
+    @property
+    def contact(self) -> Contact:
+        if self.remote is None:
+            raise RuntimeError(f"connection {self.connection_id} has not received a Hello")
+        return self.remote
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether the other end owes a reply or its Hello."""
+        return bool(self.requests) or self.ping_sent_at is not None or self.remote is None
+
+    def resolve(self, contact: Contact) -> Contact:
+        """Return `contact` as named by the other end, which does not know its own address if that is a wildcard."""
+        if (contact.peer_id, contact.incarnation) == (self.contact.peer_id, self.contact.incarnation):
+            return self.contact
+        self.named_ids.put(contact.peer_id, None)
+        return contact
