@@ -8,12 +8,14 @@ credits only the next number. Repeating a share is therefore always safe, and an
 import enum
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import Annotated
 
 from pushsum.base.arrays import Array, Buffer, Float64Array
+from pushsum.base.constraints import StripeIndex, check_one_per_stripe
 from pushsum.codec.vectors import check_magnitude, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger.channels import Channel
-from pushsum.ledger.weights import MAX_UNITS, to_float
+from pushsum.ledger.weights import MAX_UNITS, PeerUnits, SignedPeerUnits, Weight, to_float
 from pushsum.serialization import Serializer
 from pushsum.tensors.stripes import Stripe
 
@@ -35,7 +37,7 @@ class Contact:
 class CodedBlock:
     """The mass `scale * decode_vector(data)` on one stripe."""
 
-    stripe_index: int
+    stripe_index: StripeIndex
     scale: float
     data: Buffer
 
@@ -44,7 +46,7 @@ class CodedBlock:
 class RawBlock:
     """The mass `scale * values` on one stripe."""
 
-    stripe_index: int
+    stripe_index: StripeIndex
     scale: float
     values: Array
 
@@ -75,10 +77,10 @@ class ShareKind(enum.Enum):
 class Correction:
     """The weight for which some mass replaces one mean by another. `mixing/late_mass.py` explains when that is late."""
 
-    weight: float = 0.0
-    late_weight: float = 0.0
+    weight: Weight = 0.0
+    late_weight: Weight = 0.0
     # The part of `late_weight` that is over K rounds old.
-    stale_weight: float = 0.0
+    stale_weight: Weight = 0.0
     # Of the estimate that a member's part of a sum starts from.
     base_digest: int | None = None
 
@@ -108,7 +110,7 @@ class MassShare:
 class Publish:
     """A change of one stripe of a group's estimate."""
 
-    stripe_index: int
+    stripe_index: StripeIndex
     data: Buffer
     # For each segment, the power of two to which the changed estimate is rounded, or 0.
     grid_steps: Float64Array
@@ -120,7 +122,7 @@ class PublishShare:
     """The mass `counted_weight * change`, which pays for one member's installing of the change."""
 
     publish: Publish
-    counted_weight: int
+    counted_weight: SignedPeerUnits
 
 
 @dataclass(frozen=True, slots=True)
@@ -130,9 +132,9 @@ class WeightShare:
     The values are the sender's estimate, exact or rounded. Only the stripes that the receiver lacks need to be sent.
     """
 
-    weight: int
+    weight: PeerUnits
     # Of each stripe of the values.
-    digests: tuple[int, ...]
+    digests: Annotated[tuple[int, ...], check_one_per_stripe]
     # Coded stripes of the values. In an outbox, a stripe without an entry equals the sender's present estimate.
     copies: dict[int, Buffer]
 
@@ -149,7 +151,7 @@ class StagedShare:
     """The commit of a share that was open in disk format 1, in which the receiver keeps the mass."""
 
     number: int
-    weight: int
+    weight: PeerUnits
 
 
 Share = MassShare | PublishShare | WeightShare | RecordsShare | StagedShare

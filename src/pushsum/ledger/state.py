@@ -8,6 +8,7 @@ from functools import cached_property
 import numpy as np
 
 from pushsum.base.arrays import Array, Buffer, Float64Array
+from pushsum.base.constraints import SwarmTime
 from pushsum.errors import CorruptDataError
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.generations import Generation
@@ -28,7 +29,7 @@ from pushsum.ledger.shares import (
     WeightShare,
     read_block,
 )
-from pushsum.ledger.weights import to_float, to_units
+from pushsum.ledger.weights import Weight, to_float, to_units
 from pushsum.serialization import Serializer
 from pushsum.tensors.arithmetic import add_scaled, compute_max_magnitude
 from pushsum.tensors.schema import TensorSchema
@@ -66,8 +67,8 @@ class SavedContacts:
 class HeaviestPeer:
     """The largest joined weight that a peer knows of, and the swarm time at which it was last in a group."""
 
-    weight: float = 0.0
-    seen_at: float = 0.0
+    weight: Weight = 0.0
+    seen_at: SwarmTime = 0.0
 
 
 @dataclass(frozen=True, slots=True)

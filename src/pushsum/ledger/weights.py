@@ -1,7 +1,9 @@
 """Weight is an integer in units of 2**-64, so that splitting and adding it is exact."""
 
 import numbers
+from typing import Annotated
 
+from pushsum.base.constraints import Range
 from pushsum.errors import InvalidInputError
 
 UNITS_PER_WEIGHT = 2**64
@@ -9,6 +11,12 @@ MIN_JOINED_WEIGHT = 1e-9
 MAX_JOINED_WEIGHT = 1e18
 # Far above any swarm's total, and far below what overflows a float.
 MAX_UNITS = 2**192
+# Sums over a group must stay below MAX_UNITS.
+MAX_PEER_UNITS = MAX_UNITS >> 20
+# The ranges of weights in messages: in units for one peer, which may be in debt, and as a float for any set of peers.
+PeerUnits = Annotated[int, Range(0, MAX_PEER_UNITS)]
+SignedPeerUnits = Annotated[int, Range(-MAX_PEER_UNITS, MAX_PEER_UNITS)]
+Weight = Annotated[float, Range(0, MAX_UNITS / UNITS_PER_WEIGHT)]
 
 
 def to_units(weight: float) -> int:

@@ -8,9 +8,13 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
+from typing import Annotated
 
 from pushsum.base import tuning
+from pushsum.base.constraints import Range, check_one_per_stripe, check_range
+from pushsum.errors import ProtocolError
 from pushsum.ledger.shares import Contact
+from pushsum.ledger.weights import MAX_PEER_UNITS, MAX_UNITS, PeerUnits, SignedPeerUnits
 
 # Members move only to a group whose public members each serve this fraction fewer, since a move can cost a sync.
 _MIN_IMBALANCE = 1 / 4
@@ -40,20 +44,20 @@ class Connectivity(enum.IntEnum):
 @dataclass(frozen=True, slots=True)
 class Member:
     contact: Contact
-    weight: int
+    weight: SignedPeerUnits
     # Zero once the member is ready to hand its weight over.
-    joined_weight: int
+    joined_weight: PeerUnits
     capability: Capability
     # Whether it has installed the group's estimate, and whether it has then uploaded how its own differed.
     is_synced: bool
     is_merged: bool
     # Whether it has recently saved a step, and the weight of its steps in their mean.
     is_training: bool
-    step_weight: int
+    step_weight: PeerUnits
     # The weight that its pending mass is meant for. An owner that counts less returns its uploads.
-    pending_weight: int
+    pending_weight: Annotated[int, Range(1, MAX_PEER_UNITS)]
     # What the member should hold. It sends any excess to the coordinator.
-    target_weight: int = 0
+    target_weight: SignedPeerUnits = 0
     # Whether its estimate may be one of disk format 1, which can magnify an update.
     is_estimate_unverified: bool = False
     connectivity: Connectivity = Connectivity.PUNCHING
@@ -76,10 +80,10 @@ class Member:
 class GroupSummary:
     group_id: int
     coordinator: Contact
-    size: int
+    size: Annotated[int, Range(1, 2**32)]
     capability: Capability
     is_current: bool
-    weight: int
+    weight: Annotated[int, Range(-MAX_UNITS, MAX_UNITS)]
     joined_weight: int
     # The fast public members, and the members that can connect directly only to those.
     public_count: int = 0
@@ -90,16 +94,20 @@ class GroupSummary:
         """Of two groups that merge, the higher keeps its estimate."""
         return self.capability > Capability.UNREACHABLE, self.is_current, self.size, self.capability, self.group_id
 
+    def check_invariants(self) -> None:
+        check_range("public_count", self.public_count, 0, self.size)
+        check_range("dependent_count", self.dependent_count, 0, self.size)
+
 
 @dataclass(frozen=True)
 class GroupConfiguration:
     # Random, and new for each coordinator.
-    group_id: int
+    group_id: Annotated[int, Range(0, 2**GROUP_ID_BIT_COUNT)]
     version: int
     # The coordinator comes first.
     members: tuple[Member, ...]
     # A peer id for each stripe.
-    owner_ids: tuple[int, ...]
+    owner_ids: Annotated[tuple[int, ...], check_one_per_stripe]
     is_current: bool
 
     @property
@@ -232,6 +240,11 @@ class GroupConfiguration:
         count = min(excess // (own.public_count + other.public_count), own.size - get_min_size(max_size))
         # After a split, only one half would have the public member.
         return count if other.public_count > 1 else min(count, max_size - other.size)
+
+    def check_invariants(self) -> None:
+        member_ids = self.by_peer_id.keys()
+        if len(member_ids) < len(self.members) or not self.stripes_by_owner.keys() <= member_ids:
+            raise ProtocolError("a group configuration needs distinct members, and one of them as each stripe's owner")
 
 
 def get_min_size(max_size: int) -> int:

@@ -4,13 +4,18 @@ Every request is answered at once, in the batch that reads it.
 """
 
 from dataclasses import dataclass, field
+from typing import Annotated
 
+from pushsum.base import tuning
 from pushsum.base.arrays import Array, Buffer, Float32Array, Float64Array
+from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmTime, check_range
 from pushsum.codec.batch_plan import SegmentDeclaration, SegmentFormat
+from pushsum.codec.key_agreement import KEY_SIZE_BYTES, check_public_key
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Contact, Correction, Share, ShareKind
 from pushsum.ledger.state import HeaviestPeer
+from pushsum.ledger.weights import MAX_UNITS, Weight
 from pushsum.serialization import Serializer
 from pushsum.tensors.schema import TensorSchema
 from pushsum.wire.configuration import GroupConfiguration, GroupSummary, Member
@@ -24,13 +29,16 @@ MAX_HEADER_SIZE_BYTES = 2**20
 MAX_TENSOR_RATIO = 1024.0
 # The peers that one search for a chain of relays can visit.
 MAX_CHAIN_VISIT_COUNT = 12
+Load = Annotated[int, Range(0, 2**32)]
+FeatureMask = Annotated[int, Range(0, 2**64 - 1)]
+IntroductionToken = Annotated[int, Range(0, 2**63 - 1)]
 
 
 class Timed:
     """A message with the sender's swarm time, which the receiver's clock observes before any handler runs."""
 
     __slots__ = ()
-    swarm_time: float
+    swarm_time: SwarmTime
 
 
 class Sequenced:
@@ -59,22 +67,22 @@ class Hello:
     # Of the tensors that are not averaged, or None if the application gave none.
     constants_fingerprint: str | None
     lineage: Lineage
-    joined_weight: int
+    joined_weight: Annotated[int, Range(0, MAX_UNITS)]
     addresses: Addresses
     # Where the connection came from, as its acceptor sees it.
     observed_address: str | None
     # A probe only shows that a connection is possible, and is closed after its Hello.
     is_probe: bool
-    load: int
+    load: Load
     # The sender has restarted, and wants a ForkCheckReply even if there is no conflict.
     is_unconfirmed: bool
-    swarm_time: float
+    swarm_time: SwarmTime
     generation_number: int
     round_period_s: float
     settings_version: int
     # Masks of `versions.Feature`: what the sender has, and what it needs the receiver to have.
-    features: int
-    required_features: int
+    features: FeatureMask
+    required_features: FeatureMask
 
 
 @dataclass(frozen=True, slots=True)
@@ -135,8 +143,8 @@ class Shuffle:
     announcements: tuple[LineageAnnouncement, ...] = ()
     group: GroupSummary | None = None
     # The stripes that the sender owns and, in a reply, its group's owners of those that the receiver does.
-    owned_stripes: tuple[int, ...] = ()
-    owners: tuple[tuple[int, Contact], ...] = ()
+    owned_stripes: tuple[StripeIndex, ...] = ()
+    owners: tuple[tuple[StripeIndex, Contact], ...] = ()
     # A group that the sender has recently seen.
     other_group: GroupSummary | None = None
 
@@ -151,15 +159,15 @@ class JoinRecord:
 @dataclass(frozen=True, slots=True)
 class Delivery(Timed, Sequenced):
     channel: Channel
-    first_number: int
+    first_number: Annotated[int, Range(1, 2**63)]
     shares: tuple[Share, ...]
     # About when the first was committed, in swarm time.
-    committed_at: float
+    committed_at: SwarmTime
     sequence: int
     # The receiver's may lag, which would understate the age.
-    swarm_time: float = 0.0
+    swarm_time: SwarmTime = 0.0
     # The committed shares that did not fit.
-    backlog_count: int = 0
+    backlog_count: Annotated[int, Range(0, 2**63)] = 0
     # By index, stripes of the first share, a weight share, that are coded against the receiver's estimate.
     residues: dict[int, Buffer] = field(default_factory=dict)
 
@@ -170,7 +178,7 @@ class Acknowledgment(Sequenced):
     # The receiver's cursor, or None if it cannot credit the channel's shares.
     number: int | None
     # The stripes that the next share, a weight share, must carry.
-    missing_stripes: tuple[int, ...]
+    missing_stripes: tuple[StripeIndex, ...]
     sequence: int
     # On an upload channel, the last upload that was summed. Later acknowledged ones were refused.
     summed_number: int = 0
@@ -204,7 +212,7 @@ class MemberReport(Timed, Sequenced):
     # A group that this one should merge into.
     merge_candidate: GroupSummary | None
     sequence: int
-    swarm_time: float
+    swarm_time: SwarmTime
 
 
 @dataclass(frozen=True, slots=True)
@@ -215,7 +223,7 @@ class CoordinatorReport(Timed, Sequenced):
     configuration: GroupConfiguration | None
     estimate_digest: int
     sequence: int
-    swarm_time: float
+    swarm_time: SwarmTime
     delta: ConfigurationDelta | None = None
 
 
@@ -234,9 +242,9 @@ class LeaveGroup:
 class MeanSummary:
     """The weight behind a group's mean on one stripe. `mixing/late_mass.py` defines the rest."""
 
-    weight: float
-    late_weight: float
-    unspread_weight: float
+    weight: Weight
+    late_weight: Weight
+    unspread_weight: Weight
     heaviest: HeaviestPeer
 
     @property
@@ -246,10 +254,10 @@ class MeanSummary:
 
 @dataclass(frozen=True, slots=True)
 class StripeStatus:
-    stripe_index: int
+    stripe_index: StripeIndex
     digest: int
     # The swarm time of the last publish that mixed the stripe, or None if its estimate is not a mixed one.
-    mixed_at: float | None
+    mixed_at: SwarmTime | None
     # The coded estimate, if the receiver asked for it.
     data: bytes | None = None
     is_withheld: bool = False
@@ -265,22 +273,22 @@ class OwnerReport(Timed):
     # The receiver's shares up to this number were in the sums that were published. None in an answer.
     included_number: int | None
     # Lower bounds for the peers that are connected now.
-    swarm_weight: float
-    swarm_size: float
+    swarm_weight: Weight
+    swarm_size: Annotated[float, Range(1, 2**63)]
     heaviest: HeaviestPeer
-    swarm_time: float
+    swarm_time: SwarmTime
 
 
 @dataclass(frozen=True, slots=True)
 class SyncRequest:
     # Samples of each stripe on which the sender's estimate differs. They are empty after a failed decoding.
-    samples: dict[int, Array]
+    samples: dict[StripeIndex, Array]
 
 
 @dataclass(frozen=True, slots=True)
 class GossipOffer(Timed):
-    stripe_index: int
-    exchange_id: int
+    stripe_index: StripeIndex
+    exchange_id: Annotated[int, Range(0, 2**63)]
     group_id: int
     # Two groups that both count this peer, one of them wrongly, must not average.
     heaviest_member_id: int
@@ -290,15 +298,15 @@ class GossipOffer(Timed):
     thresholds: Float64Array
     census: Float64Array
     # The swarm time until which more updates are expected.
-    busy_until: float
-    swarm_time: float
+    busy_until: SwarmTime
+    swarm_time: SwarmTime
 
 
 @dataclass(frozen=True, slots=True)
 class GossipDecline:
     """Refuses an offer, or cancels one's own."""
 
-    stripe_index: int
+    stripe_index: StripeIndex
     exchange_id: int
     # The stripe's owner in the sender's group: the sender itself if it is only busy.
     owner: Contact | None
@@ -306,7 +314,7 @@ class GossipDecline:
 
 @dataclass(frozen=True, slots=True)
 class GossipMean(Timed):
-    stripe_index: int
+    stripe_index: StripeIndex
     exchange_id: int
     summary: MeanSummary
     # For each segment, the RMS distance between the two means, or 0 if it is left out.
@@ -318,13 +326,13 @@ class GossipMean(Timed):
     # One of the sender's other partners. Groups with no public member are found only in this way.
     referral: Contact | None
     census: Float64Array
-    busy_until: float
-    swarm_time: float
+    busy_until: SwarmTime
+    swarm_time: SwarmTime
 
 
 @dataclass(frozen=True, slots=True)
 class GossipRefinement:
-    stripe_index: int
+    stripe_index: StripeIndex
     exchange_id: int
     is_reply: bool
     data: Buffer
@@ -342,7 +350,7 @@ class EstimateReply:
 
     stripes: tuple[Buffer, ...]
     # The swarm time of the sender's last mix.
-    mixed_at: float | None
+    mixed_at: SwarmTime | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -363,7 +371,7 @@ class AuditReply:
 
 @dataclass(frozen=True, slots=True)
 class DialBackRequest:
-    port: int
+    port: Annotated[int, Range(1, 65535)]
 
 
 @dataclass(frozen=True, slots=True)
@@ -376,8 +384,8 @@ class RouteReply:
     peer_id: int
     can_introduce: bool
     can_relay: bool
-    load: int
-    relay_count: int = 0
+    load: Load
+    relay_count: Annotated[int, Range(0, tuning.MAX_RELAY_COUNT)] = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -392,11 +400,15 @@ class RelayChain:
     path: tuple[int, ...] = ()
     visited_ids: tuple[int, ...] = ()
 
+    def check_invariants(self) -> None:
+        check_range("the length of path", len(self.path), 0, len(self.visited_ids))
+        check_range("remaining_count", self.remaining_count, 0, MAX_CHAIN_VISIT_COUNT - len(self.visited_ids))
+
 
 @dataclass(frozen=True, slots=True)
 class IntroductionRequest:
     peer_id: int
-    token: int
+    token: IntroductionToken
     is_relayed: bool
     chain: RelayChain | None = None
 
@@ -404,14 +416,14 @@ class IntroductionRequest:
 @dataclass(frozen=True, slots=True)
 class Introduction:
     contact: Contact
-    token: int
+    token: IntroductionToken
     is_relayed: bool
     is_initiator: bool
     # Where the other end's punch port has been observed, and where it is on a network that the two share.
-    punch_addresses: tuple[str, ...]
+    punch_addresses: Annotated[tuple[str, ...], MaxLength(2)]
     lan_address: str | None
     # For a relay of a chain, the peer ids from the initiator's to the one to which it passes this on.
-    return_path: tuple[int, ...] = ()
+    return_path: Annotated[tuple[int, ...], MaxLength(MAX_CHAIN_VISIT_COUNT - 1)] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -450,7 +462,7 @@ class PieceReply:
 class UploadOffer:
     """Asks a stripe's owner to include the sender in a batch of masked uploads. It replaces any earlier one."""
 
-    stripe_index: int
+    stripe_index: StripeIndex
     kind: ShareKind
     declarations: tuple[SegmentDeclaration, ...]
     public_key: bytes
@@ -458,18 +470,21 @@ class UploadOffer:
     is_urgent: bool
     is_slow: bool
     # For each segment, the RMS of its whole tensor over its own. Empty unless the upload may be deferred.
-    tensor_ratios: tuple[float, ...] = ()
+    tensor_ratios: tuple[Annotated[float, Range(0, MAX_TENSOR_RATIO)], ...] = ()
     # During a handover, the swarm round whose first batch must include the upload. After that it is overdue.
     due_round: int | None = None
+
+    def check_invariants(self) -> None:
+        check_public_key(self.public_key)
 
 
 @dataclass(frozen=True, slots=True)
 class UploadInvitation:
-    stripe_index: int
+    stripe_index: StripeIndex
     # Whether the sum will have fewer than `min_aggregation_count` updates.
     is_exposed: bool
     # None if there is nobody to share masks with, so that an ordinary upload will do.
-    batch_id: int | None = None
+    batch_id: Annotated[int, Range(0, 2**127)] | None = None
     formats: tuple[SegmentFormat, ...] = ()
     limits: tuple[int, ...] = ()
     # The public keys of the receiver's neighbors in the batch's ring.
@@ -479,13 +494,19 @@ class UploadInvitation:
     # Whether to upload nothing until the next update.
     is_deferral: bool = False
 
+    def check_invariants(self) -> None:
+        if self.batch_id is not None:
+            check_public_key(self.previous_key)
+            check_public_key(self.next_key)
+            check_range("the size of sealing_key", len(self.sealing_key), KEY_SIZE_BYTES, KEY_SIZE_BYTES)
+
 
 @dataclass(frozen=True, slots=True)
 class MaskedUpload(Sequenced):
-    stripe_index: int
+    stripe_index: StripeIndex
     batch_id: int
     # Its number on the upload channel. Zero declines the invitation.
-    number: int = 0
+    number: Annotated[int, Range(0, 2**63)] = 0
     data: Buffer = b""
     correction: Correction = field(default_factory=Correction)
     sequence: int = 0
@@ -493,7 +514,7 @@ class MaskedUpload(Sequenced):
 
 @dataclass(frozen=True, slots=True)
 class UploadOutcome(Sequenced):
-    stripe_index: int
+    stripe_index: StripeIndex
     number: int
     # Less than `number` if the upload was refused.
     summed_number: int
