@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from pushsum.mixing.coordinator.role import Role
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import SnapshotPolicy
 from pushsum.testing.simulator.marked_workload import MarkedWorkload
@@ -123,3 +124,9 @@ def restart_peer(swarm, name, **options):
 
 def sum_counter(swarm, counter_name):
     return sum(device.get_status().counters.get(counter_name, 0) for device in swarm.devices.values())
+
+
+def start_group(mixer, others=(), owner_ids=()):
+    """Make the peer of `mixer` the coordinator of `others`, whatever its role."""
+    mixer.formation.role = Role.COORDINATOR
+    mixer.formation._start_group(mixer._describe_self(), others, owner_ids)

@@ -21,6 +21,7 @@ from tests.protocol.support import (
     get_protocol,
     list_owners,
     send_message,
+    start_group,
     submit_update,
     sum_counter,
     wait_until,
@@ -32,7 +33,7 @@ def test_other_traffic_does_not_keep_a_former_member_in_its_group():
     coordinator = find_coordinator(swarm, "a")
     member = min(set("abc") - {coordinator})
     swarm.network.intercept = lambda _, __, message: None if isinstance(message, LeaveGroup | Shuffle) else message
-    swarm.devices[member].call(lambda core, now: get_protocol(swarm, member).mixer.formation.restart())
+    swarm.devices[member].call(lambda core, now: start_group(get_protocol(swarm, member).mixer))
     for _ in range(12):
         send_message(swarm, member, coordinator, Progress())
         swarm.run_rounds(0.25)

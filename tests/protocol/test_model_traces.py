@@ -16,6 +16,7 @@ from tests.protocol.support import (
     find_coordinator,
     get_contact,
     get_protocol,
+    start_group,
     submit_update,
     wait_until,
 )
@@ -45,22 +46,22 @@ class Replay:
     def get_holding(self, name):
         return self.swarm.devices[name].state.holding
 
-    def call_formation(self, name, function):
-        self.swarm.devices[name].call(lambda core, now: function(get_protocol(self.swarm, name).mixer.formation))
+    def call_mixer(self, name, function):
+        self.swarm.devices[name].call(lambda core, now: function(get_protocol(self.swarm, name).mixer))
         self.swarm.devices[name].get_status()
 
     def set_owner(self, name):
-        def assign_stripe(formation):
-            formation._leader._owner_ids = [self.swarm.devices[name].state.ledger.peer_id]
-            formation._leader._is_changed = True
+        def assign_stripe(mixer):
+            mixer.formation._role_state._owner_ids = [self.swarm.devices[name].state.ledger.peer_id]
+            mixer.formation._role_state._is_changed = True
 
-        self.call_formation(find_coordinator(self.swarm, name), assign_stripe)
+        self.call_mixer(find_coordinator(self.swarm, name), assign_stripe)
 
     def remove_member(self, coordinator, name, *, is_offline=True):
         """Skip the timeout after which `coordinator` stops counting `name`."""
         self.swarm.network.set_offline(name, is_offline)
         peer_id = self.swarm.devices[name].state.ledger.peer_id
-        self.call_formation(coordinator, lambda formation: formation.remove_member(peer_id))
+        self.call_mixer(coordinator, lambda mixer: mixer.formation.remove_member(peer_id))
         self.swarm.run_rounds(0.03)
 
     def upload_update(self, owner):
@@ -177,12 +178,12 @@ def replay_weight_left_elsewhere():
     replay.upload_update("b")
     replay.drop_messages("ah", "bd", Message)
     replay.drop_messages("bd", "ah", Message)
-    replay.call_formation("a", lambda formation: formation.restart())
-    replay.call_formation("h", lambda formation: formation._follow(first))
+    replay.call_mixer("a", start_group)
+    replay.call_mixer("h", lambda mixer: mixer.formation._follow(first))
     replay.release_weight("h")
     swarm.devices["a"].stop()
     replay.dropped.clear()
-    replay.call_formation("h", lambda formation: formation._follow(second))
+    replay.call_mixer("h", lambda mixer: mixer.formation._follow(second))
     replay.remove_member("d", "a")
     return replay
 
@@ -250,14 +251,14 @@ def replay_late_publish():
 def replay_two_owners():
     replay = Replay("cba")
 
-    def take_stripe(formation):
+    def take_stripe(mixer):
         own_id = replay.swarm.devices["a"].state.ledger.peer_id
-        others = [each for each in formation.configuration.members if each.contact.peer_id != own_id]
-        formation._coordinate(others, [own_id])
+        others = [each for each in mixer.formation.configuration.members if each.contact.peer_id != own_id]
+        start_group(mixer, others, [own_id])
 
     replay.swarm.run_rounds(0.9)
     replay.drop_messages("a", "c", Message)
-    replay.call_formation("a", take_stripe)
+    replay.call_mixer("a", take_stripe)
     submit_update(replay.swarm, "a", 1.0)
     replay.swarm.run_rounds(0.2)
     return replay

@@ -122,7 +122,7 @@ def test_an_owner_returns_an_upload_if_its_group_has_since_lost_the_weight(uploa
     wait_for_convergence(swarm)
     complete_handover(swarm, "heavy", is_permanent=False)
     wait_for_convergence(swarm, ["a", "b", "holder"])
-    get_protocol(swarm, "holder").mixer.formation._send_excess_weight = lambda _: None
+    get_protocol(swarm, "holder").mixer.formation._weight_sender.send_weight = lambda *_: False
     heavy.start()
     swarm.run_rounds(4)
     (owner,) = list_owners(swarm)

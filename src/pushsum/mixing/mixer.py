@@ -92,9 +92,9 @@ class GroupMixer:
         self.pending_weight = PendingWeight(
             state, clock, transfers, precision, publication, settings.departure_timeout_s
         )
-        weight_sender = WeightSender(state, clock, connections, transfers, lambda: self.uploader.is_merge_published)
+        weight_sender = WeightSender(state, clock, connections, transfers)
         self.formation = Formation(
-            writer, clock, connections, membership, weight_sender, rng, self._max_size, self._describe_self
+            writer, clock, connections, membership, weight_sender, rng, self._max_size, self._describe_self()
         )
         self.configuration = group = self.formation.configuration
         self._late_mass = late_mass = LateMass(
@@ -213,7 +213,8 @@ class GroupMixer:
             self.slowness.observe_upload(duration_s / max(1, self._count_served_members() - 1, owner_load))
         self.uploader.start_turn()
         self._late_mass.start_round()
-        self.formation.observe_backlog(max(map(self._count_backlog_rounds, self._connections), default=0))
+        backlog_round_count = max(map(self._count_backlog_rounds, self._connections), default=0)
+        self.formation.observe_backlog(backlog_round_count, self._describe_self())
         self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
         if self.heavy_shares.is_waiting:
             self._membership.sample(tuning.SAMPLE_COUNT)
@@ -230,7 +231,9 @@ class GroupMixer:
             self._is_merged = not any(
                 self._transfers.count_unacknowledged(each.contact) for each in self._list_owners()
             )
-        self.formation.advance(self.replica.unreachable_owner_ids)
+        self.formation.advance(
+            self._describe_self(), self.replica.unreachable_owner_ids, may_send_weight=self.uploader.is_merge_published
+        )
         self.uploader.track_held_weight()
         self.apply_configuration()
         if self._is_mixing:
@@ -302,8 +305,7 @@ class GroupMixer:
             if len(staying) > 1:
                 self.uploader.blind_remainders(staying[-2].contact)
         withdrawal = Withdrawal(tuple(each.contact for each in staying), self.uploader.scale)
-        self.formation.may_merge = False
-        self.formation.restart()
+        self.formation.withdraw(self._describe_self())
         self.apply_configuration()
         return withdrawal
 
@@ -326,7 +328,7 @@ class GroupMixer:
 
     def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
         group = self.configuration
-        if not self.formation.may_merge:
+        if self.formation.is_withdrawn:
             return shuffle
         indexes = request.owned_stripes if request is not None and self._may_gossip else ()
         return replace(
@@ -386,11 +388,17 @@ class GroupMixer:
         for index in share.copies:
             self._late_mass.add_pending(index, Correction(to_float(share.weight)))
 
+    def _handle_coordinator_report(self, connection: Connection, report: messages.CoordinatorReport) -> None:
+        self.formation.handle_coordinator_report(connection, report, self._describe_self())
+
+    def _handle_redirect(self, connection: Connection, redirect: messages.Redirect) -> None:
+        self.formation.handle_redirect(connection, redirect, self._describe_self())
+
     def _build_handlers(self) -> dict[type, Callable[[Connection, Any], object]]:
         return {
             messages.MemberReport: self.formation.handle_member_report,
-            messages.CoordinatorReport: self.formation.handle_coordinator_report,
-            messages.Redirect: self.formation.handle_redirect,
+            messages.CoordinatorReport: self._handle_coordinator_report,
+            messages.Redirect: self._handle_redirect,
             messages.LeaveGroup: lambda connection, _: self.handle_departure(connection.contact.peer_id),
             messages.OwnerReport: self.handle_owner_report,
             messages.SyncRequest: self.publisher.handle_sync_request,
@@ -420,7 +428,9 @@ class GroupMixer:
     @property
     def _is_mixing(self) -> bool:
         """A peer that is looking for a group keeps its estimate, which is then cheaper to replace."""
-        return self.formation.may_merge and (len(self.configuration.members) > 1 or get_min_size(self._max_size) == 1)
+        return not self.formation.is_withdrawn and (
+            len(self.configuration.members) > 1 or get_min_size(self._max_size) == 1
+        )
 
     @property
     def _is_forming(self) -> bool:

@@ -116,8 +116,11 @@ class Coordinator:
                 self._shed_at = now + self._connections.timeouts.failure_s
                 self._connections.send(connection, Redirect(other.coordinator))
 
-    def advance(self, own: Member) -> GroupConfiguration:
-        """Return the configuration, which may name another coordinator."""
+    def advance(self, own: Member, *, may_send_weight: bool) -> GroupConfiguration:
+        """Return the configuration with `own` as this peer's entry. It may name another coordinator.
+
+        With `may_send_weight`, also send this peer's surplus to the members that are below their targets.
+        """
         clock = self._clock
         if self._entries and clock.is_due(self._check_at):
             self._remove_silent_members()
@@ -127,12 +130,16 @@ class Coordinator:
         if self._configuration is None or (self._is_changed and clock.is_due(self._rebuild_at)):
             self._is_changed = False
             self._configuration = self._rebuild(own, is_current)
-        if not self._is_changed and own.weight > self._configuration.by_peer_id[own.contact.peer_id].target_weight:
+        has_surplus = own.weight > self._configuration.by_peer_id[own.contact.peer_id].target_weight
+        if may_send_weight and has_surplus and not self._is_changed:
             self._give_weight(own, self._configuration)
         return self._configuration
 
     def _demote_owners(self, owner_ids: Sequence[int], unreachable_since: float) -> None:
-        """The more owners a member cannot reach, the likelier it is that the fault is its own or its relay's."""
+        """Take the stripes from `owner_ids` if a member has failed to reach them for long, since `unreachable_since`.
+
+        The more owners a member cannot reach, the likelier it is that the fault is its own or its relay's.
+        """
         clock = self._clock
         if (
             clock.now
@@ -190,7 +197,10 @@ class Coordinator:
         return self._announce(configuration)
 
     def _find_successor(self, eligible: list[Member]) -> Member | None:
-        """A member that has not reported to this coordinator may be a dead incarnation, whose peer redirects back."""
+        """Return the first of `eligible` that has reported to this coordinator.
+
+        Any other may be a dead incarnation, whose peer redirects back.
+        """
         reported_ids = {peer_id for peer_id, entry in self._entries.items() if entry.estimate_digest is not None}
         return next((each for each in eligible if each.contact.peer_id in reported_ids), None)
 
@@ -206,8 +216,9 @@ class Coordinator:
         return is_moving and members[0].capability is Capability.SLOW and self._clock.now < deadline
 
     def _confirm_split(self, members: list[Member], halves: Sequence[list[Member]]) -> bool:
-        """A group that merged to get weight must not split before it has moved, nor into a half that lacks it.
+        """Return whether `members` split into `halves` now.
 
+        A group that merged to get weight must not split before it has moved, nor into a half that lacks it.
         A split waits for one timeout, because the member that needs the weight may be the last of its group to arrive.
         """
         if not halves or len(members) > get_max_unsplit_size(self._max_size):

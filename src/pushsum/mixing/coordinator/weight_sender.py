@@ -1,7 +1,5 @@
 """Moving weight inside a group. Between identical estimates it needs no payload, so a sender waits for that."""
 
-from collections.abc import Callable
-
 import xxhash
 
 from pushsum.ledger.shares import WeightShare
@@ -16,16 +14,7 @@ _MAX_WAIT_ROUNDS = 1.5
 
 
 class WeightSender:
-    def __init__(
-        self,
-        state: PeerState,
-        clock: Clock,
-        connections: Connections,
-        transfers: Transfers,
-        is_ready: Callable[[], bool],
-    ) -> None:
-        """`is_ready` says whether the mass that belongs with this peer's weight is all in its estimate."""
-        self._is_ready = is_ready
+    def __init__(self, state: PeerState, clock: Clock, connections: Connections, transfers: Transfers) -> None:
         self._state = state
         self._clock = clock
         self._connections = connections
@@ -44,10 +33,10 @@ class WeightSender:
         return account is not None and account.unacknowledged != 0
 
     def send_weight(self, receiver: Member, weight: int, receiver_digest: int) -> bool:
-        """Commit a share of `weight`, or return False if it is better to wait."""
+        """Commit `weight` units to `receiver`, whose estimate has `receiver_digest`. Return False to wait instead."""
         clock, contact = self._clock, receiver.contact
         connection = self._connections.get_by_peer_id(contact.peer_id)
-        if connection is None or connection.contact.incarnation != contact.incarnation or not self._is_ready():
+        if connection is None or connection.contact.incarnation != contact.incarnation:
             return False
         if receiver_digest != self.compute_digest():
             self._waits = {key: wait for key, wait in self._waits.items() if wait[1] > clock.now - clock.period_s}
