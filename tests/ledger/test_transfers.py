@@ -11,13 +11,13 @@ from pushsum.base import tuning
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import Location, OutboxExpired
 from pushsum.ledger.shares import Inbox, PublishShare, ShareKind
+from pushsum.node.share_dispatch import ShareDispatcher
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.effects import Effects
 from pushsum.overlay.timeouts import Timeouts
 from pushsum.overlay.writer import StateWriter
 from pushsum.settings import SwarmSettings
-from pushsum.transfer.share_receiver import ShareReceiver
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.messages import Acknowledgment, Delivery, LocateReply, LocateRequest
 from tests.ledger.support import (
@@ -68,7 +68,9 @@ class Sender:
         self.connections = FakeConnections(self.clock)
         parts = StateWriter(self.state, archive, self.effects, rng), self.clock, self.connections, self.counters
         self.handle_share = Mock()
-        self.transfers = Transfers(*parts, rng, 1000, ShareReceiver(*parts, self.handle_share))
+        self.transfers = Transfers(*parts, rng, 1000)
+        self.dispatcher = ShareDispatcher(parts[0], self.connections, Mock(), self.transfers, Mock(), Mock())
+        self.mixer = Mock(handle_share=self.handle_share, must_wait_for_weight=Mock(return_value=False))
         for share in shares:
             self.transfers.commit(RECEIVER, share)
 
@@ -81,7 +83,7 @@ class Sender:
         """Return the shares that are sent after `duration_s`."""
         self.clock.now, self.clock.deadline, self.connections.sent = self.clock.now + duration_s, math.inf, []
         self.state.clock = self.clock.build_record()
-        self.transfers.advance()
+        self.dispatcher.deliver_outboxes(self.mixer)
         return [share for each in self.connections.sent if isinstance(each, Delivery) for share in each.shares]
 
     def receive_acknowledgment(self, number, missing_stripes=()):
@@ -199,7 +201,8 @@ def test_outbox_to_an_own_inbox_is_released_only_once_it_is_credited():
     sender = Sender()
     sender.transfers.commit(create_contact(1), create_mass_share(1))
     assert (sender.advance_time(), get_mass(sender.state), list(sender.state.outboxes)) == ([], [5, 6], [(1, 1)])
-    sender.handle_share.side_effect = lambda origin, share, credit: credit(Location.PENDING)
+    credit_share = sender.transfers.receiver.credit_share
+    sender.handle_share.side_effect = lambda origin, share: credit_share(origin.channel, share, Location.PENDING)
     assert (sender.advance_time(1), get_mass(sender.state), sender.state.outboxes) == ([], [6, 6], {})
     origin = sender.handle_share.call_args.args[0]
     assert (origin.is_direct, origin.is_stale) == (False, True)

@@ -7,7 +7,6 @@ import pytest
 
 from pushsum.codec.vectors import encode_exact
 from pushsum.ledger.channels import Channel
-from pushsum.ledger.records import ShareCredited
 from pushsum.ledger.shares import Correction, Publish, PublishShare
 from pushsum.ledger.state import HeaviestPeer
 from pushsum.ledger.weights import UNITS_PER_WEIGHT
@@ -113,9 +112,8 @@ def test_publish_for_weight_that_has_moved_is_credited_whole_to_the_sum():
     share, mixer = PublishShare(publish, 3 * UNITS_PER_WEIGHT), get_protocol(swarm, member).mixer
     channel = Channel(sender.incarnation, state.own_contact.incarnation)
     mixer._shares.handle_share(
-        Origin(sender, is_direct=True, sender_incarnation=sender.incarnation, is_stale=False),
+        Origin(sender, is_direct=True, channel=channel, is_stale=False),
         share,
-        lambda location: mixer._writer.write(ShareCredited(channel, share, location, ())),
         is_leaving=False,
         is_releasing=False,
     )

@@ -49,17 +49,17 @@ def skip_sync(record_type):
 def refund_weight(original, transfers, channel, outbox):
     if transfers._get_attempts(channel).failing_since is not None:
         transfers._state.holding.weight += sum(map(get_weight, outbox.shares))
-    original(transfers, channel, outbox)
+    return original(transfers, channel, outbox)
 
 
-def ignore_share_numbers(original, receiver, deliverer, channel, first_number, shares):
-    cursor = receiver._state.ledger.inboxes[channel[1]].cursors.get(channel[0], 0)
-    return original(receiver, deliverer, channel, cursor + 1, shares)
+def ignore_share_numbers(original, receiver, arrival):
+    next_number = arrival.first_number + receiver.count_credited(arrival)
+    return original(receiver, dataclasses.replace(arrival, first_number=next_number))
 
 
 def skip_earlier_outboxes(original, transfers, channel, outbox):
-    if channel[0] == transfers._state.ledger.head.incarnation:
-        original(transfers, channel, outbox)
+    is_own = channel[0] == transfers._state.ledger.head.incarnation
+    return original(transfers, channel, outbox) if is_own else None
 
 
 def announce_unsaved_sequence(original, chain):
@@ -92,7 +92,11 @@ def ignore_base(original, protocol, delta, update_id, base_round_index, *argumen
 # Name -> (the attribute to replace and its new value, the faults to inject, the check that must fail)
 BUGS = {
     "refund on timeout": (wrap_function(Transfers, "_deliver", refund_weight), ("suspend", "message_faults"), "weight"),
-    "double credit": (wrap_function(ShareReceiver, "credit_shares", ignore_share_numbers), CRASHES, "exactly-once"),
+    "double credit": (
+        wrap_function(ShareReceiver, "iterate_due_shares", ignore_share_numbers),
+        CRASHES,
+        "exactly-once",
+    ),
     "credit acknowledged before sync": (skip_sync(records.ShareCredited), CRASHES, "saved"),
     "share sent before sync": (skip_sync(records.ShareCommitted), CRASHES, "saved"),
     "receipt returned before sync": (skip_sync(records.UpdateSaved), CRASHES, "saved"),

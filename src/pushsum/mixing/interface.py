@@ -5,14 +5,14 @@ without notice when the settings, the generation or the incarnation change. So a
 the ledger.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
 
-from pushsum.ledger.records import Location
-from pushsum.ledger.shares import Contact, MassShare, PublishShare, WeightShare
+from pushsum.ledger.channels import Channel
+from pushsum.ledger.shares import Contact, MassShare, PublishShare, ShareKind, WeightShare
 from pushsum.overlay.connections import Connection
 from pushsum.transfer.share_receiver import Origin
+from pushsum.transfer.upload_settlement import Settlement
 from pushsum.wire.configuration import Connectivity
 from pushsum.wire.messages import Message, Shuffle
 
@@ -90,8 +90,20 @@ class Mixer(Protocol):
     def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
         """Return the outgoing `shuffle` with the mixer's fields. `request` is the shuffle that it answers, if any."""
 
-    def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
-        """Call `credit` once with the location of `share`, or leave it with its sender by not calling it."""
+    def handle_share(self, origin: Origin, share: MassShare | PublishShare) -> None:
+        """Call `ShareReceiver.credit_share` once for `share`, or leave it with its sender by not calling it."""
+
+    def must_wait_for_weight(self, kind: ShareKind, weight: float, *, is_overdue: bool) -> bool:
+        """Return whether too little weight is connected for a share of `kind` that was meant for `weight`.
+
+        The share is in an outbox to this disk. `is_overdue` says whether it has waited for the departure timeout.
+        """
+
+    def is_in_open_batch(self, channel: Channel) -> bool:
+        """Return whether this peer, as an owner, may yet sum the masked upload on `channel`."""
+
+    def handle_settlement(self, settlement: Settlement) -> None:
+        """Note that a masked upload from an outbox on this disk has been summed or refunded."""
 
     def record_weight_share(self, share: WeightShare) -> None:
         """Note that the node has credited `share`."""

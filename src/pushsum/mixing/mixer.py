@@ -8,8 +8,9 @@ from functools import lru_cache, partial
 from typing import Any
 
 from pushsum.base import tuning
-from pushsum.ledger.records import Location, PendingMerged
-from pushsum.ledger.shares import Correction, MassShare, PublishShare, WeightShare
+from pushsum.ledger.channels import Channel
+from pushsum.ledger.records import PendingMerged
+from pushsum.ledger.shares import Correction, MassShare, PublishShare, ShareKind, WeightShare
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.coordinator.formation import Formation
@@ -146,8 +147,6 @@ class GroupMixer:
         self.batches = BatchCollector(
             writer, clock, connections, self.publisher, self.gossip, late_mass, settings, rng, self.handle_invitation
         )
-        transfers.uploads.is_in_open_batch = self.batches.is_in_open_batch
-        transfers.uploads.on_settled = self._handle_settlement
         self._shares = ShareRouter(
             state,
             transfers,
@@ -162,7 +161,6 @@ class GroupMixer:
             group,
             may_magnify=settings.mixing == "pairs",
         )
-        transfers.must_wait = self._shares.must_wait
         self._handlers = self._build_handlers()
         self._reconfigure(group)
 
@@ -379,9 +377,9 @@ class GroupMixer:
         else:
             self.masking.decline_invitation(connection, invitation)
 
-    def handle_share(self, origin: Origin, share: MassShare | PublishShare, credit: Callable[[Location], None]) -> None:
+    def handle_share(self, origin: Origin, share: MassShare | PublishShare) -> None:
         self._shares.handle_share(
-            origin, share, credit, is_leaving=self._drain.is_leaving, is_releasing=self._drain.is_releasing
+            origin, share, is_leaving=self._drain.is_leaving, is_releasing=self._drain.is_releasing
         )
 
     def record_weight_share(self, share: WeightShare) -> None:
@@ -409,7 +407,7 @@ class GroupMixer:
             messages.UploadOffer: self.batches.handle_offer,
             messages.UploadInvitation: self.handle_invitation,
             messages.MaskedUpload: self.batches.handle_upload,
-            messages.UploadOutcome: self.masking.handle_outcome,
+            messages.UploadOutcome: self._handle_upload_outcome,
             messages.ReleaseRequest: self.sum_release.handle_request,
             messages.ReleaseReply: self.handle_release_reply,
         }
@@ -417,7 +415,17 @@ class GroupMixer:
     def _offer_to_self(self, offer: UploadOffer) -> None:
         self.batches.handle_offer(None, offer)
 
-    def _handle_settlement(self, settlement: Settlement) -> None:
+    def _handle_upload_outcome(self, connection: Connection, outcome: messages.UploadOutcome) -> None:
+        if (settlement := self.masking.handle_outcome(connection, outcome)) is not None:
+            self.handle_settlement(settlement)
+
+    def must_wait_for_weight(self, kind: ShareKind, weight: float, *, is_overdue: bool) -> bool:
+        return self._shares.must_wait(kind, weight, is_overdue)
+
+    def is_in_open_batch(self, channel: Channel) -> bool:
+        return self.batches.is_in_open_batch(channel)
+
+    def handle_settlement(self, settlement: Settlement) -> None:
         self.uploader.record_settlement(settlement)
         if (refund := settlement.refund) is not None and not settlement.is_inherited:
             self._late_mass.add_pending(settlement.stripe_index, refund.correction)

@@ -1,12 +1,11 @@
 """Decides where each received share of mass goes: the estimate, the pending mass, a sum, or another peer."""
 
 from collections import Counter
-from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 from pushsum.base import tuning
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import Contact, Correction, MassShare, PublishShare, ShareKind
+from pushsum.ledger.shares import Contact, Correction, MassShare, PublishShare, Share, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import UNITS_PER_WEIGHT, to_float
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION, HeavyShares
@@ -19,8 +18,6 @@ from pushsum.mixing.owner.publish import Publisher
 from pushsum.transfer.share_receiver import Origin
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.configuration import GroupConfiguration
-
-_Credit = Callable[[Location], None]
 
 
 @dataclass(slots=True)
@@ -39,9 +36,9 @@ class ShareRouter:
     may_magnify: bool
 
     def handle_share(
-        self, origin: Origin, share: MassShare | PublishShare, credit: _Credit, *, is_leaving: bool, is_releasing: bool
+        self, origin: Origin, share: MassShare | PublishShare, *, is_leaving: bool, is_releasing: bool
     ) -> None:
-        sender, (block,) = origin.deliverer, self.state.list_share_blocks(share)
+        received, sender, (block,) = share, origin.deliverer, self.state.list_share_blocks(share)
         own_weight = max(abs(self.state.holding.weight), 0 if is_releasing else self.state.joined_weight)
         # `PendingWeight` guards pending mass only up to this peer's own weight.
         location = Location.SUM if self._would_magnify(abs(block.scale), own_weight) else Location.PENDING
@@ -53,7 +50,7 @@ class ShareRouter:
             and self.replica.can_install(sender, share.publish)
         ):
             with self.uploader.install_publish(share):
-                credit(Location.ESTIMATE)
+                self._credit_share(origin, received, Location.ESTIMATE)
             return
         self.counters["stale_shares_limited"] += origin.is_stale
         if isinstance(share, PublishShare):
@@ -66,10 +63,10 @@ class ShareRouter:
         if share.kind is ShareKind.WITHHELD and sum(parts.values()) < 1:
             self.pending_weight.record_mass(min(int(block.scale * UNITS_PER_WEIGHT), self.configuration.weight))
         if parts:
-            credit(location)
+            self._credit_share(origin, received, location)
             self._pass_on(origin, share, parts, location)
         else:
-            self._take_whole(origin, share, credit, location)
+            self._take_whole(origin, share, received, location)
 
     def must_wait(self, kind: ShareKind, weight: float, is_overdue: bool) -> bool:
         """Return whether too little weight is connected for a share that was meant for `weight`.
@@ -78,23 +75,27 @@ class ShareRouter:
         """
         return self._divide_share(kind, weight, is_overdue=is_overdue) == {self.state.own_contact: 1.0}
 
-    def _take_whole(self, origin: Origin, share: MassShare, credit: _Credit, location: Location) -> None:
+    def _take_whole(self, origin: Origin, share: MassShare, received: Share, location: Location) -> None:
+        """Credit `received`, whose mass is `share`, to `location` unless its kind belongs elsewhere."""
         sender, index, correction = origin.deliverer, share.block.stripe_index, share.correction
         if sender is None or share.kind in (ShareKind.RETURN, ShareKind.WITHHELD):
-            credit(location)
+            self._credit_share(origin, received, location)
         elif share.kind is ShareKind.GOSSIP:
-            credit(location := Location.SUM)
-            is_in_time = self.gossip.handle_share(origin.sender_incarnation, index)
+            self._credit_share(origin, received, location := Location.SUM)
+            is_in_time = self.gossip.handle_share(origin.channel.sender, index)
             correction = Correction() if is_in_time else correction.mark_late()
         elif origin.is_direct and not origin.is_stale and self.publisher.accepts_upload(sender, index):
-            credit(location := Location.SUM)
+            self._credit_share(origin, received, location := Location.SUM)
             self.publisher.record_upload(share.kind)
         else:
             # Without its sender's weight, this group could magnify the upload.
-            credit(Location.PENDING)
+            self._credit_share(origin, received, Location.PENDING)
             self.transfers.commit(sender, MassShare(ShareKind.RETURN, share.block, correction.mark_late()))
             return
         self._record_credit(origin, index, correction, location)
+
+    def _credit_share(self, origin: Origin, share: Share, location: Location) -> None:
+        self.transfers.receiver.credit_share(origin.channel, share, location)
 
     def _pass_on(self, origin: Origin, share: MassShare, parts: dict[Contact, float], location: Location) -> None:
         block, correction = share.block, share.correction.mark_late()
@@ -108,7 +109,7 @@ class ShareRouter:
 
     def _record_credit(self, origin: Origin, index: int, correction: Correction, location: Location) -> None:
         if location is Location.SUM:
-            self.late_mass.add_to_sum(index, correction, origin.sender_incarnation)
+            self.late_mass.add_to_sum(index, correction, origin.channel.sender)
         else:
             self.late_mass.add_share(index, correction)
             self.replica.invalidate_stripe(index)

@@ -17,15 +17,14 @@ from pushsum.errors import ProtocolError
 from pushsum.fleet.metrics import MetricsAggregator
 from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.ledger import records
-from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
-from pushsum.ledger.records import Location
-from pushsum.ledger.shares import MassShare, PublishShare, RecordsShare, Share, WeightShare
+from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.interface import Mixer
 from pushsum.mixing.member.step_scale import StepScaler
 from pushsum.mixing.mixer import GroupMixer
 from pushsum.node.adoption import Adoption
 from pushsum.node.handover import Handover
+from pushsum.node.share_dispatch import ShareDispatcher
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.effects import Archive, Effects
@@ -37,12 +36,11 @@ from pushsum.overlay.writer import StateWriter
 from pushsum.settings import SwarmSettings
 from pushsum.transfer.fork_detector import ForkDetector
 from pushsum.transfer.join_replication import JoinReplication
-from pushsum.transfer.share_receiver import Origin, ShareReceiver
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire import messages
 from pushsum.wire.configuration import Connectivity
 from pushsum.wire.metrics_messages import MetricsMessage, MetricsRequest
-from pushsum.wire.validation import check_handover_records, check_message
+from pushsum.wire.validation import check_message
 from pushsum.wire.versions import IncompatibleProtocolError, negotiate_features
 
 # Records expire by whole incarnations, so a peer that never restarts starts a new one after this many partners.
@@ -94,12 +92,12 @@ class ProtocolNode:
         self.membership = membership = Membership(writer, clock, connections, rng, other_seeds, self._complete_shuffle)
         self.reachability = Reachability(clock, connections, membership, address, alternate_address)
         self.traversal: Traversal = Traversal(state, clock, connections, self.counters, rng)
-        self.forks = forks = ForkDetector(writer, clock, connections, membership, rng, self.renew_incarnation)
+        self.forks = forks = ForkDetector(writer, clock, connections, membership, rng)
         self.joins = JoinReplication(writer, connections, membership)
-        self._receiver = ShareReceiver(writer, clock, connections, self.counters, self._handle_share)
         self.transfers = transfers = Transfers(
-            writer, clock, connections, self.counters, rng, settings.departure_timeout_s, self._receiver
+            writer, clock, connections, self.counters, rng, settings.departure_timeout_s
         )
+        self._shares = ShareDispatcher(writer, connections, membership, transfers, forks, self.joins)
         self.adoption = Adoption(writer, clock, connections, membership, rng)
         self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng, self._handle_switch)
         self.metrics = MetricsAggregator(
@@ -128,15 +126,15 @@ class ProtocolNode:
         self._handlers: _Handlers = {
             messages.Ping: connections.requests.handle_ping,
             messages.Progress: lambda connection, _: connections.record_progress(connection, is_inbound=False),
-            messages.ForkCheckReply: forks.handle_reply,
+            messages.ForkCheckReply: self._handle_fork_reply,
             messages.Activation: lambda connection, _: transfers.resume_with(connection),
             messages.DepartureNotice: self._handle_departure_notice,
             messages.Shuffle: self._handle_shuffle,
             messages.JoinRecord: self.joins.handle_record,
             messages.Delivery: self._handle_delivery,
             messages.ForwardedDelivery: self._handle_forwarded,
-            messages.Acknowledgment: transfers.handle_acknowledgment,
-            messages.LocateRequest: self._receiver.handle_locate_request,
+            messages.Acknowledgment: self._handle_acknowledgment,
+            messages.LocateRequest: transfers.receiver.handle_locate_request,
             messages.LocateReply: transfers.handle_locate_reply,
             messages.EstimateRequest: self._handle_estimate_request,
             messages.EstimateReply: self.adoption.handle_reply,
@@ -224,7 +222,7 @@ class ProtocolNode:
             if not (self.is_reachable or self.reachability.is_symmetric):
                 self.traversal.test_punching(self._state.recent_partners[: len(self._state.counted) - 1])
             self.mixer.advance(is_reachable=self.is_reachable, connectivity=self._connectivity)
-            self.transfers.advance()
+            self._shares.deliver_outboxes(self.mixer)
             self.mixer.send_reports()
         self.metrics.advance()
         self.handover.advance(self.mixer)
@@ -234,6 +232,8 @@ class ProtocolNode:
         self.writer.write(clock.build_record())
         self.connections.start_round()
         self.forks.start_round()
+        for evidence in self.forks.list_local_evidence():
+            self._check_evidence(evidence)
         self.adoption.start_round()
         self.models.start_round()
         if self.mixer is None:
@@ -253,14 +253,14 @@ class ProtocolNode:
         if settings != replace(previous, max_update_norm=settings.max_update_norm):
             self.clock.apply_settings(settings)
             self.metrics.window_s = settings.metrics_window_s
-            self.transfers.departure_timeout_s = settings.departure_timeout_s
+            self.transfers.set_departure_timeout(settings.departure_timeout_s)
             self._restart_mixing()
 
     def renew_incarnation(self) -> None:
         """Start an incarnation in a running peer, which knows that it has not resumed an old disk."""
         self._start_incarnation(self._state.ledger.head.started_at)
         self.writer.write(records.RestartConfirmed())
-        self.forks.is_fenced = True
+        self.forks.fence_peer()
         self.stop_mixing()
 
     def stop_mixing(self) -> None:
@@ -357,7 +357,7 @@ class ProtocolNode:
             self.connections.close(connection, "it is this peer, or a copy of it")
             if contact.incarnation == ledger.head.incarnation and connection.dialed_address is not None:
                 self.membership.remove_own_address(connection.dialed_address)
-            self.forks.check_evidence(hello.lineage)
+            self._check_evidence(hello.lineage)
         elif not self.forks.handle_hello(connection, hello, contact.address):
             # The connection stays open for one more message, which may be evidence against this peer.
             return
@@ -371,10 +371,19 @@ class ProtocolNode:
             self.membership.add_partner(connection)
             self.transfers.resume_with(connection)
 
+    def _handle_fork_reply(self, connection: Connection, reply: messages.ForkCheckReply) -> None:
+        if reply.conflicting_lineage is not None:
+            self._check_evidence(reply.conflicting_lineage)
+        self.forks.record_reply(connection.contact.peer_id)
+
+    def _check_evidence(self, evidence: Lineage) -> None:
+        if self.forks.check_evidence(evidence):
+            self.renew_incarnation()
+
     def _refuse_old_copy(self, connection: Connection, last_message: messages.Message) -> None:
         self.connections.close(connection, "it runs on an old copy of a data directory")
         if isinstance(last_message, messages.ForkCheckReply) and last_message.conflicting_lineage is not None:
-            self.forks.check_evidence(last_message.conflicting_lineage)
+            self._check_evidence(last_message.conflicting_lineage)
 
     def _handle_departure_notice(self, connection: Connection, notice: messages.DepartureNotice) -> None:
         contact = connection.contact
@@ -396,15 +405,14 @@ class ProtocolNode:
         if self.mixer is not None:
             self.mixer.handle_shuffle(connection, shuffle)
         for announcement in shuffle.announcements:
+            self._check_evidence(announcement.lineage)
             self.forks.handle_announcement(connection, announcement)
 
     def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
-        if delivery.channel.is_upload and self.mixer is not None:
-            acknowledgment = self.transfers.uploads.build_acknowledgment(delivery.channel, delivery.first_number)
-            self.connections.send(connection, acknowledgment)
-            return
-        self.transfers.forwarder.record_delivery(delivery)
-        self._receiver.handle_delivery(connection, delivery, can_credit=self.mixer is not None)
+        self._shares.handle_delivery(connection, delivery, self.mixer)
+
+    def _handle_acknowledgment(self, connection: Connection, acknowledgment: messages.Acknowledgment) -> None:
+        self._shares.handle_acknowledgment(connection, acknowledgment, self.mixer)
 
     def _handle_forwarded(self, connection: Connection, message: messages.ForwardedDelivery) -> None:
         owner = self.connections.get_by_peer_id(message.peer_id)
@@ -412,38 +420,6 @@ class ProtocolNode:
             self.transfers.forwarder.forward(connection, message)
         elif owner is not None and owner.contact.incarnation == message.delivery.channel.sender:
             self._dispatch(owner, message.delivery)
-
-    def _handle_share(self, origin: Origin, share: Share, credit: Callable[[Location], None]) -> None:
-        if isinstance(share, MassShare | PublishShare) and self.mixer is not None:
-            self.mixer.handle_share(origin, share, credit)
-        elif isinstance(share, RecordsShare):
-            handover = decode_handover_records(share)
-            # Both sides of a fork have a copy of an inbox, and the rollback decides which one is kept.
-            if not (handover.inboxes.keys() & self._state.ledger.inboxes.keys() and self.forks.list_local_evidence()):
-                self._accept_records(handover)
-                credit(Location.PENDING)
-                self.transfers.schedule_delivery(handover.outboxes)
-        else:
-            credit(Location.PENDING)
-            if isinstance(share, WeightShare) and self.mixer is not None:
-                self.mixer.record_weight_share(share)
-            # The audit needs the sender's join for as long as this disk has weight from it.
-            if origin.deliverer is not None:
-                self.joins.keep_join(origin.deliverer.peer_id)
-
-    def _accept_records(self, handover: HandoverRecords) -> None:
-        check_handover_records(handover, self._state.stripe_count)
-        # Earlier shares of a channel can only be put before ones that are in memory.
-        for channel in handover.outboxes:
-            self.transfers.restore_outbox(channel)
-        for name, data in handover.blobs.items():
-            self.writer.archive.save_blob(name, [data])
-        for observation in handover.observations:
-            known = self._state.ledger.observations.get(observation.lineage.peer_id)
-            if observation.lineage.peer_id != self._state.ledger.peer_id:
-                self.forks.add_observation(replace(observation, seen_at=known.seen_at if known else 0.0))
-                if observation.has_left:
-                    self.membership.remove_leaver(observation.contact)
 
     def _handle_estimate_request(self, connection: Connection, request: messages.EstimateRequest) -> None:
         is_current = self.is_current

@@ -10,7 +10,6 @@ observer files the losing branch under the id that it takes, and the loser keeps
 
 import logging
 import random
-from collections.abc import Callable
 from dataclasses import replace
 
 from pushsum.base import tuning
@@ -39,7 +38,6 @@ class ForkDetector:
         connections: Connections,
         membership: Membership,
         rng: random.Random,
-        on_rollback: Callable[[], None],
     ) -> None:
         self._writer = writer
         self._ledger = writer.state.ledger
@@ -47,7 +45,6 @@ class ForkDetector:
         self._connections = connections
         self._membership = membership
         self._rng = rng
-        self._on_rollback = on_rollback
         # A fenced peer may have resumed an old disk, so it moves no mass.
         self.is_fenced = True
         self._started_at = clock.now
@@ -58,6 +55,10 @@ class ForkDetector:
     def announce_restart(self) -> None:
         for contact in self._writer.state.recent_partners:
             self._connections.connect(contact)
+
+    def fence_peer(self) -> None:
+        """Let no mass move until `advance` has activated the incarnation that has just started."""
+        self.is_fenced = True
 
     def advance(self) -> None:
         if self.is_fenced and self._can_activate():
@@ -71,8 +72,6 @@ class ForkDetector:
             for peer_id, each in self._announcements.items()
             if each.age_rounds < _MAX_ANNOUNCEMENT_AGE_ROUNDS
         }
-        for evidence in self.list_local_evidence():
-            self.check_evidence(evidence)
 
     def list_local_evidence(self) -> list[Lineage]:
         """Return the lineages on this disk that prove a fork of its own chain or of a leaver's."""
@@ -114,17 +113,16 @@ class ForkDetector:
                 self._connections.send(connection, ForkCheckReply(other.lineage))
         return conflict is None
 
-    def handle_reply(self, connection: Connection, reply: ForkCheckReply) -> None:
-        if reply.conflicting_lineage is not None:
-            self.check_evidence(reply.conflicting_lineage)
-        self._replied_ids.add(connection.contact.peer_id)
+    def record_reply(self, peer_id: int) -> None:
+        """Count the `ForkCheckReply` of `peer_id`, whose evidence has been through `check_evidence`."""
+        self._replied_ids.add(peer_id)
         has_majority = 2 * len(self._replied_ids & self._partner_ids) > len(self._partner_ids)
         if has_majority and not self._ledger.head.is_confirmed:
             self._writer.write(records.RestartConfirmed())
 
     def handle_announcement(self, connection: Connection, announcement: LineageAnnouncement) -> None:
+        """Compare the lineage of `announcement`, which has been through `check_evidence`, with the one observed."""
         lineage, address = announcement.lineage, announcement.address
-        self.check_evidence(lineage)
         known = self._ledger.observations.get(lineage.peer_id)
         if known is not None and known.lineage.ends_before(lineage):
             # Only the holder of the whole chain can compare the two. The sender may be it.
@@ -178,8 +176,13 @@ class ForkDetector:
             if (conflict := self.add_observation(observation)) is not None:
                 self._connections.send(connection, ForkCheckReply(conflict))
 
-    def check_evidence(self, evidence: Lineage) -> None:
-        """Roll back each chain that `evidence` proves to have resumed an old disk."""
+    def check_evidence(self, evidence: Lineage) -> bool:
+        """Roll back each chain that `evidence` proves to have resumed an old disk. Return whether there was any.
+
+        The caller must then start a new incarnation at once. Senders repeat to it the shares that this one acknowledged
+        and has now given up.
+        """
+        has_rolled_back = False
         for key, chain in self._list_chains():
             if key is not None and key not in self._ledger.liabilities:
                 continue
@@ -190,14 +193,16 @@ class ForkDetector:
                 self._roll_back(key, chain, depth)
                 self.add_observation(PeerObservation(evidence, 0, None, self._clock.local_time))
                 self._announce(evidence, None)
+                has_rolled_back = True
         head = self._ledger.head
         if (
-            not self.is_fenced
+            not (self.is_fenced or has_rolled_back)
             and LineageEntry(head.incarnation, head.sequence, head.started_at) in evidence.entries[:-1]
         ):
             # A copy has resumed exactly the present state. It loses only once this peer has gone on from there.
             self._writer.write(records.Activated(), sync=True)
             self._announce(build_lineage(self._ledger.chain), None)
+        return has_rolled_back
 
     def _can_activate(self) -> bool:
         clock, started_at = self._clock, self._started_at
@@ -209,7 +214,7 @@ class ForkDetector:
         return (self._ledger.head.is_confirmed and has_heard_all) or clock.is_due(started_at + timeout_s)
 
     def _list_chains(self) -> list[tuple[int | None, list[Incarnation]]]:
-        """The own chain comes last, since its rollback can drop liabilities."""
+        """Return each chain with its liability key. The own one is last, since its rollback can drop liabilities."""
         return [*((key, each.chain) for key, each in self._ledger.liabilities.items()), (None, self._ledger.chain)]
 
     def _announce(self, lineage: Lineage, address: str | None, age_rounds: int = 0) -> None:
@@ -249,5 +254,3 @@ class ForkDetector:
             "The data directory" if liability_key is None else "The data directory of a peer that left",
             to_float(sum(mass.sign * mass.weight for mass in debts)),
         )
-        # Senders repeat to a new incarnation the shares that this one acknowledged and has now given up.
-        self._on_rollback()

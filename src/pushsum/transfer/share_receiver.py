@@ -1,9 +1,11 @@
-"""The receiving end of channels: credits each share once, for this peer and for the leavers that it succeeds."""
+"""The receiving end of channels: credits each share once, for this peer and for the leavers that it succeeds.
+
+The caller turns a delivery into an `Arrival`, decides where each of its due shares goes, credits it, and acknowledges.
+"""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
-from functools import partial
 
 from pushsum.base.arrays import Buffer
 from pushsum.codec.vectors import decode_vector, encode_exact
@@ -24,31 +26,32 @@ class Origin:
     deliverer: Contact | None
     # Whether the deliverer itself has sent it, to this incarnation.
     is_direct: bool
-    sender_incarnation: int
+    channel: Channel
     is_stale: bool
     # Whether it has waited on this disk for the departure timeout.
     is_overdue: bool = False
 
 
-# The last argument credits the share, and may be called once. Otherwise the share is delivered again later.
-ShareHandler = Callable[[Origin, Share, Callable[[Location], None]], None]
+@dataclass(frozen=True, slots=True)
+class Arrival:
+    """Consecutive shares, from `first_number` on, of a channel whose inbox is on this disk."""
+
+    origin: Origin
+    first_number: int
+    shares: tuple[Share, ...]
+
+    @property
+    def last_number(self) -> int:
+        return self.first_number + len(self.shares) - 1
 
 
 class ShareReceiver:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        counters: Counter[str],
-        handle_share: ShareHandler,
-    ) -> None:
+    def __init__(self, writer: StateWriter, clock: Clock, connections: Connections, counters: Counter[str]) -> None:
         self._writer = writer
         self._state = writer.state
         self._clock = clock
         self._connections = connections
         self._counters = counters
-        self._handle_share = handle_share
 
     def handle_locate_request(self, connection: Connection, request: LocateRequest) -> None:
         ledger, contacts = self._state.ledger, {}
@@ -68,23 +71,69 @@ class ShareReceiver:
         if contacts:
             self._connections.send(connection, LocateReply(contacts))
 
-    def handle_delivery(self, connection: Connection, delivery: Delivery, *, can_credit: bool) -> None:
-        channel, number, missing_stripes = delivery.channel, None, []
-        if can_credit and (inbox := self._state.ledger.inboxes.get(channel.receiver)) is not None:
-            is_direct = channel == (connection.contact.incarnation, self._state.ledger.head.incarnation)
-            if is_direct:
-                connection.backlog_count = delivery.backlog_count
-            # The sender may not know how long it was off. Few shares are committed after their addressee has ended.
-            inbox_age_s = 0.0 if inbox.ended_at is None else self._clock.local_time - inbox.ended_at
-            age_s = max(inbox_age_s, self._clock.swarm_time - delivery.committed_at)
-            origin = Origin(connection.contact, is_direct, channel.sender, age_s > self._clock.staleness_limit_s)
-            shares = delivery.shares
-            if delivery.residues and shares and isinstance(shares[0], WeightShare):
-                shares = (self._decode_residues(shares[0], delivery.residues), *shares[1:])
-            missing_stripes = self.credit_shares(origin, channel, delivery.first_number, shares)
-            number = inbox.cursors.get(channel.cursor_key, 0)
-            if any(isinstance(share, StagedShare) for share in delivery.shares):
-                number = min(number, delivery.first_number + len(delivery.shares) - 1)
+    def open_delivery(self, connection: Connection, delivery: Delivery) -> Arrival | None:
+        """Return the shares of `delivery` with their origin, or None if this disk has no inbox for them."""
+        channel, shares, ledger = delivery.channel, delivery.shares, self._state.ledger
+        if (inbox := ledger.inboxes.get(channel.receiver)) is None:
+            return None
+        is_direct = channel == Channel(connection.contact.incarnation, ledger.head.incarnation)
+        if is_direct:
+            connection.backlog_count = delivery.backlog_count
+        # The sender may not know how long it was off. Few shares are committed after their addressee has ended.
+        inbox_age_s = 0.0 if inbox.ended_at is None else self._clock.local_time - inbox.ended_at
+        age_s = max(inbox_age_s, self._clock.swarm_time - delivery.committed_at)
+        origin = Origin(connection.contact, is_direct, channel, age_s > self._clock.staleness_limit_s)
+        if delivery.residues and shares and isinstance(shares[0], WeightShare):
+            shares = (self._decode_residues(shares[0], delivery.residues), *shares[1:])
+        return Arrival(origin, delivery.first_number, shares)
+
+    def iterate_due_shares(self, arrival: Arrival) -> Iterator[Share]:
+        """Yield each share of `arrival` that is next on its channel. Stop after one that the caller does not credit."""
+        credited_count = self.count_credited(arrival)
+        for index, share in enumerate(arrival.shares if credited_count >= 0 else ()):
+            # Copies of a format 1 disk number their shares independently, so the staged mass decides, not the cursor.
+            is_staged = (
+                isinstance(share, StagedShare) and (arrival.origin.channel.sender, share.number) in self._state.staged
+            )
+            if index < credited_count and not is_staged:
+                continue
+            if self._list_missing_stripes(share):
+                return
+            sequence = self._writer.sequence
+            yield share
+            if self._writer.sequence == sequence:
+                return
+
+    def count_credited(self, arrival: Arrival) -> int:
+        """Return the shares credited from `arrival.first_number` on. It is negative if earlier ones are missing."""
+        channel = arrival.origin.channel
+        return (
+            self._state.ledger.inboxes[channel.receiver].cursors.get(channel.cursor_key, 0) - arrival.first_number + 1
+        )
+
+    def credit_share(self, channel: Channel, share: Share, destination: Location) -> None:
+        """Add `share`, which `iterate_due_shares` has just yielded for `channel`, to `destination`."""
+        state, ledger, writer = self._state, self._state.ledger, self._writer
+        staged = state.staged.get((channel.sender, share.number)) if isinstance(share, StagedShare) else None
+        staged_blocks = () if staged is None else writer.load_blocks(staged.blob_name, staged.weight)
+        previous_weight, depths = state.holding.weight, ledger.find_holder_depths(ledger.inboxes[channel.receiver])
+        writer.write(records.ShareCredited(channel, share, destination, staged_blocks), sync=True)
+        self._counters["shares_received"] += 1
+        # A copy of this disk, or of a leaver's, may credit the same share, so a rollback must give it up.
+        if depths and not is_empty(share):
+            blocks = staged_blocks or state.list_share_blocks(share)
+            writer.record_resumed_mass(depths, blocks, state.holding.weight - previous_weight)
+
+    def acknowledge_delivery(self, connection: Connection, channel: Channel, arrival: Arrival | None) -> None:
+        """Tell the deliverer on `connection` the cursor of `channel`. With no `arrival`, refuse the delivery."""
+        number, missing_stripes = None, []
+        if arrival is not None:
+            credited_count = self.count_credited(arrival)
+            number = arrival.first_number + credited_count - 1
+            if 0 <= credited_count < len(arrival.shares):
+                missing_stripes = self._list_missing_stripes(arrival.shares[credited_count])
+            if any(isinstance(share, StagedShare) for share in arrival.shares):
+                number = min(number, arrival.last_number)
         self._connections.send(
             connection, Acknowledgment(channel, number, tuple(missing_stripes), self._writer.sequence)
         )
@@ -93,28 +142,15 @@ class ShareReceiver:
         if reverse is not None and reverse.receiver.peer_id != connection.contact.peer_id:
             self._connections.send(connection, LocateRequest({channel.sender: reverse.receiver.peer_id}))
 
-    def credit_shares(
-        self, origin: Origin, channel: Channel, first_number: int, shares: tuple[Share, ...]
-    ) -> list[int]:
-        """Credit the shares that are next on `channel`. Return the stripes that the first uncredited one lacks."""
+    def _list_missing_stripes(self, share: Share) -> list[int]:
+        """Return the stripes of a weight `share` that it has no copy of, and in which this estimate differs."""
+        if not isinstance(share, WeightShare):
+            return []
         state = self._state
-        credited_count = state.ledger.inboxes[channel.receiver].cursors.get(channel.cursor_key, 0) - first_number + 1
-        for index, share in enumerate(shares if credited_count >= 0 else ()):
-            # Copies of a format 1 disk number their shares independently, so the staged mass decides, not the cursor.
-            is_staged = isinstance(share, StagedShare) and (channel.sender, share.number) in state.staged
-            if index < credited_count and not is_staged:
-                continue
-            if isinstance(share, WeightShare):
-                differing = (
-                    each.index for each in state.stripes if state.holding.get_digest(each) != share.digests[each.index]
-                )
-                if missing_stripes := [index for index in differing if index not in share.copies]:
-                    return missing_stripes
-            sequence = self._writer.sequence
-            self._handle_share(origin, share, partial(self._credit, channel, share))
-            if self._writer.sequence == sequence:
-                break
-        return []
+        differing = (
+            each.index for each in state.stripes if state.holding.get_digest(each) != share.digests[each.index]
+        )
+        return [index for index in differing if index not in share.copies]
 
     def _decode_residues(self, share: WeightShare, residues: dict[int, Buffer]) -> WeightShare:
         """Return `share` with a self-contained copy of each stripe in `residues` that decodes to its digest."""
@@ -136,15 +172,3 @@ class ShareReceiver:
             if (observation := observations.get(contact.peer_id)) is not None:
                 contact = observation.successor or contact
         return contact
-
-    def _credit(self, channel: Channel, share: Share, destination: Location) -> None:
-        state, ledger, writer = self._state, self._state.ledger, self._writer
-        staged = state.staged.get((channel.sender, share.number)) if isinstance(share, StagedShare) else None
-        staged_blocks = () if staged is None else writer.load_blocks(staged.blob_name, staged.weight)
-        previous_weight, depths = state.holding.weight, ledger.find_holder_depths(ledger.inboxes[channel.receiver])
-        writer.write(records.ShareCredited(channel, share, destination, staged_blocks), sync=True)
-        self._counters["shares_received"] += 1
-        # A copy of this disk, or of a leaver's, may credit the same share, so a rollback must give it up.
-        if depths and not is_empty(share):
-            blocks = staged_blocks or state.list_share_blocks(share)
-            writer.record_resumed_mass(depths, blocks, state.holding.weight - previous_weight)

@@ -9,19 +9,16 @@ it is acknowledged or its retention ends. Meanwhile it is in nobody's estimate a
 
 import random
 from collections import Counter, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Buffer
 from pushsum.ledger import records
-from pushsum.ledger.channel_summaries import summarize_shares
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import Location
-from pushsum.ledger.share_transitions import attach_stripes, detach_shares
+from pushsum.ledger.share_transitions import attach_stripes
 from pushsum.ledger.shares import (
-    SHARES_SERIALIZER,
-    ArchivedShares,
     CodedBlock,
     Contact,
     MassShare,
@@ -31,13 +28,13 @@ from pushsum.ledger.shares import (
     ShareKind,
     WeightShare,
 )
-from pushsum.ledger.state import load_shares
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.writer import StateWriter
 from pushsum.transfer.forwarding import PublishForwarder, replace_data_by_hash
-from pushsum.transfer.share_receiver import Origin, ShareReceiver
-from pushsum.transfer.upload_settlement import UploadSettlement
+from pushsum.transfer.outbox_retention import apply_retention, restore_outbox
+from pushsum.transfer.share_receiver import Arrival, Origin, ShareReceiver
+from pushsum.transfer.upload_settlement import Settlement, UploadSettlement
 from pushsum.wire.messages import Acknowledgment, Delivery, ForwardedDelivery, LocateReply, LocateRequest
 
 # Bounds the memory of one frame, and how long it keeps other messages waiting.
@@ -65,6 +62,17 @@ class _Attempts:
     waiting_shares: tuple[int, set[tuple[ShareKind, float]]] | None = None
 
 
+@dataclass(frozen=True, slots=True)
+class LocalDelivery:
+    """An outbox is due whose inbox is on this disk too."""
+
+    origin: Origin
+    first_number: int
+    # The kind and the weight of each share, or None unless all are mass shares. They are known without reading an
+    # archived outbox, which may wait for weeks.
+    mass_shares: set[tuple[ShareKind, float]] | None
+
+
 class Transfers:
     def __init__(
         self,
@@ -74,7 +82,6 @@ class Transfers:
         counters: Counter[str],
         rng: random.Random,
         departure_timeout_s: float,
-        receiver: ShareReceiver,
     ) -> None:
         self._writer = writer
         self._state = writer.state
@@ -82,12 +89,10 @@ class Transfers:
         self._connections = connections
         self._counters = counters
         self._rng = rng
-        self.departure_timeout_s = departure_timeout_s
-        self._receiver = receiver
+        self._departure_timeout_s = departure_timeout_s
+        self.receiver = ShareReceiver(writer, clock, connections, counters)
         self.forwarder = PublishForwarder(writer.state, connections, counters)
         self.uploads = UploadSettlement(writer, clock, counters)
-        # The running mixer sets it to `ShareRouter.must_wait`.
-        self.must_wait: Callable[[ShareKind, float, bool], bool] = lambda *_: False
         self._attempts: dict[Channel, _Attempts] = {}
         # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
         self._active = dict.fromkeys(writer.state.outboxes)
@@ -106,6 +111,9 @@ class Transfers:
         """Whether a masked upload may be refunded soon."""
         return any(self.is_delivering_on(each) for each in self._state.outboxes if each.is_upload)
 
+    def set_departure_timeout(self, timeout_s: float) -> None:
+        self._departure_timeout_s = timeout_s
+
     def observe_upload(self, duration_s: float) -> None:
         self._fastest_upload_s = min(duration_s, self._fastest_upload_s or duration_s)
 
@@ -118,7 +126,7 @@ class Transfers:
         self.write_commits(records.ShareCommitted(receiver, share, source), [receiver])
 
     def write_commits(self, record: records.Record, receivers: list[Contact]) -> None:
-        """Save a record that commits shares to `receivers`. The next `advance` sends them."""
+        """Save a record that commits shares to `receivers`. The next `deliver_outboxes` sends them."""
         self._writer.write(record, sync=True)
         self._active.update((self._get_channel(receiver), None) for receiver in receivers)
 
@@ -127,7 +135,7 @@ class Transfers:
         self._get_attempts(self._get_channel(receiver)).residues = residues
 
     def schedule_delivery(self, channels: Iterable[Channel]) -> None:
-        """Make the next `advance` deliver outboxes that handover records have added."""
+        """Make the next `deliver_outboxes` deliver outboxes that handover records have added."""
         self._active.update(dict.fromkeys(channels))
         self._clock.schedule(self._clock.now)
 
@@ -140,10 +148,6 @@ class Transfers:
         self._attempts.clear()
         self.schedule_delivery(self._state.outboxes)
 
-    def restore_outbox(self, channel: Channel) -> None:
-        if (outbox := self._state.outboxes.get(channel)) is not None and outbox.archived:
-            self._writer.write(records.OutboxRestored(channel, load_shares(outbox, self._writer.archive.load_blob)))
-
     def count_unacknowledged(self, receiver: Contact) -> int:
         outbox = self._state.outboxes.get(self._get_channel(receiver))
         is_deferral = receiver.peer_id == self._state.ledger.peer_id
@@ -155,7 +159,8 @@ class Transfers:
         outbox, attempts = self._state.outboxes.get(channel), self._attempts.get(channel)
         return outbox is not None and (attempts is None or attempts.sent_number < outbox.last_number)
 
-    def advance(self) -> None:
+    def deliver_outboxes(self) -> Iterator[LocalDelivery]:
+        """Send each outbox that is due. Yield those for this disk, which the caller credits or leaves for a retry."""
         # A slow device starts its rounds too rarely to find a leaver's successor in time.
         if self._clock.swarm_round != self._reviewed_round:
             self._reviewed_round = self._clock.swarm_round
@@ -165,21 +170,26 @@ class Transfers:
             outbox = self._state.outboxes.get(channel)
             if outbox is None:
                 self._attempts.pop(channel, None)
-            else:
-                self._deliver(channel, outbox)
+            elif (local_delivery := self._deliver(channel, outbox)) is not None:
+                yield local_delivery
             if outbox is None or outbox.archived:
                 del self._active[channel]
 
+    def open_local_delivery(self, delivery: LocalDelivery) -> Arrival:
+        """Return the shares of `delivery`, after loading any that are archived."""
+        restore_outbox(self._writer, delivery.origin.channel)
+        shares = self._state.outboxes[delivery.origin.channel].list_shares_after(delivery.first_number - 1)
+        return Arrival(delivery.origin, delivery.first_number, tuple(shares))
+
+    def acknowledge_local_delivery(self, arrival: Arrival) -> None:
+        """Release the outbox of `arrival` if all of its shares are credited."""
+        if self.receiver.count_credited(arrival) >= len(arrival.shares):
+            incarnation = self._state.ledger.head.incarnation
+            self._writer.write(records.SharesAcknowledged(arrival.origin.channel, arrival.last_number, incarnation))
+
     def _review_outboxes(self) -> None:
-        clock = self._clock
-        for channel, outbox in list(self._state.outboxes.items()):
-            idle_s = clock.local_time - outbox.committed_at
-            # An acknowledged share waits only for the original of a clone, which is detected much sooner.
-            is_acknowledged = outbox.acknowledged_number == outbox.last_number
-            if idle_s > tuning.RETENTION_S / (30 if is_acknowledged else 1):
-                self._writer.write(records.OutboxExpired(channel))
-            elif outbox.shares and idle_s > tuning.ARCHIVE_ROUNDS * clock.period_s and not self._is_in_flight(channel):
-                self._archive(channel, outbox)
+        for channel in list(self._state.outboxes):
+            apply_retention(self._writer, self._clock, channel, is_in_flight=self._is_in_flight(channel))
         self._active = dict.fromkeys(self._state.outboxes) | self._active
         if self._state.outboxes and (connections := list(self._connections)):
             self.locate_receivers(self._rng.choice(connections))
@@ -216,13 +226,14 @@ class Transfers:
             if outbox.receiver.peer_id == peer_id:
                 self._redirect(channel, successor)
 
-    def handle_acknowledgment(self, connection: Connection, acknowledgment: Acknowledgment) -> None:
+    def handle_acknowledgment(self, connection: Connection, acknowledgment: Acknowledgment) -> Settlement | None:
+        """Apply the answer to a delivery on `connection`. Return the outcome if it settles a masked upload."""
         channel, number = acknowledgment.channel, acknowledgment.number
         duration_s, outbox = self._connections.complete_request(connection, channel), self._state.outboxes.get(channel)
         if duration_s is None or outbox is None or outbox.archived:
-            return
+            return None
         attempts, incarnation = self._get_attempts(channel), connection.contact.incarnation
-        missing_stripes = frozenset(acknowledgment.missing_stripes)
+        missing_stripes, settlement = frozenset(acknowledgment.missing_stripes), None
         attempts.sent_number = number or 0
         if number is None:
             attempts.refuser_incarnation = incarnation
@@ -233,7 +244,7 @@ class Transfers:
             is_caught_up = number >= attempts.committed_number and duration_s < self._clock.staleness_limit_s / 4
             number = min(number, outbox.last_number)
             if channel.is_upload:
-                self.uploads.settle_upload(acknowledgment, incarnation)
+                settlement = self.uploads.settle_upload(acknowledgment, incarnation)
             else:
                 self._writer.write(records.SharesAcknowledged(channel, number, incarnation, is_caught_up))
             if incarnation != outbox.receiver.incarnation:
@@ -244,6 +255,7 @@ class Transfers:
             self._postpone(attempts)
         else:
             attempts.missing_stripes |= missing_stripes
+        return settlement
 
     def _get_channel(self, receiver: Contact) -> Channel:
         return Channel(self._state.ledger.head.incarnation, receiver.incarnation)
@@ -290,23 +302,26 @@ class Transfers:
         if attempts.failing_since is None:
             attempts.failing_since = clock.now
         age_s = clock.now - attempts.failing_since
-        remote_interval_s = max(tuning.MAX_REDELIVERY_ROUNDS * clock.period_s, (age_s - self.departure_timeout_s) / 16)
+        remote_interval_s = max(tuning.MAX_REDELIVERY_ROUNDS * clock.period_s, (age_s - self._departure_timeout_s) / 16)
         max_interval_s = clock.period_s if is_local else remote_interval_s
         attempts.retry_at = clock.now + min(max(4 * clock.retry_s, age_s / 2), max_interval_s)
         clock.schedule(attempts.retry_at)
 
-    def _deliver(self, channel: Channel, outbox: Outbox) -> None:
+    def _deliver(self, channel: Channel, outbox: Outbox) -> LocalDelivery | None:
         connection = self._connections.get_by_peer_id(outbox.receiver.peer_id)
         if connection is not None and channel in connection.requests:
-            return
+            return None
         is_addressee = connection is not None and connection.contact.incarnation == channel.receiver
         is_local = channel.receiver in self._state.ledger.inboxes and not is_addressee
         receiver = connection.contact if connection else outbox.receiver
         acknowledger = self._state.ledger.head.incarnation if is_local else receiver.incarnation
         number, attempts = _get_next_number(outbox, acknowledger), self._get_attempts(channel)
         if number > outbox.last_number or not self._clock.is_due(attempts.retry_at):
-            return
-        if connection is None and not is_local:
+            return None
+        if is_local:
+            self._postpone(attempts, is_local=True)
+            return self._build_local_delivery(channel, outbox, number)
+        if connection is None:
             self._connections.connect(outbox.receiver)
             # If the receiver has left, a former fellow member knows its successor, and is asked once it connects.
             since, partners = attempts.failing_since, self._state.recent_partners
@@ -314,41 +329,24 @@ class Transfers:
             if partners and is_overdue and not self._connections.is_congested:
                 self._connections.connect(self._rng.choice(partners))
             self._postpone(attempts)
-            return
-        if connection is not None and not (is_local or connection.can_mix):
+        elif not connection.can_mix:
             self._postpone(attempts)
-            return
-        is_overdue = self._clock.local_time - outbox.committed_at > self.departure_timeout_s
-        if is_local and self._is_waiting_for_weight(outbox, number, attempts, is_overdue):
-            self._postpone(attempts, is_local=True)
-            return
-        self.restore_outbox(channel)
-        shares = [] if channel.is_upload else outbox.list_shares_after(number - 1)
-        if is_local and not shares:
-            self.uploads.settle_upload(self.uploads.build_acknowledgment(channel, number), acknowledger)
-            return
-        if connection is None or is_local:
-            origin = Origin(
-                None, is_direct=False, sender_incarnation=channel.sender, is_stale=True, is_overdue=is_overdue
-            )
-            self._postpone(attempts, is_local=True)
-            self._receiver.credit_shares(origin, channel, number, tuple(shares))
-            if self._state.ledger.inboxes[channel.receiver].cursors.get(channel.cursor_key, 0) >= (
-                last := number + len(shares) - 1
-            ):
-                self._writer.write(records.SharesAcknowledged(channel, last, self._state.ledger.head.incarnation))
-            return
-        self._send_shares(connection, channel, outbox, number, shares[:_MAX_DELIVERY_SHARE_COUNT])
+        else:
+            restore_outbox(self._writer, channel)
+            shares = [] if channel.is_upload else outbox.list_shares_after(number - 1)
+            self._send_shares(connection, channel, outbox, number, shares[:_MAX_DELIVERY_SHARE_COUNT])
+        return None
 
-    def _is_waiting_for_weight(self, outbox: Outbox, number: int, attempts: _Attempts, is_overdue: bool) -> bool:
-        """Return whether no share of `outbox` from `number` on can be credited. It is then not read or written."""
+    def _build_local_delivery(self, channel: Channel, outbox: Outbox, number: int) -> LocalDelivery:
+        attempts = self._attempts[channel]
         if not outbox.archived:
             shares = outbox.list_shares_after(number - 1)
             weights = [(each.kind, abs(each.block.scale)) for each in shares if isinstance(each, MassShare)]
             attempts.waiting_shares = (outbox.last_number, set(weights)) if len(weights) == len(shares) else None
-        if attempts.waiting_shares is None or attempts.waiting_shares[0] != outbox.last_number:
-            return False
-        return all(self.must_wait(kind, weight, is_overdue) for kind, weight in attempts.waiting_shares[1])
+        last_number, mass_shares = attempts.waiting_shares or (None, None)
+        is_overdue = self._clock.local_time - outbox.committed_at > self._departure_timeout_s
+        origin = Origin(None, is_direct=False, channel=channel, is_stale=True, is_overdue=is_overdue)
+        return LocalDelivery(origin, number, mass_shares if last_number == outbox.last_number else None)
 
     def _send_shares(
         self, connection: Connection, channel: Channel, outbox: Outbox, number: int, shares: list[Share]
@@ -399,15 +397,8 @@ class Transfers:
         self._counters["shares_sent"] += 1
         return share
 
-    def _archive(self, channel: Channel, outbox: Outbox) -> None:
-        shares = detach_shares(self._state, outbox, self._writer.archive.load_blob)
-        blob_name = self._writer.save_blob("outbox", SHARES_SERIALIZER.encode(shares))
-        summaries = tuple(summarize_shares(channel, outbox.first_number, shares))
-        archived = ArchivedShares(blob_name, len(shares), outbox.count_open_shares(), summaries)
-        self._writer.write(records.OutboxArchived(channel, archived))
-
 
 def _get_next_number(outbox: Outbox, receiver_incarnation: int) -> int:
-    """Return the number of the first share that this incarnation has not acknowledged."""
+    """Return the number of the first share of `outbox` that `receiver_incarnation` has not acknowledged."""
     has_acknowledged = outbox.acknowledger_incarnation == receiver_incarnation
     return max(outbox.first_number, outbox.acknowledged_number + 1 if has_acknowledged else 0)

@@ -5,7 +5,6 @@ answers for the owner, but without its share. The acknowledgment then carries th
 """
 
 from collections import Counter
-from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 from pushsum.codec.masking import derive_sealing_key
@@ -35,48 +34,47 @@ class UploadSettlement:
         self._state = writer.state
         self._clock = clock
         self._counters = counters
-        # The running mixer sets both.
-        self.is_in_open_batch: Callable[[Channel], bool] = lambda channel: False
-        self.on_settled: Callable[[Settlement], None] = lambda settlement: None
 
-    def build_acknowledgment(self, channel: Channel, number: int) -> Acknowledgment:
-        """Return the outcome of the upload `number`, or acknowledge only its predecessors if its batch is open."""
+    def build_acknowledgment(self, channel: Channel, number: int, *, is_open: bool) -> Acknowledgment:
+        """Return the outcome of the upload `number` on `channel`, or of its predecessor if its batch `is_open`."""
         if (inbox := self._state.ledger.inboxes.get(channel.receiver)) is None:
             return Acknowledgment(channel, None, (), self._writer.sequence)
-        is_open, cursor = self.is_in_open_batch(channel), inbox.cursors.get(channel.cursor_key, 0)
+        cursor = inbox.cursors.get(channel.cursor_key, 0)
         sealing_key = None if is_open or cursor >= number else derive_sealing_key(inbox.key, channel.cursor_key)
         return Acknowledgment(channel, number - is_open, (), self._writer.sequence, cursor, sealing_key)
 
-    def settle_upload(self, outcome: Acknowledgment, acknowledger_incarnation: int) -> None:
-        """Apply `outcome`, if the outbox of its channel has that upload in memory."""
+    def settle_upload(self, outcome: Acknowledgment, acknowledger_incarnation: int) -> Settlement | None:
+        """Apply `outcome` from `acknowledger_incarnation`. Return None if it settles no mass of an outbox in memory."""
         channel, number, summed_number = outcome.channel, outcome.number or 0, outcome.summed_number
         outbox = self._state.outboxes.get(channel)
         if outbox is None or outbox.archived or not outbox.first_number <= number <= outbox.last_number:
-            return
+            return None
         if outcome.sealing_key and not outbox.sealing_key:
             self._writer.write(records.UploadUnsealed(channel, outcome.sealing_key))
             self._counters["exposed_uploads"] += 1
         share = outbox.shares[number - outbox.first_number] if outbox.sealing_key else None
         # Without the member's inbox, this disk has lost a fork, and the winner gets the refund.
         refunded_number = get_cursor(self._state.ledger, channel.refund_channel)
+        settlement = None
         if share is not None and refunded_number is not None:
             # A copy of the owner's disk refuses what the original has summed.
             is_reversal = summed_number == refunded_number == number
             if is_reversal or max(summed_number, refunded_number) < number:
-                self._refund_upload(records.UploadRefunded(channel, number, is_reversal), share)
+                settlement = self._refund_upload(records.UploadRefunded(channel, number, is_reversal), share)
             elif summed_number == number and isinstance(share, MassShare):
-                self.on_settled(Settlement(channel, share.block.stripe_index))
+                settlement = Settlement(channel, share.block.stripe_index)
         # A new generation empties the share.
         is_final = summed_number >= number or all(map(is_empty, outbox.shares))
         self._writer.write(
             records.SharesAcknowledged(channel, number, channel.receiver if is_final else acknowledger_incarnation)
         )
+        return settlement
 
-    def _refund_upload(self, record: records.UploadRefunded, share: Share) -> None:
+    def _refund_upload(self, record: records.UploadRefunded, share: Share) -> Settlement | None:
         """Save `record`. If a new generation has emptied `share`, it adds no mass and only advances the cursor."""
         self._writer.write(record, sync=True)
         if not isinstance(share, MassShare):
-            return
+            return None
         ledger, channel = self._state.ledger, record.channel
         inbox = ledger.inboxes[channel.refund_channel.receiver]
         block = replace(share.block, scale=-share.block.scale) if record.is_reversal else share.block
@@ -84,4 +82,4 @@ class UploadSettlement:
         self._writer.record_resumed_mass(ledger.find_holder_depths(inbox), (block,), 0)
         is_stale = not self._clock.is_recent(self._state.outboxes[channel].waiting_since)
         self._counters.update(uploads_refunded=1, stale_shares_limited=int(is_stale))
-        self.on_settled(Settlement(channel, block.stripe_index, refund, is_stale, bool(inbox.former_holders)))
+        return Settlement(channel, block.stripe_index, refund, is_stale, bool(inbox.former_holders))

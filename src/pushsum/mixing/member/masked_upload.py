@@ -34,6 +34,7 @@ from pushsum.settings import SwarmSettings
 from pushsum.tensors.arithmetic import compute_max_magnitude, compute_rms
 from pushsum.tensors.stripes import Stripe
 from pushsum.transfer.transfers import Transfers
+from pushsum.transfer.upload_settlement import Settlement
 from pushsum.wire.messages import Acknowledgment, MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
 
 # A coarse upload is clipped at about this multiple of its RMS, which minimizes the error of five levels.
@@ -195,12 +196,12 @@ class MaskedSender:
         if self.is_private(index):
             self._writer.write(PrivateBitCleared(index))
 
-    def handle_outcome(self, connection: Connection, outcome: UploadOutcome) -> None:
+    def handle_outcome(self, connection: Connection, outcome: UploadOutcome) -> Settlement | None:
         channel = self.get_channel(outcome.stripe_index, connection.contact)
         acknowledgment = Acknowledgment(channel, outcome.number, (), outcome.sequence, outcome.summed_number)
-        self._transfers.uploads.settle_upload(acknowledgment, channel.receiver)
         if outcome.duration_s > 0:
             self._transfers.observe_upload(outcome.duration_s)
+        return self._transfers.uploads.settle_upload(acknowledgment, channel.receiver)
 
     def blind_remainder(self, stripe: Stripe, fine_steps: Float64Array, scale: float, receiver: Contact) -> None:
         """Commit noise of one step to `receiver`. A remainder alone equals the updates modulo the step."""

@@ -1,0 +1,102 @@
+"""Passes what `transfer/` reports, arriving shares and settled uploads, to the component that each is for."""
+
+from dataclasses import dataclass, replace
+
+from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
+from pushsum.ledger.records import Location
+from pushsum.ledger.shares import MassShare, PublishShare, RecordsShare, WeightShare
+from pushsum.mixing.interface import Mixer
+from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.membership import Membership
+from pushsum.overlay.writer import StateWriter
+from pushsum.transfer.fork_detector import ForkDetector
+from pushsum.transfer.join_replication import JoinReplication
+from pushsum.transfer.outbox_retention import restore_outbox
+from pushsum.transfer.share_receiver import Arrival
+from pushsum.transfer.transfers import LocalDelivery, Transfers
+from pushsum.wire.messages import Acknowledgment, Delivery
+from pushsum.wire.validation import check_handover_records
+
+
+@dataclass(frozen=True, slots=True)
+class ShareDispatcher:
+    """Each method takes the present `mixer`, which is None while the peer may not move mass."""
+
+    writer: StateWriter
+    connections: Connections
+    membership: Membership
+    transfers: Transfers
+    forks: ForkDetector
+    joins: JoinReplication
+
+    def handle_delivery(self, connection: Connection, delivery: Delivery, mixer: Mixer | None) -> None:
+        transfers, channel = self.transfers, delivery.channel
+        if channel.is_upload and mixer is not None:
+            is_open = mixer.is_in_open_batch(channel)
+            outcome = transfers.uploads.build_acknowledgment(channel, delivery.first_number, is_open=is_open)
+            self.connections.send(connection, outcome)
+            return
+        transfers.forwarder.record_delivery(delivery)
+        arrival = None
+        if mixer is not None and (arrival := transfers.receiver.open_delivery(connection, delivery)):
+            self._credit_shares(arrival, mixer)
+        transfers.receiver.acknowledge_delivery(connection, channel, arrival)
+
+    def handle_acknowledgment(self, connection: Connection, message: Acknowledgment, mixer: Mixer | None) -> None:
+        settlement = self.transfers.handle_acknowledgment(connection, message)
+        if settlement is not None and mixer is not None:
+            mixer.handle_settlement(settlement)
+
+    def deliver_outboxes(self, mixer: Mixer) -> None:
+        for delivery in self.transfers.deliver_outboxes():
+            if delivery.origin.channel.is_upload:
+                self._settle_local_upload(delivery, mixer)
+            elif delivery.mass_shares is None or not all(
+                mixer.must_wait_for_weight(kind, weight, is_overdue=delivery.origin.is_overdue)
+                for kind, weight in delivery.mass_shares
+            ):
+                arrival = self.transfers.open_local_delivery(delivery)
+                self._credit_shares(arrival, mixer)
+                self.transfers.acknowledge_local_delivery(arrival)
+
+    def _settle_local_upload(self, delivery: LocalDelivery, mixer: Mixer) -> None:
+        channel, uploads = delivery.origin.channel, self.transfers.uploads
+        restore_outbox(self.writer, channel)
+        outcome = uploads.build_acknowledgment(channel, delivery.first_number, is_open=mixer.is_in_open_batch(channel))
+        if (settlement := uploads.settle_upload(outcome, self.writer.state.ledger.head.incarnation)) is not None:
+            mixer.handle_settlement(settlement)
+
+    def _credit_shares(self, arrival: Arrival, mixer: Mixer) -> None:
+        receiver, origin, ledger = self.transfers.receiver, arrival.origin, self.writer.state.ledger
+        for share in receiver.iterate_due_shares(arrival):
+            if isinstance(share, MassShare | PublishShare):
+                mixer.handle_share(origin, share)
+            elif isinstance(share, RecordsShare):
+                handover = decode_handover_records(share)
+                # Both sides of a fork have a copy of an inbox, and the rollback decides which one is kept.
+                if not (handover.inboxes.keys() & ledger.inboxes.keys() and self.forks.list_local_evidence()):
+                    self._accept_records(handover)
+                    receiver.credit_share(origin.channel, share, Location.PENDING)
+                    self.transfers.schedule_delivery(handover.outboxes)
+            else:
+                receiver.credit_share(origin.channel, share, Location.PENDING)
+                if isinstance(share, WeightShare):
+                    mixer.record_weight_share(share)
+                # The audit needs the sender's join for as long as this disk has weight from it.
+                if origin.deliverer is not None:
+                    self.joins.keep_join(origin.deliverer.peer_id)
+
+    def _accept_records(self, handover: HandoverRecords) -> None:
+        state = self.writer.state
+        check_handover_records(handover, state.stripe_count)
+        # Earlier shares of a channel can only be put before ones that are in memory.
+        for channel in handover.outboxes:
+            restore_outbox(self.writer, channel)
+        for name, data in handover.blobs.items():
+            self.writer.archive.save_blob(name, [data])
+        for observation in handover.observations:
+            known = state.ledger.observations.get(observation.lineage.peer_id)
+            if observation.lineage.peer_id != state.ledger.peer_id:
+                self.forks.add_observation(replace(observation, seen_at=known.seen_at if known else 0.0))
+                if observation.has_left:
+                    self.membership.remove_leaver(observation.contact)

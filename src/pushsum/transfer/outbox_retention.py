@@ -1,0 +1,35 @@
+"""How long an unacknowledged outbox stays in memory, and how long it is kept at all."""
+
+from pushsum.base import tuning
+from pushsum.ledger import records
+from pushsum.ledger.channel_summaries import summarize_shares
+from pushsum.ledger.channels import Channel
+from pushsum.ledger.share_transitions import detach_shares
+from pushsum.ledger.shares import SHARES_SERIALIZER, ArchivedShares
+from pushsum.ledger.state import load_shares
+from pushsum.overlay.clock import Clock
+from pushsum.overlay.writer import StateWriter
+
+# An acknowledged share waits only for the original of a clone, which is detected much sooner than a receiver returns.
+_ACKNOWLEDGED_RETENTION_DIVISOR = 30
+
+
+def apply_retention(writer: StateWriter, clock: Clock, channel: Channel, *, is_in_flight: bool) -> None:
+    """Delete the outbox of `channel` if its retention has ended. Archive an idle one, unless it `is_in_flight`."""
+    outbox = writer.state.outboxes[channel]
+    idle_s = clock.local_time - outbox.committed_at
+    is_acknowledged = outbox.acknowledged_number == outbox.last_number
+    if idle_s > tuning.RETENTION_S / (_ACKNOWLEDGED_RETENTION_DIVISOR if is_acknowledged else 1):
+        writer.write(records.OutboxExpired(channel))
+    elif outbox.shares and idle_s > tuning.ARCHIVE_ROUNDS * clock.period_s and not is_in_flight:
+        shares = detach_shares(writer.state, outbox, writer.archive.load_blob)
+        blob_name = writer.save_blob("outbox", SHARES_SERIALIZER.encode(shares))
+        summaries = tuple(summarize_shares(channel, outbox.first_number, shares))
+        archived = ArchivedShares(blob_name, len(shares), outbox.count_open_shares(), summaries)
+        writer.write(records.OutboxArchived(channel, archived))
+
+
+def restore_outbox(writer: StateWriter, channel: Channel) -> None:
+    """Load the archived shares of `channel`, if it has any, into memory."""
+    if (outbox := writer.state.outboxes.get(channel)) is not None and outbox.archived:
+        writer.write(records.OutboxRestored(channel, load_shares(outbox, writer.archive.load_blob)))
