@@ -90,7 +90,7 @@ class Mixer(Protocol):
     def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
         """Return the outgoing `shuffle` with the mixer's fields. `request` is the shuffle that it answers, if any."""
 
-    def handle_share(self, origin: Origin, share: MassShare | PublishShare) -> None:
+    def handle_share(self, origin: Origin, share: MassShare | PublishShare | WeightShare) -> None:
         """Call `ShareReceiver.credit_share` once for `share`, or leave it with its sender by not calling it."""
 
     def must_wait_for_weight(self, kind: ShareKind, weight: float, *, is_overdue: bool) -> bool:
@@ -104,9 +104,6 @@ class Mixer(Protocol):
 
     def handle_settlement(self, settlement: Settlement) -> None:
         """Note that a masked upload from an outbox on this disk has been summed or refunded."""
-
-    def record_weight_share(self, share: WeightShare) -> None:
-        """Note that the node has credited `share`."""
 
     def record_adoption(self, mixed_at: float | None) -> None:
         """Note that the estimate is a copy of one that last mixed at the swarm time `mixed_at`, if at all."""

@@ -9,7 +9,7 @@ from typing import Any
 
 from pushsum.base import tuning
 from pushsum.ledger.channels import Channel
-from pushsum.ledger.records import PendingMerged
+from pushsum.ledger.records import Location, PendingMerged
 from pushsum.ledger.shares import Correction, MassShare, PublishShare, ShareKind, WeightShare
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.budget import ByteBudget
@@ -377,14 +377,15 @@ class GroupMixer:
         else:
             self.masking.decline_invitation(connection, invitation)
 
-    def handle_share(self, origin: Origin, share: MassShare | PublishShare) -> None:
+    def handle_share(self, origin: Origin, share: MassShare | PublishShare | WeightShare) -> None:
+        if isinstance(share, WeightShare):
+            self._transfers.receiver.credit_share(origin.channel, share, Location.PENDING)
+            for index in share.copies:
+                self._late_mass.add_pending(index, Correction(to_float(share.weight)))
+            return
         self._shares.handle_share(
             origin, share, is_leaving=self._drain.is_leaving, is_releasing=self._drain.is_releasing
         )
-
-    def record_weight_share(self, share: WeightShare) -> None:
-        for index in share.copies:
-            self._late_mass.add_pending(index, Correction(to_float(share.weight)))
 
     def _handle_coordinator_report(self, connection: Connection, report: messages.CoordinatorReport) -> None:
         self.formation.handle_coordinator_report(connection, report, self._describe_self())

@@ -22,6 +22,7 @@ from pushsum.ledger.state import PeerState
 from pushsum.mixing.interface import Mixer
 from pushsum.mixing.member.step_scale import StepScaler
 from pushsum.mixing.mixer import GroupMixer
+from pushsum.mixing.pairwise import PairwiseMixer
 from pushsum.node.adoption import Adoption
 from pushsum.node.handover import Handover
 from pushsum.node.share_dispatch import ShareDispatcher
@@ -306,18 +307,10 @@ class ProtocolNode:
             self.mixer.record_adoption(self.adoption.adopted_mixed_at)
 
     def _create_mixer(self) -> Mixer:
-        return GroupMixer(
-            self.writer,
-            self.clock,
-            self.connections,
-            self.membership,
-            self.transfers,
-            self.settings,
-            self.counters,
-            self._rng,
-            self.steps,
-            self.is_reachable,
-        )
+        services = self.writer, self.clock, self.connections, self.membership, self.transfers
+        if self.settings.mixing == "pairs":
+            return PairwiseMixer(*services, self.settings, self.counters, self._rng)
+        return GroupMixer(*services, self.settings, self.counters, self._rng, self.steps, self.is_reachable)
 
     def _dispatch(self, connection: Connection, message: messages.Message) -> None:
         if isinstance(message, messages.Timed):

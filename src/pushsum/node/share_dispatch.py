@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import MassShare, PublishShare, RecordsShare, WeightShare
+from pushsum.ledger.shares import MassShare, PublishShare, RecordsShare, WeightShare, get_weight
 from pushsum.mixing.interface import Mixer
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
@@ -69,7 +69,7 @@ class ShareDispatcher:
     def _credit_shares(self, arrival: Arrival, mixer: Mixer) -> None:
         receiver, origin, ledger = self.transfers.receiver, arrival.origin, self.writer.state.ledger
         for share in receiver.iterate_due_shares(arrival):
-            if isinstance(share, MassShare | PublishShare):
+            if isinstance(share, MassShare | PublishShare | WeightShare):
                 mixer.handle_share(origin, share)
             elif isinstance(share, RecordsShare):
                 handover = decode_handover_records(share)
@@ -80,11 +80,9 @@ class ShareDispatcher:
                     self.transfers.schedule_delivery(handover.outboxes)
             else:
                 receiver.credit_share(origin.channel, share, Location.PENDING)
-                if isinstance(share, WeightShare):
-                    mixer.record_weight_share(share)
-                # The audit needs the sender's join for as long as this disk has weight from it.
-                if origin.deliverer is not None:
-                    self.joins.keep_join(origin.deliverer.peer_id)
+            # The audit needs the sender's join for as long as this disk has weight from it.
+            if get_weight(share) and origin.deliverer is not None:
+                self.joins.keep_join(origin.deliverer.peer_id)
 
     def _accept_records(self, handover: HandoverRecords) -> None:
         state = self.writer.state

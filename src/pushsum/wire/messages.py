@@ -15,7 +15,7 @@ from pushsum.ledger.channels import Channel
 from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Contact, Correction, Share, ShareKind
 from pushsum.ledger.state import HeaviestPeer
-from pushsum.ledger.weights import MAX_UNITS, Weight
+from pushsum.ledger.weights import MAX_UNITS, SignedPeerUnits, Weight
 from pushsum.serialization import Serializer
 from pushsum.tensors.schema import TensorSchema
 from pushsum.wire.configuration import GroupConfiguration, GroupSummary, Member
@@ -169,7 +169,7 @@ class Delivery(Timed, Sequenced):
     # The committed shares that did not fit.
     backlog_count: Annotated[int, Range(0, 2**63)] = 0
     # By index, stripes of the first share, a weight share, that are coded against the receiver's estimate.
-    residues: dict[int, Buffer] = field(default_factory=dict)
+    residues: dict[StripeIndex, Buffer] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -560,6 +560,37 @@ class ReleaseReply:
     epoch: int
 
 
+@dataclass(frozen=True, slots=True)
+class PairSummary:
+    """What decides the weights of the two shares in a push-sum exchange."""
+
+    # Negative for a debt.
+    weight: SignedPeerUnits
+    # Whether the sender last mixed over K rounds ago.
+    is_stale: bool
+    # Whether the sender gives all its weight, and takes none.
+    is_leaving: bool
+
+
+@dataclass(frozen=True, slots=True)
+class PairOffer(Timed):
+    summary: PairSummary
+    sketch_seed: Annotated[int, Range(0, 2**32)]
+    # Of the sender's whole estimate.
+    sketch: Float32Array
+    swarm_time: SwarmTime
+
+
+@dataclass(frozen=True, slots=True)
+class PairReply(Timed):
+    summary: PairSummary
+    # For each tensor, the RMS distance between the two estimates. None declines the offer.
+    distances: Float64Array | None
+    # Another peer to which the sender is connected.
+    referral: Contact | None
+    swarm_time: SwarmTime
+
+
 # A message's index is its tag on the wire, so new ones go at the end.
 Message = (
     Hello
@@ -609,6 +640,8 @@ Message = (
     | UnknownMessage
     | ReleaseRequest
     | ReleaseReply
+    | PairOffer
+    | PairReply
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 

@@ -17,6 +17,8 @@ _MIXING_MESSAGES = (
     messages.Delivery,
     messages.GossipOffer,
     messages.GossipMean,
+    messages.PairOffer,
+    messages.PairReply,
     messages.EstimateReply,
 )
 # An owner goes on publishing until a timeout tells it that its group is gone.
