@@ -80,7 +80,7 @@ def test_a_member_that_is_redirected_to_its_failed_coordinator_tries_it_again():
 
 
 def test_a_publish_after_sleep_is_not_a_new_mix():
-    swarm = create_swarm("ab", mixing="pairs", staleness_limit_rounds=6)
+    swarm = create_swarm("ab", group_size=1, staleness_limit_rounds=6)
     device = swarm.devices[list_owners(swarm)[0]]
     swarm.run_rounds(0.95)
     device.node.is_paused = True

@@ -66,7 +66,7 @@ def test_a_peer_whose_weight_was_uninstalled_elsewhere_is_current_again(mixing):
 @pytest.mark.parametrize("seed", range(6))
 @pytest.mark.parametrize("request_type", [GossipOffer, Ping])
 def test_a_pause_before_a_reply_does_not_lengthen_later_timeouts(request_type, seed):
-    swarm = create_swarm("ab", stripe_count=1, mixing="pairs", round_period_s=0.5, seed=seed)
+    swarm = create_swarm("ab", stripe_count=1, group_size=1, round_period_s=0.5, seed=seed)
     node, connections = swarm.devices["a"].node, get_protocol(swarm, "a").connections
 
     def pause_after_request(sender, receiver, message):

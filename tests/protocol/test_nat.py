@@ -192,7 +192,7 @@ def test_a_tunnel_moves_off_a_slow_relay():
 
 
 def test_a_phone_finds_its_weight_in_a_group_with_no_public_member():
-    swarm = create_swarm("", mixing="pairs")
+    swarm = create_swarm("", group_size=1)
     add_peer(swarm, "public")
     for name in "ab":
         add_peer(swarm, name, nat_kind="home")
