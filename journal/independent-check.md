@@ -279,3 +279,73 @@ reader has checked the replacement.
 | f6c8fe7 | 32 | 30 at the start, 53 at the end | 70 of 75 | 29, 31, 32 (two cases) and 33. |
 
 Between these runs, only the harness's failure messages changed.
+
+## Fifth check, at dc3e1fc and 47e9c60
+
+A language model that wrote none of the code ran this check, with a new harness that is not part of this repository. It uses
+only `Cluster`, `Client`, `Trainer`, `read_holdings` and `pushsum audit`, and takes its expectations from the design and the docs.
+
+**13 of 25 cases passed at dc3e1fc, and 11 of 25 at 47e9c60 with other seeds.** Together they recorded 13,021 updates, 89,578
+estimates, 603 audits and 674 faults. Both ran on 8 cores of a shared machine, at load averages of about 15 to 45.
+
+### Cases
+
+Settings are the defaults, except for the round period and `mixing`. Most cases have 5 to 20 processes, 131,070 parameters and
+rounds of 1 s. Those with two groups have 52 processes, 32,768 parameters and rounds of 2 s. Each update has 8 coordinates of its own
+in each tensor, so its coefficient can be read from any estimate. Trainers and the kills after convergence use dense updates.
+
+| Cases | Faults | Failed at dc3e1fc | Failed at 47e9c60 |
+|---|---|---|---|
+| 5 | Random kills and pauses under load, with slow and dial-only peers; and also stops, partitions and suspensions, with equal weights, weights spanning 4x and 1,000x, and steps | 2 (finding 34) | 2 (34) |
+| 1 | A partition, leaves, a restart of every peer, and a join | 1 (34) | 1 (34) |
+| 1 | Stripe owners are killed or paused, and an uploader restarts | 1 (35) | 1 (35) |
+| 1 | Peers are paused, killed, suspended and isolated for over K rounds | 1 (34) | 1 (34) |
+| 3 | 23% and 90% of the weight is uninstalled; two backups are restored | 2 (34) | 2 (34, 38) |
+| 3 | After convergence, 90% or 99% of the weight is killed or paused for over 45 rounds | 1 (40) | 1 (40) |
+| 2 | Under load, 90% or 99% of the weight is killed | 1 (34) | 1 (34) |
+| 2 | Suspended peers return after the holders of their weight were killed | 1 (34) | 1 (34) |
+| 1 | Trainers run under random faults, and 98% of the weight is then killed | 0 | 0 |
+| 3 | Two groups: random faults, 94% killed after convergence, and 90% killed under load | 1 (35, 36) | 3 (35, 36, 37) |
+| 3 | `mixing="pairs"`: random faults, absence for over K rounds, and an uninstall with a restore | 1 (41) | 1 (41) |
+
+### Results
+
+| Promise | Check | Result |
+|---|---|---|
+| Conservation | Audits balance and match the joins. Disks hold the receipts' mass, except after a restore. After a disk loss, earlier converged updates and later ones end within 5% of their coefficients | Mass drift was at most 5.8e-16, and coefficients were within 2.3%. **Finding 38.** |
+| Saved | Receipts, checkpoints and update counts survive, and a repeat returns the first receipt | Held, over 1,233 repeats. |
+| Convergence | The worst tensor is within 1e-3 of the receipts by round 60, and stays there for 3 to 8 rounds. After a disk loss, the reference is the live disks | At most 31 rounds, to at most 4.7e-4. |
+| Stability | Every current estimate is within the documented bound, in each tensor | Held, at up to 0.47 of the bound. |
+| Missing weight | An update waits, a step is published, the status reports both, `suspend` finishes, and withheld mass enters with its weight | Held. |
+| Published updates | The returned estimate has a quarter of the update's target coefficient in each tensor. Once every peer is back, every wait returns within 60 rounds | 127 of 7,907 estimates failed. **Findings 34 to 37.** |
+| Same model | No coefficient in a current estimate exceeds 1.2 | At most 1.04, except for **finding 40.** |
+| Current | An isolated peer is not current, and a returned one only with an update that it missed | Held, over 105 isolated reads. |
+| Staleness | Old bases are refused, stale mass is counted, and an old update keeps a quarter of its target coefficient | All 20 old bases were refused. **Finding 41.** |
+| Progress | An update reaches a connected set within 60 rounds, and handovers finish within their default timeouts | At most 23 rounds in 24 probes. **Finding 39.** |
+| Old disks | Only restored peers count a rollback, and no debt remains | Held. |
+
+Not checked: the departure timeout, privacy, 1,000 peers, real NAT, power loss, clones, generations and budgets. The harness has
+no negative controls.
+
+### Findings
+
+Causes are inferred from the records and the docs, not from the source.
+
+| | Finding | Evidence |
+|---|---|---|
+| 34 | While peers update in every round, `wait_for_estimate` returns without a light peer's update. It needs no fault. The coarse step follows the heavier updates, and rounds it to zero. | With a weight of 1 beside eight of 30, the returned estimates had at most 0.15 of each of 12 updates, against 0.81 to 1 with equal weights. Plain uploads do the same. A sparse update can vanish at a weight ratio of 2. |
+| 35 | It also returns without a stripe at equal weights, just after an owner or most of the swarm has returned. | 38 estimates within two rounds, after 47 of 52 peers restarted. Returning mass may enlarge the step as in 34; that was not traced. |
+| 36 | With two groups, an update stays in doubt after every owner has returned and the swarm has converged. | 7, 5 and 1 of 52 peers still counted one at the end, and their waits timed out after 60 more rounds. Never with one group. |
+| 37 | With two groups, a peer that was killed after convergence and restarted never reports its old update as published. | 3 of 49 restarted peers timed out after 60 rounds. The one examined was current, with nothing in doubt, and its `mixed_update_index` had fallen from 3 to 0. Neither 36 nor 37 occurred with 12 peers and `group_size=6` at b0273e5. |
+| 38 | In a swarm of 8, a join is not copied to all 7 others. After six uninstalls, a balanced audit had 17 of the 20 joined weight. | With concurrent joins and no faults, some `join_copy_count` stayed at 5 or 6 for 35 rounds in 5 of 6 runs, and 2 of 6 audits then lost a join. |
+| 39 | A withheld publish delays `suspend` far beyond the documented two rounds. | 19.8 rounds after a peer with 87% of the weight was killed, just within the case's limit. 19 rounds in 2 of 3 reproductions, while owners counted `publishes_withheld`. |
+| 40 | With masks and no fault, a dominant peer's sparse update counts 1.24 times in a tensor, above the documented 1.2. | Seen in both runs. One run with plain uploads reached 1.00. This is finding 29. |
+| 41 | With `mixing="pairs"`, after stale peers returned, a peer that had stayed kept just under a quarter of an old update in one tensor. In the other run, no peer counted `stale_shares_limited`. | Once each. The quarter is the checker's reading of the promise, as in finding 24. |
+| 42 | `Trainer.step()` raises `PeerStateError` if another caller is suspending its peer. | No promise excludes that, and no update was lost. |
+
+### Other runs
+
+At e446255, a first run of 24 cases at once saturated its cores and was stopped; it had shown 34, 40 and 42. Of 14 cases that then ran,
+7 passed, and the others failed the check of published updates. The harness then changed in four ways: a fifth tensor covers the fifth
+stripe, a case with equal weights was added, failures that 34 can explain got a label of their own, and finding 42 is counted instead of
+failing its case. At b0273e5, two cases ran and passed.
