@@ -317,7 +317,7 @@ in each tensor, so its coefficient can be read from any estimate. Trainers and t
 | Convergence | The worst tensor is within 1e-3 of the receipts by round 60, and stays there for 3 to 8 rounds. After a disk loss, the reference is the live disks | At most 31 rounds, to at most 4.7e-4. |
 | Stability | Every current estimate is within the documented bound, in each tensor | Held, at up to 0.47 of the bound. |
 | Missing weight | An update waits, a step is published, the status reports both, `suspend` finishes, and withheld mass enters with its weight | Held. |
-| Published updates | The returned estimate has a quarter of the update's target coefficient in each tensor. Once every peer is back, every wait returns within 60 rounds | 127 of 7,907 estimates failed. **Findings 34 to 37.** |
+| Published updates | The returned estimate has a quarter of the update's target coefficient in each tensor. Once every peer is back, every wait returns within 60 rounds | 126 of 7,907 estimates failed. **Findings 34 to 37.** |
 | Same model | No coefficient in a current estimate exceeds 1.2 | At most 1.04, except for **finding 40.** |
 | Current | An isolated peer is not current, and a returned one only with an update that it missed | Held, over 105 isolated reads. |
 | Staleness | Old bases are refused, stale mass is counted, and an old update keeps a quarter of its target coefficient | All 20 old bases were refused. **Finding 41.** |
