@@ -13,8 +13,9 @@ from pushsum.ledger.ledger import Account, Incarnation, Liability
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.records import Location
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import ArchivedShares, Inbox, Outbox, PublishShare, StagedShare, WeightShare
-from pushsum.ledger.state import STATE_SERIALIZER, CountedMember, SavedClock, StagedMass
+from pushsum.ledger.shares import ArchivedShares, Inbox, Outbox, PublishShare, WeightShare
+from pushsum.ledger.staged_shares import StagedMass, StagedShare
+from pushsum.ledger.state import STATE_SERIALIZER, CountedMember, SavedClock
 from pushsum.ledger.totals import DiskTotals
 from tests.ledger.support import (
     UNIT,

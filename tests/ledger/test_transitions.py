@@ -17,7 +17,8 @@ from pushsum.ledger.ledger import (
 )
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.shares import Inbox
-from pushsum.ledger.state import CountedMember, SavedClock, StagedMass
+from pushsum.ledger.staged_shares import StagedMass
+from pushsum.ledger.state import CountedMember, SavedClock
 from pushsum.ledger.transitions import ARCHIVED_INCARNATION_COUNT, estimate_replay_cost
 from tests.ledger.support import (
     UNIT,

@@ -14,6 +14,7 @@ from pushsum import Peer, read_holdings
 from pushsum.cli import audit
 from pushsum.cluster.ports import PortAllocator
 from pushsum.errors import PeerStateError, StaleUpdateError
+from pushsum.ledger.staged_shares import get_staged_id
 from pushsum.node.core import PeerCore
 from pushsum.storage.frames import FrameFile
 from pushsum.storage.store import STATE_NAME, Store, read_state
@@ -21,6 +22,7 @@ from pushsum.testing.simulator.disk import SimulatedDisk
 from tests.peer.support import wait_until
 from tests.storage.simulated_swarm import SimulatedSwarm
 from tests.storage.support import (
+    FIXTURE_DIRECTORY,
     SWARM_NAMES,
     assert_mass_equal,
     assert_totals_equal,
@@ -50,6 +52,14 @@ def start_peers(swarm, disks, expected):
 def load_live_disks(archive_name):
     disks, expected = load_archive(archive_name)
     return {name: disk for name, disk in disks.items() if not expected["peers"][name]["has_left"]}
+
+
+def list_unsettled_ids(disks):
+    """Return the shares that one of `disks` has committed, and that another still has staged."""
+    states = [read_state(disk) for disk in disks.values()]
+    outboxes = [each for state in states for each in state.outboxes.items()]
+    committed_ids = {get_staged_id(channel, share) for channel, outbox in outboxes for share in outbox.shares}
+    return [staged_id for state in states for staged_id in state.staged if staged_id in committed_ids]
 
 
 def list_older_copies(disk):
@@ -95,6 +105,28 @@ def test_simulated_swarm_settles_its_shares_and_reaches_the_target_of_its_receip
     assert sum(peer.state.holding.weight for peer in peers.values()) == expected["weight_units"]
     assert max(compute_error(peer.get_estimate(), target) for peer in peers.values()) < 1e-3
     assert {data[8] for name in peers for data in disks[name].get_contents().values() if data} == {2}
+
+
+@pytest.mark.parametrize("name", ["in_flight", "stripes"])
+def test_disks_that_the_previous_release_migrated_settle_with_a_peer_that_upgrades_later(name):
+    expected = load_archive(name)[1]
+    for late_name, format1_disk in load_live_disks(name).items():
+        disks, swarm = load_archive(name, FIXTURE_DIRECTORY / "migrated")[0], SimulatedSwarm()
+        assert list_unsettled_ids(disks)
+        del disks[late_name]
+        peers = start_peers(swarm, disks, expected)
+        swarm.run_rounds(20)
+        disks[late_name] = format1_disk
+        assert_totals_equal(disks.values(), expected)
+        seeds = sorted(filter(None, (expected["peers"][each]["address"] for each in peers)))
+        peers[late_name] = swarm.start_peer(format1_disk, expected["peers"][late_name]["address"], seeds)
+        swarm.run_rounds(40)
+        assert_totals_equal(disks.values(), expected)
+        assert not list_unsettled_ids(disks)
+        assert audit_disks(disks.values()).is_balanced
+        assert sum(peer.state.holding.weight for peer in peers.values()) == expected["weight_units"]
+        target = compute_receipt_target(expected)
+        assert max(compute_error(peer.get_estimate(), target) for peer in peers.values()) < 1e-3
 
 
 @pytest.mark.parametrize("name", ["in_flight", "stripes", "joining", "left"])

@@ -16,7 +16,8 @@ from pushsum.ledger import records
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records, encode_handover_records
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation
 from pushsum.ledger.local_mass import LocalMass
-from pushsum.ledger.shares import EMPTY_SHARE, RecordsShare, Share, StagedShare, WeightShare
+from pushsum.ledger.shares import EMPTY_SHARE, RecordsShare, Share, WeightShare
+from pushsum.ledger.staged_shares import StagedShare
 from pushsum.ledger.state import Download, PeerState
 
 

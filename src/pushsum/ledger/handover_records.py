@@ -7,7 +7,7 @@ from pushsum.errors import ProtocolError
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Liability, PeerObservation
 from pushsum.ledger.shares import Inbox, Outbox, RecordsShare
-from pushsum.ledger.state import StagedMass
+from pushsum.ledger.staged_shares import StagedMasses
 from pushsum.ledger.weights import MAX_UNITS
 from pushsum.serialization import DecodeError, Serializer
 
@@ -22,7 +22,7 @@ class HandoverRecords:
     observations: tuple[PeerObservation, ...] = ()
     outboxes: dict[Channel, Outbox] = field(default_factory=dict)
     inboxes: dict[int, Inbox] = field(default_factory=dict)
-    staged: dict[tuple[int, int], StagedMass] = field(default_factory=dict)
+    staged: StagedMasses = field(default_factory=dict)
     liabilities: dict[int, Liability] = field(default_factory=dict)
     # The archive blobs that the other fields name.
     blobs: dict[str, Buffer] = field(default_factory=dict)

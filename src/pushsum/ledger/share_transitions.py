@@ -38,6 +38,7 @@ from pushsum.ledger.shares import (
     is_audited,
     read_block,
 )
+from pushsum.ledger.staged_shares import add_staged_mass, get_staged_id
 from pushsum.ledger.state import PeerState, load_shares
 from pushsum.ledger.weights import to_float
 from pushsum.tensors.stripes import Stripe
@@ -80,8 +81,8 @@ def publish_stripe(state: PeerState, record: records.StripePublished) -> None:
 
 
 def credit_share(state: PeerState, record: records.ShareCredited) -> None:
-    share, holding, (sender, receiver) = record.share, state.holding, record.channel
-    inbox = state.ledger.inboxes[receiver]
+    share, holding, channel = record.share, state.holding, record.channel
+    inbox = state.ledger.inboxes[channel.receiver]
     add = holding.add_to_sum if record.destination is Location.SUM else holding.add_pending
     if isinstance(share, MassShare):
         add(*read_block(share.block, state.stripes))
@@ -96,18 +97,16 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
             add(stripe, change, to_float(share.counted_weight))
     elif isinstance(share, WeightShare):
         _add_excess(state, share, to_float(share.weight))
-        _credit_weight(state, record.channel, share.weight)
+        _credit_weight(state, channel, share.weight)
     elif isinstance(share, RecordsShare):
-        _add_records(state, decode_handover_records(share), sender, inbox.holder_incarnation)
-    elif (staged := state.staged.pop((sender, share.number), None)) is not None:
-        for block in record.staged_blocks:
-            holding.add_pending(*read_block(block, state.stripes))
-        for stripe in state.stripes:
-            holding.add_pending(stripe, stripe.select(holding.estimate), -to_float(staged.weight))
-        _credit_weight(state, record.channel, staged.weight)
-    inbox.cursors[sender] = inbox.cursors.get(sender, 0) + 1
+        _add_records(state, decode_handover_records(share), channel.sender, inbox.holder_incarnation)
+    elif (staged_id := get_staged_id(channel, share)) and (staged := state.staged.pop(staged_id, None)):
+        blocks = (read_block(block, state.stripes) for block in record.staged_blocks)
+        add_staged_mass(holding, state.stripes, staged, blocks)
+        _credit_weight(state, channel, staged.weight)
+    number = inbox.cursors[channel.cursor_key] = inbox.cursors.get(channel.cursor_key, 0) + 1
     if is_audited(share):
-        inbox.audit_cursors[sender] = inbox.cursors[sender]
+        inbox.audit_cursors[channel.cursor_key] = number
     state.ledger.head.sequence += SHARE_INCREMENT
 
 

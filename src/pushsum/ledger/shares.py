@@ -15,6 +15,7 @@ from pushsum.base.constraints import StripeIndex, check_one_per_stripe
 from pushsum.codec.vectors import check_magnitude, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger.channels import Channel
+from pushsum.ledger.staged_shares import StagedShare
 from pushsum.ledger.weights import MAX_UNITS, PeerUnits, SignedPeerUnits, Weight, to_float
 from pushsum.serialization import Serializer
 from pushsum.tensors.stripes import Stripe
@@ -144,14 +145,6 @@ class RecordsShare:
     """A serialized `HandoverRecords`: records that a leaver passes to a successor."""
 
     data: Buffer
-
-
-@dataclass(frozen=True, slots=True)
-class StagedShare:
-    """The commit of a share that was open in disk format 1, in which the receiver keeps the mass."""
-
-    number: int
-    weight: PeerUnits
 
 
 Share = MassShare | PublishShare | WeightShare | RecordsShare | StagedShare

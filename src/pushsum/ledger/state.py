@@ -29,6 +29,7 @@ from pushsum.ledger.shares import (
     WeightShare,
     read_block,
 )
+from pushsum.ledger.staged_shares import StagedMasses
 from pushsum.ledger.weights import Weight, to_float, to_units
 from pushsum.serialization import Serializer
 from pushsum.tensors.arithmetic import add_scaled, compute_max_magnitude
@@ -82,16 +83,6 @@ class CountedMember:
 
 
 @dataclass(frozen=True, slots=True)
-class StagedMass:
-    """A share that was staged in disk format 1, and that a `StagedShare` may yet commit."""
-
-    # The archive blob with the mass as blocks.
-    blob_name: str
-    weight: int
-    receiver_incarnation: int
-
-
-@dataclass(frozen=True, slots=True)
 class StripePublication:
     """Where one stripe of the peer's updates is. See `mixing/member/publication.py`."""
 
@@ -126,8 +117,7 @@ class PeerState:
     has_adopted: bool = False
     has_left: bool = False
     outboxes: dict[Channel, Outbox] = field(default_factory=dict)
-    # Keyed by (sender incarnation, `StagedShare.number`).
-    staged: dict[tuple[int, int], StagedMass] = field(default_factory=dict)
+    staged: StagedMasses = field(default_factory=dict)
     counted: tuple[CountedMember, ...] = ()
     # The peers that this one has most recently been in a group with. They check its next restart.
     recent_partners: tuple[Contact, ...] = ()

@@ -11,8 +11,9 @@ from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
 from pushsum.ledger.masked_uploads import unseal_share
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import Block, Inbox, Outbox, RecordsShare, Share, StagedShare, get_weight
-from pushsum.ledger.state import PeerState, StagedMass
+from pushsum.ledger.shares import Block, Inbox, Outbox, RecordsShare, Share, get_weight
+from pushsum.ledger.staged_shares import StagedId, StagedMasses, StagedShare, get_staged_id
+from pushsum.ledger.state import PeerState
 
 
 class DiskTotals:
@@ -27,7 +28,7 @@ class DiskTotals:
         self._cursors: dict[int, dict[int, int]] = {}
         self._inbox_keys: dict[int, int] = {}
         self._sealed: dict[tuple[Channel, int], bool] = {}
-        self._staged: dict[tuple[int, int], tuple[tuple[Block, ...], int]] = {}
+        self._staged: dict[StagedId, tuple[tuple[Block, ...], int]] = {}
 
     def add_disk(self, state: PeerState, load_blob: Callable[[str], Buffer]) -> None:
         self._load_piece = load_blob
@@ -56,8 +57,8 @@ class DiskTotals:
                     number, share, derive_sealing_key(self._inbox_keys[channel.receiver], channel.cursor_key)
                 )
             blocks, weight = self._first.list_share_blocks(share), get_weight(share)
-            if isinstance(share, StagedShare):
-                blocks, weight = self._staged.get((channel.sender, share.number), ((), 0))
+            if staged_id := get_staged_id(channel, share):
+                blocks, weight = self._staged.get(staged_id, ((), 0))
             self._first.sum_blocks(blocks, self._mass)
             self._weight += weight
         return self._mass, self._weight
@@ -67,7 +68,7 @@ class DiskTotals:
         self._shares[channel, -share.number if isinstance(share, StagedShare) else number] = share
 
     def _add_receivers(
-        self, inboxes: dict[int, Inbox], staged: dict[tuple[int, int], StagedMass], load_blob: Callable[[str], Buffer]
+        self, inboxes: dict[int, Inbox], staged: StagedMasses, load_blob: Callable[[str], Buffer]
     ) -> None:
         for receiver, inbox in inboxes.items():
             self._inbox_keys[receiver] = inbox.key
@@ -83,7 +84,7 @@ class DiskTotals:
         return [
             ((channel, number), share)
             for (channel, number), share in self._shares.items()
-            if isinstance(share, StagedShare) or self._is_uncredited(channel, number)
+            if get_staged_id(channel, share) or self._is_uncredited(channel, number)
         ]
 
     def _is_uncredited(self, channel: Channel, number: int) -> bool:

@@ -13,7 +13,8 @@ from pushsum.ledger import records
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.local_mass import compute_digest
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import Contact, Share, StagedShare, WeightShare, get_stripe, is_empty
+from pushsum.ledger.shares import Contact, Share, WeightShare, get_stripe, is_empty
+from pushsum.ledger.staged_shares import get_staged_id
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.writer import StateWriter
@@ -91,11 +92,7 @@ class ShareReceiver:
         """Yield each share of `arrival` that is next on its channel. Stop after one that the caller does not credit."""
         credited_count = self.count_credited(arrival)
         for index, share in enumerate(arrival.shares if credited_count >= 0 else ()):
-            # Copies of a format 1 disk number their shares independently, so the staged mass decides, not the cursor.
-            is_staged = (
-                isinstance(share, StagedShare) and (arrival.origin.channel.sender, share.number) in self._state.staged
-            )
-            if index < credited_count and not is_staged:
+            if index < credited_count and get_staged_id(arrival.origin.channel, share) not in self._state.staged:
                 continue
             if self._list_missing_stripes(share):
                 return
@@ -114,7 +111,7 @@ class ShareReceiver:
     def credit_share(self, channel: Channel, share: Share, destination: Location) -> None:
         """Add `share`, which `iterate_due_shares` has just yielded for `channel`, to `destination`."""
         state, ledger, writer = self._state, self._state.ledger, self._writer
-        staged = state.staged.get((channel.sender, share.number)) if isinstance(share, StagedShare) else None
+        staged = state.staged.get(staged_id) if (staged_id := get_staged_id(channel, share)) else None
         staged_blocks = () if staged is None else writer.load_blocks(staged.blob_name, staged.weight)
         previous_weight, depths = state.holding.weight, ledger.find_holder_depths(ledger.inboxes[channel.receiver])
         writer.write(records.ShareCredited(channel, share, destination, staged_blocks), sync=True)
@@ -132,7 +129,7 @@ class ShareReceiver:
             number = arrival.first_number + credited_count - 1
             if 0 <= credited_count < len(arrival.shares):
                 missing_stripes = self._list_missing_stripes(arrival.shares[credited_count])
-            if any(isinstance(share, StagedShare) for share in arrival.shares):
+            if any(get_staged_id(channel, share) for share in arrival.shares):
                 number = min(number, arrival.last_number)
         self._connections.send(
             connection, Acknowledgment(channel, number, tuple(missing_stripes), self._writer.sequence)

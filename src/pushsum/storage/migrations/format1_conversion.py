@@ -15,8 +15,9 @@ from pushsum.base.tuning import VIEW_SIZE
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.ledger import Account, Incarnation, Ledger
 from pushsum.ledger.local_mass import LocalMass
-from pushsum.ledger.shares import BLOCKS_SERIALIZER, EMPTY_SHARE, Inbox, Outbox, RawBlock, StagedShare
-from pushsum.ledger.state import ADOPTED_BLOB_NAME, HeaviestPeer, PeerState, SavedClock, SavedContacts, StagedMass
+from pushsum.ledger.shares import BLOCKS_SERIALIZER, EMPTY_SHARE, Inbox, Outbox, RawBlock
+from pushsum.ledger.staged_shares import StagedMass, StagedShare
+from pushsum.ledger.state import ADOPTED_BLOB_NAME, HeaviestPeer, PeerState, SavedClock, SavedContacts
 from pushsum.ledger.weights import to_float
 from pushsum.storage.migrations import format1_state as format1
 from pushsum.tensors.arithmetic import compute_max_magnitude
