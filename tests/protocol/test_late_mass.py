@@ -142,7 +142,7 @@ def test_removed_member_receives_the_part_of_the_sum_for_weight_that_it_took():
         for peer_id, each in group.by_peer_id.items()
         if peer_id != removed_id
     )
-    mixer.publisher.reconfigure(replace(group, members=members))
+    mixer.publisher.reconfigure(mixer._group.replace_configuration(replace(group, members=members)))
     (outbox,) = state.outboxes.values()
     assert outbox.receiver.peer_id == removed_id
     assert [share.block.scale for share in outbox.shares] == [1.0, 0.75]
@@ -161,7 +161,7 @@ def test_gossip_share_is_late_if_a_member_restarts_during_the_exchange(has_resta
         else each
         for each in group.members
     )
-    mixer.gossip.reconfigure(replace(group, members=members))
+    mixer.gossip.reconfigure(mixer._group.replace_configuration(replace(group, members=members)))
     is_in_time = mixer.gossip.handle_share(swarm.devices[initiator].state.own_contact.incarnation, 0)
     assert is_in_time != has_restarted
 
@@ -171,8 +171,8 @@ def test_owner_sums_its_own_heavy_correction_without_a_turn():
     state, mixer = swarm.devices[owner].state, get_protocol(swarm, owner).mixer
     mixer.uploader._turn_end = -np.inf
     state.holding.add_pending(state.stripes[0], np.ones(state.schema.size), -0.5)
-    mixer.uploader.record_rebase(0)
-    mixer.uploader.advance(mixer.replica.confirm_counted)
+    mixer.uploader.record_rebase(0, was_stale=False)
+    mixer.uploader.advance()
     np.testing.assert_allclose(state.holding.sums.get(0, 0.0), -0.5)
 
 

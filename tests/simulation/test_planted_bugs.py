@@ -159,7 +159,7 @@ def test_planted_bug_is_caught(name, monkeypatch):
     ("replacement", "run_story"),
     [
         (
-            (PendingWeight, "reconfigure", lambda self, old, new: vars(self).update(units=1, _group_weight=1)),
+            (PendingWeight, "reconfigure", lambda self, change: vars(self).update(units=1)),
             same_model_stories.test_a_group_that_lacks_weight_keeps_an_update_pending_visibly,
         ),
         (

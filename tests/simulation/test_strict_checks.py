@@ -77,7 +77,7 @@ def stop_owner_between_updates():
 
 
 def round_for_group_weight(uploader, stripe):
-    weight = uploader._configuration.weight / UNITS_PER_WEIGHT
+    weight = uploader._group.configuration.weight / UNITS_PER_WEIGHT
     return uploader._precision.compute_tolerances(stripe) * weight * math.sqrt(6)
 
 

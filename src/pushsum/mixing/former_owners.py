@@ -4,20 +4,18 @@ from collections.abc import Iterable
 
 from pushsum.base import tuning
 from pushsum.ledger.shares import Contact
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connections
+from pushsum.mixing.context import MixingComponent, MixingContext
 
 
-class FormerOwners:
-    def __init__(self, clock: Clock, connections: Connections, own_id: int) -> None:
-        self._clock = clock
-        self._connections = connections
-        self._own_id = own_id
+class FormerOwners(MixingComponent):
+    def __init__(self, context: MixingContext) -> None:
+        super().__init__(context)
         self._left_at: dict[Contact, float] = {}
 
     def add_owners(self, contacts: Iterable[Contact]) -> None:
         self._drop_expired()
-        self._left_at.update((contact, self._clock.now) for contact in contacts if contact.peer_id != self._own_id)
+        own_id = self._state.ledger.peer_id
+        self._left_at.update((contact, self._clock.now) for contact in contacts if contact.peer_id != own_id)
 
     def confirm_settled(self) -> bool:
         """Return whether all have had the time to drop this peer and to deliver, and otherwise contact them."""

@@ -5,16 +5,14 @@ to their weight. Until those have half of the weight that it was meant for, it w
 """
 
 import math
-import random
 from dataclasses import dataclass
 
 from pushsum.base import tuning
 from pushsum.base.limits import BoundedDict
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.weights import to_float
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connections
-from pushsum.wire.configuration import GroupConfiguration, GroupSummary
+from pushsum.mixing.context import MixingComponent, MixingContext
+from pushsum.wire.configuration import GroupSummary
 
 MAX_MAGNIFICATION = 2
 _EXPIRY_SHUFFLE_COUNT = 4
@@ -28,11 +26,9 @@ class _ObservedGroup:
     is_direct: bool
 
 
-class HeavyShares:
-    def __init__(self, clock: Clock, connections: Connections, rng: random.Random) -> None:
-        self._clock = clock
-        self._connections = connections
-        self._rng = rng
+class HeavyShares(MixingComponent):
+    def __init__(self, context: MixingContext) -> None:
+        super().__init__(context)
         # By the coordinator's peer id, oldest first.
         self._groups = BoundedDict[int, _ObservedGroup](tuning.VIEW_SIZE)
         self._last_deferred_at = -math.inf
@@ -50,8 +46,9 @@ class HeavyShares:
         summaries = [each.summary for each in self._list_recent() if each.is_direct]
         return self._rng.choices(summaries, [to_float(each.weight) for each in summaries])[0] if summaries else None
 
-    def divide_share(self, weight: float, own: GroupConfiguration) -> dict[Contact, float]:
+    def divide_share(self, weight: float) -> dict[Contact, float]:
         """Return the fraction for each other group's coordinator, or nothing if their weight is not enough."""
+        own = self._group.configuration
         others = [
             each.summary for each in self._list_recent() if each.summary.coordinator.peer_id not in own.by_peer_id
         ]

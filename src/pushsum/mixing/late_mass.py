@@ -21,12 +21,10 @@ from pushsum.ledger.records import LateMassNoted
 from pushsum.ledger.shares import Correction
 from pushsum.ledger.state import HeaviestPeer
 from pushsum.ledger.weights import to_float
+from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.former_owners import FormerOwners
+from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connections
-from pushsum.overlay.writer import StateWriter
-from pushsum.wire.configuration import GroupConfiguration
 from pushsum.wire.messages import MeanSummary
 
 
@@ -52,22 +50,12 @@ class _StripeAccount:
         self.exchanged_at, self.corrected_weight = time, 0.0
 
 
-class LateMass:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        configuration: GroupConfiguration,
-        *,
-        may_withhold: bool,
-    ) -> None:
+class LateMass(MixingComponent):
+    def __init__(self, context: MixingContext, *, may_withhold: bool) -> None:
+        super().__init__(context)
         self._may_withhold = may_withhold
-        self._writer = writer
-        self._state = state = writer.state
-        self._clock = clock
-        self._max_wait_s = tuning.MAX_WITHHOLDING_ROUNDS * clock.period_s
-        self._configuration = configuration
+        state = self._state
+        self._max_wait_s = tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
         weight = abs(to_float(state.holding.weight))
         sum_weight = abs(to_float(sum(each.weight for each in state.counted))) or weight
         late_weight = sum_weight * state.has_late_mass
@@ -81,9 +69,9 @@ class LateMass:
             for index in range(state.stripe_count)
         ]
         # By incarnation, since when each member has been counted with at least its present weight.
-        self._counted_at = {state.ledger.head.incarnation: clock.now}
+        self._counted_at = {state.ledger.head.incarnation: self._clock.now}
         self._heaviest = state.heaviest_peer
-        self._former_owners = FormerOwners(clock, connections, state.ledger.peer_id)
+        self._former_owners = FormerOwners(context)
         self._former_owners.add_owners(each.contact for each in state.counted if each.is_sender)
         # In a large swarm few exchanges reach the heaviest peer, but its updates are a small part of the average.
         self._is_diluting = False
@@ -91,7 +79,7 @@ class LateMass:
 
     def find_heaviest(self) -> HeaviestPeer:
         """A peer counts for at most its group's weight, so that some group is heavy enough while it is connected."""
-        group = self._configuration
+        group = self._group.configuration
         weight = min(group.weight, max(each.joined_weight for each in group.members))
         self.observe_heaviest(HeaviestPeer(to_float(max(0, weight)), self._clock.swarm_time))
         return self._heaviest
@@ -99,14 +87,14 @@ class LateMass:
     @property
     def has_dominant_peer(self) -> bool:
         """Whether one peer's update can be over half of the group's mean, so that counting it twice magnifies it."""
-        return self._may_withhold and 2 * self.find_heaviest().weight > to_float(self._configuration.weight)
+        return self._may_withhold and 2 * self.find_heaviest().weight > to_float(self._group.configuration.weight)
 
     def observe_heaviest(self, peer: HeaviestPeer) -> None:
         cutoff = self._clock.swarm_time - self._max_wait_s
         self._heaviest = max(peer, self._heaviest, key=lambda each: (each.seen_at > cutoff, each.weight, each.seen_at))
 
-    def reconfigure(self, new: GroupConfiguration, moved_stripes: list[int]) -> None:
-        old, self._configuration = self._configuration, new
+    def reconfigure(self, change: GroupChange) -> None:
+        old, new, moved_stripes = change
         self._former_owners.add_owners(old.by_peer_id[old.owner_ids[index]].contact for index in moved_stripes)
         old_weights = {each.contact.incarnation: each.weight for each in old.members}
         self._counted_at = {
@@ -116,7 +104,7 @@ class LateMass:
         }
         for index in moved_stripes - self._state.holding.sums.keys():
             self._accounts[index].record_exchange(-math.inf)
-        for index in new.stripes_by_owner.get(self._state.ledger.peer_id, ()):
+        for index in self._group.owned_stripes:
             self._accounts[index].sum_weight = abs(to_float(new.weight))
 
     def start_round(self) -> None:
@@ -145,14 +133,14 @@ class LateMass:
         """A former owner may hold mass that cancels a late share. No group is heavy enough to hide a dominant one."""
         if not (self._may_withhold and self._accounts[index].has_late_share and self.has_heavy_correction(index)):
             return True
-        weight = max(to_float(self._configuration.weight), self.find_heaviest().weight)
+        weight = max(to_float(self._group.configuration.weight), self.find_heaviest().weight)
         return 2 * to_float(self._state.joined_weight) <= weight or self._former_owners.confirm_settled()
 
     def has_heavy_correction(self, index: int) -> bool:
         """Return whether the stripe's pending corrections weigh enough to matter to the group's mean."""
         pending = self._accounts[index].pending
         weight = pending.weight / tuning.STALE_WEIGHT_FRACTION + pending.late_weight / tuning.MAX_LATE_FRACTION
-        return weight > max(0.0, to_float(self._configuration.weight))
+        return weight > max(0.0, to_float(self._group.configuration.weight))
 
     def take_pending(self, index: int, fraction: float) -> Correction:
         """Return what an upload of `fraction` of the pending mass carries."""
@@ -175,14 +163,14 @@ class LateMass:
         # The members whose part of the sum no exchange has touched.
         weights = {
             each.contact.incarnation: each.weight
-            for each in self._configuration.members
+            for each in self._group.configuration.members
             if self._counted_at[each.contact.incarnation] > account.exchanged_at
         }
         room = max(0.0, to_float(sum(weights.values())) - account.corrected_weight) * (sender_incarnation in weights)
         late_weight = correction.late_weight + max(0.0, correction.weight - room)
         account.corrected_weight += correction.weight
         # Corrections that go back and forth would otherwise add up without bound.
-        max_weight = max(account.sum_weight, to_float(self._configuration.weight))
+        max_weight = max(account.sum_weight, to_float(self._group.configuration.weight))
         account.late_weight = min(account.late_weight + late_weight, MAX_MAGNIFICATION * max_weight)
         account.unspread_weight = min(account.unspread_weight + correction.stale_weight, max_weight)
         self._save_flag(account.late_weight)
@@ -198,7 +186,7 @@ class LateMass:
         return [replace(whole * abs(fraction), base_digest=self._get_digest(index)) for fraction in fractions]
 
     def summarize_mean(self, index: int) -> MeanSummary:
-        account, weight = self._accounts[index], to_float(self._configuration.weight)
+        account, weight = self._accounts[index], to_float(self._group.configuration.weight)
         return MeanSummary(weight, account.late_weight, account.unspread_weight, self.find_heaviest())
 
     def start_exchange(self, index: int) -> None:
@@ -223,7 +211,7 @@ class LateMass:
 
     def confirm_publishable(self, index: int, swarm_weight: float, *, has_partners: bool) -> bool:
         """Return whether the stripe's mean is safe to publish, and forget late mass that can no longer magnify."""
-        account, weight = self._accounts[index], to_float(self._configuration.weight)
+        account, weight = self._accounts[index], to_float(self._group.configuration.weight)
         heaviest_weight = self.find_heaviest().weight
         self._is_diluting = has_partners and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
         if account.withheld_count >= tuning.MAX_WITHHOLDING_ROUNDS:

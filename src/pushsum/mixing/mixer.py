@@ -2,7 +2,7 @@
 
 import random
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import lru_cache, partial
 from typing import Any
@@ -13,8 +13,11 @@ from pushsum.ledger.records import Location, PendingMerged
 from pushsum.ledger.shares import Correction, MassShare, PublishShare, ShareKind, WeightShare
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.budget import ByteBudget
+from pushsum.mixing.context import MixingContext
 from pushsum.mixing.coordinator.formation import Formation
 from pushsum.mixing.coordinator.weight_sender import WeightSender
+from pushsum.mixing.events import MixingEvent, Rebased, Released, Reported, UploadedToSelf
+from pushsum.mixing.group_view import GroupState
 from pushsum.mixing.heavy_shares import HeavyShares
 from pushsum.mixing.interface import MixerStatus, Withdrawal
 from pushsum.mixing.late_mass import LateMass
@@ -25,7 +28,7 @@ from pushsum.mixing.member.publication import PublicationTracker
 from pushsum.mixing.member.replica import Replica
 from pushsum.mixing.member.slowness import SlownessDetector
 from pushsum.mixing.member.step_scale import StepScaler
-from pushsum.mixing.member.sum_release import Release, SumRelease
+from pushsum.mixing.member.sum_release import SumRelease
 from pushsum.mixing.member.upload import Uploader
 from pushsum.mixing.owner.gossip import Gossip
 from pushsum.mixing.owner.masked_batches import BatchCollector
@@ -42,7 +45,15 @@ from pushsum.transfer.transfers import Transfers
 from pushsum.transfer.upload_settlement import Settlement
 from pushsum.wire import messages
 from pushsum.wire.configuration import Capability, Connectivity, GroupConfiguration, Member, get_min_size
-from pushsum.wire.messages import GossipOffer, OwnerReport, ReleaseReply, Shuffle, UploadInvitation, UploadOffer
+from pushsum.wire.messages import (
+    GossipOffer,
+    MaskedUpload,
+    OwnerReport,
+    ReleaseReply,
+    Shuffle,
+    UploadInvitation,
+    UploadOffer,
+)
 
 
 class GroupMixer:
@@ -83,70 +94,25 @@ class GroupMixer:
         self._is_synced = self._is_merged = True
         # Disk format 1 had no publishes, so its late mass is in the estimate itself.
         self._is_estimate_unverified = state.has_late_mass
-        self.heavy_shares = HeavyShares(clock, connections, rng)
         self._stale_since: float | None = None
         self._gossip_at = self._publish_at = self._advanced_at = clock.now
         self._unreported_stripes = set(range(state.stripe_count))
+        self._group = group = GroupState(state.ledger.peer_id)
         precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
-        self.publication = publication = PublicationTracker(writer, clock)
-        self.sum_release = SumRelease(state, clock, connections, transfers, publication)
-        self.pending_weight = PendingWeight(
-            state, clock, transfers, precision, publication, settings.departure_timeout_s
+        context = MixingContext(
+            writer, clock, connections, transfers, settings, counters, rng, group, precision, budget
         )
-        weight_sender = WeightSender(state, clock, connections, transfers)
-        self.formation = Formation(
-            writer, clock, connections, membership, weight_sender, rng, self._max_size, self._describe_self()
-        )
-        self.configuration = group = self.formation.configuration
-        self._late_mass = late_mass = LateMass(
-            writer, clock, connections, group, may_withhold=settings.mixing != "pairs"
-        )
-        self.gossip = Gossip(state, clock, connections, transfers, precision, late_mass, budget, counters, rng, group)
-        self.masking = masking = MaskedSender(
-            writer,
-            clock,
-            connections,
-            transfers,
-            precision,
-            budget,
-            self.slowness,
-            settings,
-            counters,
-            rng,
-            self._offer_to_self,
-        )
-        self.uploader: Uploader = Uploader(
-            writer,
-            clock,
-            connections,
-            transfers,
-            precision,
-            late_mass,
-            budget,
-            masking,
-            publication,
-            self.pending_weight,
-            counters,
-            group,
-            self.gossip.record_upload,
-        )
-        self.replica = Replica(writer, clock, connections, group, self._record_rebase)
-        self.publisher = Publisher(
-            writer,
-            clock,
-            connections,
-            transfers,
-            precision,
-            late_mass,
-            self.replica,
-            self.gossip,
-            counters,
-            group,
-            self._record_report,
-        )
-        self.batches = BatchCollector(
-            writer, clock, connections, self.publisher, self.gossip, late_mass, settings, rng, self.handle_invitation
-        )
+        self.heavy_shares = HeavyShares(context)
+        self.publication = publication = PublicationTracker(context)
+        self.sum_release = SumRelease(context, publication)
+        self.pending_weight = PendingWeight(context, publication)
+        self._late_mass = late_mass = LateMass(context, may_withhold=settings.mixing != "pairs")
+        self.gossip = Gossip(context, late_mass)
+        self.masking = MaskedSender(context, self.slowness)
+        self.replica = Replica(context)
+        self.uploader = Uploader(context, late_mass, self.masking, self.replica, publication, self.pending_weight)
+        self.publisher = Publisher(context, late_mass, self.replica, self.gossip)
+        self.batches = BatchCollector(context, self.publisher, self.gossip, late_mass)
         self._shares = ShareRouter(
             state,
             transfers,
@@ -161,8 +127,17 @@ class GroupMixer:
             group,
             may_magnify=settings.mixing == "pairs",
         )
+        weight_sender = WeightSender(state, clock, connections, transfers)
+        self.formation = Formation(
+            writer, clock, connections, membership, weight_sender, rng, self._max_size, self._describe_self()
+        )
         self._handlers = self._build_handlers()
-        self._reconfigure(group)
+        group.configuration = self.formation.configuration
+        self._reconfigure(group.configuration)
+
+    @property
+    def configuration(self) -> GroupConfiguration:
+        return self._group.configuration
 
     @property
     def is_current(self) -> bool:
@@ -239,11 +214,11 @@ class GroupMixer:
         self.publish_if_alone()
         self.replica.advance()
         may_publish = self._is_mixing and not self._is_forming and self._clock.now >= self._publish_at
-        self.publisher.advance(may_publish=may_publish)
+        self._route_events(self.publisher.advance(may_publish=may_publish))
         if self._is_mixing and not self.is_waiting_for_weight and (self._drain.is_leaving or not self._is_forming):
-            self.uploader.advance(self.replica.confirm_counted)
-        self.batches.advance(self.configuration)
-        self._record_releases(self.sum_release.advance(self.configuration))
+            self._route_events(self.uploader.advance())
+        self._route_events(self.batches.advance())
+        self._route_events(self.sum_release.advance())
         if self._may_gossip:
             self.gossip.advance()
 
@@ -360,20 +335,20 @@ class GroupMixer:
 
     def handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
         self._late_mass.observe_heaviest(report.heaviest)
-        for status in self.replica.handle_report(connection, report):
-            # A handover does not wait for a withheld publish, since its updates have left this disk.
-            included_number = report.included_number if self._drain.is_leaving or not status.is_withheld else None
-            self._record_report(status.stripe_index, report.swarm_size, included_number, not status.is_withheld)
+        self._route_events(self.replica.handle_report(connection, report))
+
+    def handle_masked_upload(self, connection: Connection, upload: MaskedUpload) -> None:
+        self._route_events(self.batches.handle_upload(connection, upload))
 
     def handle_release_reply(self, _: Connection, reply: ReleaseReply) -> None:
-        self._record_releases(self.sum_release.handle_reply(reply))
+        self._route_events(self.sum_release.handle_reply(reply))
 
     def handle_invitation(self, connection: Connection | None, invitation: UploadInvitation) -> None:
         """`connection` is None if this peer is the owner."""
         may_upload = self.masking.take_offer(connection, invitation) and self._is_mixing
         # Weight that has moved inside the group since the offer is no reason to abort the batch.
         if may_upload and not self.is_waiting_for_weight and self.replica.is_stripe_synced(invitation.stripe_index):
-            self.uploader.accept_invitation(invitation)
+            self._route_events(self.uploader.accept_invitation(invitation))
         else:
             self.masking.decline_invitation(connection, invitation)
 
@@ -407,14 +382,11 @@ class GroupMixer:
             messages.GossipRefinement: self.gossip.handle_refinement,
             messages.UploadOffer: self.batches.handle_offer,
             messages.UploadInvitation: self.handle_invitation,
-            messages.MaskedUpload: self.batches.handle_upload,
+            messages.MaskedUpload: self.handle_masked_upload,
             messages.UploadOutcome: self._handle_upload_outcome,
             messages.ReleaseRequest: self.sum_release.handle_request,
             messages.ReleaseReply: self.handle_release_reply,
         }
-
-    def _offer_to_self(self, offer: UploadOffer) -> None:
-        self.batches.handle_offer(None, offer)
 
     def _handle_upload_outcome(self, connection: Connection, outcome: messages.UploadOutcome) -> None:
         if (settlement := self.masking.handle_outcome(connection, outcome)) is not None:
@@ -503,28 +475,23 @@ class GroupMixer:
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:
-        old, self.configuration, own_id = self.configuration, new, self._contact.peer_id
-        moved_stripes = [
-            index
-            for index, (old_id, new_id) in enumerate(zip(old.owner_ids, new.owner_ids, strict=True))
-            if old.by_peer_id[old_id].contact.incarnation != new.by_peer_id[new_id].contact.incarnation
-        ]
+        change = self._group.replace_configuration(new)
+        old, moved_stripes, own_id = change.old, change.moved_stripes, self._contact.peer_id
         if new.coordinator.peer_id not in old.by_peer_id:
             self._is_synced = self._is_merged = False
             self._counters["groups_joined"] += 1
-        self.pending_weight.reconfigure(old, new)
+        self.pending_weight.reconfigure(change)
         self.publication.record_owner_changes(moved_stripes)
         if moved_stripes:
             self.sum_release.record_owner_change()
-        self._shares.configuration = new
         self._connections.slow_peer_ids = new.by_peer_id if own_id in new.slow_ids else new.slow_ids
         self._connections.min_timeout_factor = new.timeout_factor
-        self.publisher.reconfigure(new)
-        self._late_mass.reconfigure(new, moved_stripes)
+        self.publisher.reconfigure(change)
+        self._late_mass.reconfigure(change)
         self.batches.reconfigure()
-        self.replica.reconfigure(new, moved_stripes)
-        self.uploader.reconfigure(new, moved_stripes)
-        self.gossip.reconfigure(new)
+        self.replica.reconfigure(change)
+        self.uploader.reconfigure(change)
+        self.gossip.reconfigure(change)
         # Until the previous owner's sum has arrived, the group's mean lacks what that owner got by gossip.
         if any(new.owner_ids[index] == own_id and old.owner_ids[index] in new.by_peer_id for index in moved_stripes):
             self._gossip_at = max(self._gossip_at, self._clock.now + self._connections.timeouts.sum_transfer_s)
@@ -537,22 +504,31 @@ class GroupMixer:
             self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)
         self._clock.schedule(self._clock.now)
 
-    def _record_rebase(self, index: int) -> None:
-        self.publisher.record_rebase(index)
-        self.uploader.record_rebase(index)
+    def _route_events(self, events: Iterable[MixingEvent]) -> None:
+        for event in events:
+            match event:
+                case Reported():
+                    self._record_report(event)
+                case Rebased(index, was_stale):
+                    self.publisher.record_rebase(index)
+                    self.uploader.record_rebase(index, was_stale)
+                case Released(index, former_owner_id):
+                    owner_id, number = self.configuration.owner_ids[index], self.uploader.find_last_number(index)
+                    self.publication.record_release(index, former_owner_id, owner_id, number)
+                case UploadedToSelf(kind):
+                    self.gossip.record_upload(kind)
+                case UploadOffer():
+                    self.batches.handle_offer(None, event)
+                case UploadInvitation():
+                    self.handle_invitation(None, event)
 
-    def _record_releases(self, releases: list[Release]) -> None:
-        for peer_id, index in releases:
-            number = self.uploader.find_last_number(index)
-            self.publication.record_release(index, peer_id, self.configuration.owner_ids[index], number)
-
-    def _record_report(
-        self, index: int, swarm_size: float, included_number: float | None, is_published: bool = True
-    ) -> None:
-        self.uploader.record_report(index, swarm_size, included_number)
+    def _record_report(self, report: Reported) -> None:
+        # A handover does not wait for a withheld publish, since its updates have left this disk.
+        included_number = report.included_number if report.is_published or self._drain.is_leaving else None
+        self.uploader.record_report(report.stripe_index, report.swarm_size, included_number)
         if included_number is not None:
-            self.publication.record_report(index, included_number, is_published=is_published)
-            self._unreported_stripes.discard(index)
+            self.publication.record_report(report.stripe_index, included_number, is_published=report.is_published)
+            self._unreported_stripes.discard(report.stripe_index)
         if not self._unreported_stripes:
             self._unreported_stripes = set(range(self._state.stripe_count))
             self._counters["rounds_completed"] += 1

@@ -8,6 +8,7 @@ from pushsum.ledger.records import Location
 from pushsum.ledger.shares import Contact, Correction, MassShare, PublishShare, Share, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import UNITS_PER_WEIGHT, to_float
+from pushsum.mixing.group_view import GroupView
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION, HeavyShares
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.pending_weight import PendingWeight
@@ -17,7 +18,6 @@ from pushsum.mixing.owner.gossip import Gossip
 from pushsum.mixing.owner.publish import Publisher
 from pushsum.transfer.share_receiver import Origin
 from pushsum.transfer.transfers import Transfers
-from pushsum.wire.configuration import GroupConfiguration
 
 
 @dataclass(slots=True)
@@ -32,7 +32,7 @@ class ShareRouter:
     pending_weight: PendingWeight
     late_mass: LateMass
     counters: Counter[str]
-    configuration: GroupConfiguration
+    group: GroupView
     may_magnify: bool
 
     def handle_share(
@@ -61,7 +61,7 @@ class ShareRouter:
         is_limited = origin.is_stale and not is_leaving
         parts = self._divide_share(share.kind, abs(block.scale), is_overdue=origin.is_overdue, is_limited=is_limited)
         if share.kind is ShareKind.WITHHELD and sum(parts.values()) < 1:
-            self.pending_weight.record_mass(min(int(block.scale * UNITS_PER_WEIGHT), self.configuration.weight))
+            self.pending_weight.record_mass(min(int(block.scale * UNITS_PER_WEIGHT), self.group.configuration.weight))
         if parts:
             self._credit_share(origin, received, location)
             self._pass_on(origin, share, parts, location)
@@ -118,18 +118,18 @@ class ShareRouter:
         self, kind: ShareKind, weight: float, *, is_overdue: bool, is_limited: bool = False
     ) -> dict[Contact, float]:
         """Return the fractions to pass on. One for this peer waits in an outbox, which is delivered once a round."""
-        group = self.configuration
+        group = self.group.configuration
         if kind is ShareKind.UPLOAD or kind.has_update:
             return {}
         # The configuration may still count weight that this peer has just handed over.
-        released_weight = max(0, group.by_peer_id[self.state.ledger.peer_id].weight - self.state.holding.weight)
+        released_weight = max(0, self.group.own_member.weight - self.state.holding.weight)
         if kind is ShareKind.WITHHELD:
             # It has one peer's updates, so it is not divided among other peers.
             max_weight = to_float(group.weight - released_weight) * (MAX_MAGNIFICATION if is_overdue else 1)
             if weight > max_weight:
                 return self._defer_share()
         elif self._would_magnify(weight, group.weight - released_weight):
-            return self.heavy_shares.divide_share(weight, group) or self._defer_share()
+            return self.heavy_shares.divide_share(weight) or self._defer_share()
         is_heavy = weight > tuning.STALE_WEIGHT_FRACTION * to_float(group.weight) > 0
         return {self.state.own_contact: 0.5} if is_limited and is_heavy else {}
 

@@ -5,8 +5,6 @@ stripes is differences between estimates, parts of sums and fine remainders, and
 """
 
 import math
-import random
-from collections import Counter
 from collections.abc import Callable
 from itertools import pairwise
 from typing import NamedTuple
@@ -23,17 +21,14 @@ from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import PrivateBitCleared, UploadCommitted
 from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, ShareKind
 from pushsum.ledger.state import PeerState
-from pushsum.mixing.budget import ByteBudget
+from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.member.masked_deferral import compute_tensor_ratios, measure_pending_tensors
 from pushsum.mixing.member.slowness import SlownessDetector
-from pushsum.mixing.precision import MIN_COARSE_SIZE, Precision
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
-from pushsum.overlay.writer import StateWriter
+from pushsum.mixing.precision import MIN_COARSE_SIZE
+from pushsum.overlay.connections import Connection
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.arithmetic import compute_max_magnitude, compute_rms
 from pushsum.tensors.stripes import Stripe
-from pushsum.transfer.transfers import Transfers
 from pushsum.transfer.upload_settlement import Settlement
 from pushsum.wire.messages import Acknowledgment, MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
 
@@ -57,35 +52,12 @@ class _SentOffer(NamedTuple):
     sent_at: float
 
 
-class MaskedSender:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        transfers: Transfers,
-        precision: Precision,
-        budget: ByteBudget,
-        slowness: SlownessDetector,
-        settings: SwarmSettings,
-        counters: Counter[str],
-        rng: random.Random,
-        on_own_offer: Callable[[UploadOffer], None],
-    ) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._connections = connections
-        self._transfers = transfers
-        self._precision = precision
-        self._budget = budget
+class MaskedSender(MixingComponent):
+    def __init__(self, context: MixingContext, slowness: SlownessDetector) -> None:
+        super().__init__(context)
         self._slowness = slowness
-        self._settings = settings
-        self._is_enabled = settings.upload_mode == "masked"
-        self._may_expose = settings.small_batch_policy == "upload"
-        self._counters = counters
-        self._on_own_offer = on_own_offer
-        self._rng = rng
+        self._is_enabled = self._settings.upload_mode == "masked"
+        self._may_expose = self._settings.small_batch_policy == "upload"
         self._keys = MaskKeys()
         # Measured once for each update, so that all stripes are compared with the same values.
         self._measured_update_count, self._tensor_magnitudes = -1, np.zeros(0)
@@ -117,25 +89,28 @@ class MaskedSender:
         due_round: int | None,
         may_defer: bool,
         compute_fine_steps: Callable[[Stripe], Float64Array],
-    ) -> None:
-        """Offer the stripe, unless the same offer is recent. An owner may drop one without notice."""
+    ) -> UploadOffer | None:
+        """Offer `stripe` to `owner`, unless the same offer is recent. Return the offer if `owner` is this peer.
+
+        Offers are repeated, because an owner may drop one without notice.
+        """
         clock, is_own = self._clock, owner.peer_id == self._state.ledger.peer_id
         connection, previous = self._connections.get_by_peer_id(owner.peer_id), self._offers.get(stripe.index)
         if not is_own and (connection is None or connection.contact.incarnation != owner.incarnation):
-            return
+            return None
         sent = _SentOffer(connection, (self._state.receipts.count, kind, due_round, may_defer), clock.now)
         interval_s = max(clock.period_s, self._connections.timeouts.failure_s)
         if previous is not None and previous[:2] == sent[:2] and not clock.is_due(previous.sent_at + interval_s):
-            return
+            return None
         self._offers[stripe.index] = sent
         declarations = () if is_own else self._declare_segments(stripe, kind, compute_fine_steps(stripe))
         ratios, key = self._compute_tensor_ratios(stripe) if may_defer else (), self._keys.public_key
         is_urgent, is_slow = due_round is not None, self._slowness.is_slow
         offer = UploadOffer(stripe.index, kind, declarations, key, is_urgent, is_slow, ratios, due_round)
         if connection is None:
-            self._on_own_offer(offer)
-        else:
-            self._connections.send(connection, offer)
+            return offer
+        self._connections.send(connection, offer)
+        return None
 
     def take_offer(self, connection: Connection | None, invitation: UploadInvitation) -> bool:
         """End the offer that `invitation` answers, and return whether the invitation may be accepted."""

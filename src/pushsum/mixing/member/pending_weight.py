@@ -17,36 +17,21 @@ import numpy as np
 from pushsum.base import tuning
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
-from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
+from pushsum.mixing.context import MixingComponent, MixingContext
+from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
 from pushsum.mixing.member.publication import PublicationTracker
-from pushsum.mixing.precision import UNIT_REMAINDER_STEP, Precision
-from pushsum.overlay.clock import Clock
+from pushsum.mixing.precision import UNIT_REMAINDER_STEP
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.tensors.stripes import Stripe
-from pushsum.transfer.transfers import Transfers
-from pushsum.wire.configuration import GroupConfiguration
 
 
-class PendingWeight:
-    def __init__(
-        self,
-        state: PeerState,
-        clock: Clock,
-        transfers: Transfers,
-        precision: Precision,
-        publication: PublicationTracker,
-        departure_timeout_s: float,
-    ) -> None:
-        self._state = state
-        self._clock = clock
-        self._transfers = transfers
-        self._precision = precision
+class PendingWeight(MixingComponent):
+    def __init__(self, context: MixingContext, publication: PublicationTracker) -> None:
+        super().__init__(context)
         self._publication = publication
-        self._group_weight = state.holding.weight
-        self._departure_timeout_s = departure_timeout_s
-        self.units = state.joined_weight
+        self.units = self._state.joined_weight
         # Since when the group has had insufficient weight for this peer's joined weight.
         self._insufficient_since = math.inf
 
@@ -57,16 +42,16 @@ class PendingWeight:
         A group that holds under half of its members' weight magnifies no single update, but it would count all of them
         in full. That wait leaves time to converge, and does not apply to steps, whose scales add up to the weight.
         """
-        max_wait_s = min(self._departure_timeout_s, tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s)
+        max_wait_s = min(self._settings.departure_timeout_s, tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s)
         is_early = 0 <= self._clock.now - self._insufficient_since <= max_wait_s
-        return self._group_weight < self.units or (is_early and not self._state.is_last_update_step)
+        return self._group.configuration.weight < self.units or (is_early and not self._state.is_last_update_step)
 
-    def reconfigure(self, old: GroupConfiguration, new: GroupConfiguration) -> None:
-        self._group_weight, state = new.weight, self._state
+    def reconfigure(self, change: GroupChange) -> None:
+        old, new, state = change.old, change.new, self._state
         has_lost_weight = new.weight < tuning.MIN_REMAINING_WEIGHT_FRACTION * old.weight > 0
         if new.weight >= state.joined_weight:
             self.units = state.joined_weight
-        if new.can_take_updates(new.by_peer_id[state.ledger.peer_id].weight, state.joined_weight):
+        if new.can_take_updates(self._group.own_member.weight, state.joined_weight):
             self._insufficient_since = math.inf
         elif self._insufficient_since == math.inf or len(old.members) == 1 < len(new.members) or has_lost_weight:
             self._insufficient_since = self._clock.now
@@ -77,7 +62,7 @@ class PendingWeight:
 
     def admit_step(self, fraction: float) -> float:
         """Return the scale of a step that has `fraction` of its group's mean. Call it before the step is saved."""
-        group_weight, joined_weight = self._group_weight, self._state.joined_weight
+        group_weight, joined_weight = self._group.configuration.weight, self._state.joined_weight
         if not 0 < group_weight < joined_weight:
             self.record_mass(joined_weight)
             return fraction * max(group_weight, joined_weight) / joined_weight
@@ -89,16 +74,19 @@ class PendingWeight:
         return units / joined_weight
 
     def advance(self) -> None:
-        group_weight = self._group_weight
-        if 0 < group_weight < self.units and self._clock.now - self._insufficient_since > self._departure_timeout_s:
+        group_weight = self._group.configuration.weight
+        if (
+            0 < group_weight < self.units
+            and self._clock.now - self._insufficient_since > self._settings.departure_timeout_s
+        ):
             if self.units > MAX_MAGNIFICATION * group_weight:
                 self._reduce_weight(group_weight, keeps_updates=not self._state.is_last_update_step)
             self.units = group_weight
 
     def withhold_waiting_mass(self) -> None:
         """Make the mass that waits for weight a share, so that it goes on waiting at this peer's successor."""
-        if self._group_weight < self.units:
-            self._reduce_weight(max(1, self._group_weight))
+        if self._group.configuration.weight < self.units:
+            self._reduce_weight(max(1, self._group.configuration.weight))
 
     def _reduce_weight(self, units: int, *, keeps_updates: bool = False) -> None:
         """Withhold the pending mass, unless it is a remainder for `units` too.

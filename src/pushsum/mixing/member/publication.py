@@ -20,8 +20,7 @@ from typing import NamedTuple
 from pushsum.ledger.receipts import MAX_RECEIPT_COUNT
 from pushsum.ledger.records import PublicationNoted
 from pushsum.ledger.state import StripePublication, UpdateRange
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.writer import StateWriter
+from pushsum.mixing.context import MixingComponent, MixingContext
 
 # The share number of a masked upload until it is summed. From then on it is 0, since every later report includes it.
 UNSUMMED = math.inf
@@ -55,12 +54,10 @@ class _StripeProgress:
     releases: dict[int, _Release] = field(default_factory=dict)
 
 
-class PublicationTracker:
-    def __init__(self, writer: StateWriter, clock: Clock) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._stripes = [_StripeProgress() for _ in writer.state.stripes]
+class PublicationTracker(MixingComponent):
+    def __init__(self, context: MixingContext) -> None:
+        super().__init__(context)
+        self._stripes = [_StripeProgress() for _ in self._state.stripes]
         self.record_owner_changes(range(len(self._stripes)))
 
     @property

@@ -5,7 +5,6 @@ it, which turns the difference into pending mass.
 """
 
 import enum
-from collections.abc import Callable
 
 import numpy as np
 
@@ -14,10 +13,10 @@ from pushsum.codec.vectors import decode_vector, take_samples
 from pushsum.ledger.local_mass import compute_digest
 from pushsum.ledger.records import StripeRebased
 from pushsum.ledger.shares import Contact, Publish
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
-from pushsum.overlay.writer import StateWriter
-from pushsum.wire.configuration import GroupConfiguration
+from pushsum.mixing.context import MixingComponent, MixingContext
+from pushsum.mixing.events import Rebased, Reported
+from pushsum.mixing.group_view import GroupChange
+from pushsum.overlay.connections import Connection
 from pushsum.wire.messages import OwnerReport, StripeStatus, SyncRequest
 
 MAX_SYNC_STRIPE_COUNT = 4
@@ -31,30 +30,18 @@ class _Sync(enum.Enum):
     DISTANT = enum.auto()
 
 
-class Replica:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        configuration: GroupConfiguration,
-        on_rebased: Callable[[int], None],
-    ) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._connections = connections
-        self._configuration = configuration
-        self._on_rebased = on_rebased
+class Replica(MixingComponent):
+    def __init__(self, context: MixingContext) -> None:
+        super().__init__(context)
         # The stripes that are not known to equal their owner's.
         self._unsynced: dict[int, _Sync] = {}
         # For each stripe, the local time at which it last mixed since this start.
-        self._mixed_at: list[float | None] = [None] * writer.state.stripe_count
+        self._mixed_at: list[float | None] = [None] * self._state.stripe_count
         self._has_mixed = False
         # When the latest message from a member or a gossip partner was sent.
-        self._heard_at = clock.now
+        self._heard_at = self._clock.now
         self._retry_at: dict[int, float] = {}
-        self._check_at = clock.now
+        self._check_at = self._clock.now
         self._disconnected_since: dict[int, float] = {}
         # By owner id, the weight that the owner last said it counts for this peer.
         self._counted_weights: dict[int, int] = {}
@@ -73,14 +60,14 @@ class Replica:
 
     def invalidate_stripe(self, index: int) -> None:
         """Compare the stripe with its owner's again, so that no share is uploaded without its rebase."""
-        if self._configuration.owner_ids[index] != self._state.ledger.peer_id:
+        if self._group.configuration.owner_ids[index] != self._state.ledger.peer_id:
             self._unsynced.setdefault(index, _Sync.UNKNOWN)
 
     def confirm_counted(self, index: int) -> bool:
         """Return whether the stripe is synced with an owner that counts this peer's present weight, and else ask it."""
-        owner_id, weight = self._configuration.owner_ids[index], self._state.holding.weight
+        owner_id, weight = self._group.configuration.owner_ids[index], self._state.holding.weight
         if owner_id == self._state.ledger.peer_id:
-            return self._configuration.by_peer_id[owner_id].weight == weight
+            return self._group.configuration.by_peer_id[owner_id].weight == weight
         if index in self._unsynced or self._counted_weights.get(owner_id) != weight:
             self._request(owner_id)
             return False
@@ -115,20 +102,20 @@ class Replica:
         self.record_mix([index], self._clock.swarm_time - age_s)
 
     def can_install(self, sender: Contact, publish: Publish) -> bool:
-        is_owner = self._configuration.owner_ids[publish.stripe_index] == sender.peer_id
+        is_owner = self._group.configuration.owner_ids[publish.stripe_index] == sender.peer_id
         return is_owner and publish.base_digest == self._state.holding.get_digest(
             self._state.stripes[publish.stripe_index]
         )
 
-    def reconfigure(self, configuration: GroupConfiguration, moved_stripes: list[int]) -> None:
-        self._configuration, self._check_at = configuration, self._clock.now
+    def reconfigure(self, change: GroupChange) -> None:
+        self._check_at = self._clock.now
         self._retry_at.clear()
         self._counted_weights = {
-            key: weight for key, weight in self._counted_weights.items() if key in configuration.stripes_by_owner
+            key: weight for key, weight in self._counted_weights.items() if key in change.new.stripes_by_owner
         }
-        for index in moved_stripes:
+        for index in change.moved_stripes:
             self._unsynced[index] = _Sync.UNKNOWN
-        for index in configuration.stripes_by_owner.get(self._state.ledger.peer_id, ()):
+        for index in self._group.owned_stripes:
             self._unsynced.pop(index, None)
 
     def confirm_uncounted(self) -> bool:
@@ -141,35 +128,41 @@ class Replica:
         return not owner_ids
 
     def advance(self) -> None:
-        if len(self._configuration.members) > 1:
+        if len(self._group.configuration.members) > 1:
             if self._clock.now >= self._check_at:
                 self._connect_to_owners()
             self._clock.schedule(self._check_at + (0.0 if self._disconnected_since else tuning.TIMER_SLACK_S))
-        for owner_id in dict.fromkeys(self._configuration.owner_ids[index] for index in self._unsynced):
+        for owner_id in dict.fromkeys(self._group.configuration.owner_ids[index] for index in self._unsynced):
             self._request(owner_id)
 
-    def handle_report(self, connection: Connection, report: OwnerReport) -> list[StripeStatus]:
-        """Return the stripes that the report confirms."""
-        owner_id, confirmed = connection.contact.peer_id, []
+    def handle_report(self, connection: Connection, report: OwnerReport) -> list[Rebased | Reported]:
+        """Compare each stripe in `report` with the estimate, and rebase on its data if they differ."""
+        owner_id, events = connection.contact.peer_id, list[Rebased | Reported]()
         if report.included_number is None:
             self._connections.complete_request(connection, _SYNC)
             self._retry_at[owner_id] = self._clock.now + self._clock.retry_s
         for status in report.stripes:
             index = status.stripe_index
-            if self._configuration.owner_ids[index] != owner_id:
+            if self._group.configuration.owner_ids[index] != owner_id:
                 continue
             self._counted_weights[owner_id] = report.counted_weight
             previous = self._unsynced.get(index)
-            if status.digest == self._state.holding.get_digest(self._state.stripes[index]) or self._rebase(status):
+            is_equal = status.digest == self._state.holding.get_digest(self._state.stripes[index])
+            if is_equal or self._rebase(status):
                 self._unsynced.pop(index, None)
-                confirmed.append(status)
+                if not is_equal:
+                    mixed_at = self._clock.mixed_at
+                    events.append(
+                        Rebased(index, was_stale=mixed_at is not None and not self._clock.is_recent(mixed_at))
+                    )
+                events.append(Reported(index, report.swarm_size, report.included_number, not status.is_withheld))
                 if status.mixed_at is not None:
                     self.record_mix([index], status.mixed_at)
             elif previous is not _Sync.DISTANT:
                 self._unsynced[index] = _Sync.DIFFERENT if status.data is None else _Sync.DISTANT
             if self._unsynced.get(index) is not previous:
                 self._retry_at.pop(owner_id, None)
-        return confirmed
+        return events
 
     def _rebase(self, status: StripeStatus) -> bool:
         stripe, holding = self._state.stripes[status.stripe_index], self._state.holding
@@ -180,7 +173,6 @@ class Replica:
             return False
         self._writer.write(StripeRebased(stripe.index, status.data))
         self.record_mix([stripe.index], None)
-        self._on_rebased(stripe.index)
         return True
 
     def _request(self, owner_id: int) -> None:
@@ -191,10 +183,10 @@ class Replica:
             return
         indexes = [
             index
-            for index in self._configuration.stripes_by_owner[owner_id]
+            for index in self._group.configuration.stripes_by_owner[owner_id]
             if self._unsynced.get(index) in (_Sync.DIFFERENT, _Sync.DISTANT)
         ]
-        if indexes and state.ledger.peer_id in self._configuration.queued_ids:
+        if indexes and state.ledger.peer_id in self._group.configuration.queued_ids:
             return
         samples = {
             index: take_samples(state.stripes[index].select(state.holding.estimate))
@@ -205,7 +197,7 @@ class Replica:
         self._connections.send_request(connection, SyncRequest(samples), _SYNC)
 
     def _connect_to_owners(self) -> None:
-        clock, configuration, own_id = self._clock, self._configuration, self._state.ledger.peer_id
+        clock, configuration, own_id = self._clock, self._group.configuration, self._state.ledger.peer_id
         missing_ids = [
             key for key in configuration.stripes_by_owner if key != own_id and not self._connections.get_by_peer_id(key)
         ]

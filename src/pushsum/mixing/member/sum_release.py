@@ -7,34 +7,20 @@ Nobody dials for this. The two ends meet anyway, because each has a share for th
 """
 
 from pushsum.ledger.shares import MassShare, ShareKind
-from pushsum.ledger.state import PeerState
+from pushsum.mixing.context import MixingComponent, MixingContext
+from pushsum.mixing.events import Released
 from pushsum.mixing.member.publication import PublicationTracker
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
-from pushsum.transfer.transfers import Transfers
-from pushsum.wire.configuration import GroupConfiguration
+from pushsum.overlay.connections import Connection
 from pushsum.wire.messages import ReleaseReply, ReleaseRequest
 
 _REQUEST_INTERVAL_ROUNDS = 0.5
-# The peer id of a former owner, and the index of a stripe whose sum it has passed on.
-Release = tuple[int, int]
 
 
-class SumRelease:
-    def __init__(
-        self,
-        state: PeerState,
-        clock: Clock,
-        connections: Connections,
-        transfers: Transfers,
-        publication: PublicationTracker,
-    ) -> None:
-        self._state = state
-        self._clock = clock
-        self._connections = connections
-        self._transfers = transfers
+class SumRelease(MixingComponent):
+    def __init__(self, context: MixingContext, publication: PublicationTracker) -> None:
+        super().__init__(context)
         self._publication = publication
-        self._request_at = clock.now
+        self._request_at = self._clock.now
         # Counts this peer's changes of owners. An older reply may not cover the latest uploads.
         self._epoch = 0
         self._open_requests: dict[tuple[Connection, int], ReleaseRequest] = {}
@@ -46,34 +32,34 @@ class SumRelease:
         if self._follow_successors(request.owner_id) == self._state.ledger.peer_id:
             self._open_requests[connection, request.owner_id] = request
 
-    def handle_reply(self, reply: ReleaseReply) -> list[Release]:
+    def handle_reply(self, reply: ReleaseReply) -> list[Released]:
         is_valid = reply.epoch == self._epoch
         indexes = self._publication.list_former_owners().get(reply.owner_id, []) if is_valid else []
-        return [(reply.owner_id, index) for index in indexes]
+        return [Released(index, reply.owner_id) for index in indexes]
 
-    def advance(self, group: GroupConfiguration) -> list[Release]:
+    def advance(self) -> list[Released]:
         """Send the requests and replies that are due. Return the releases of sums that this peer itself had."""
         for (connection, owner_id), request in list(self._open_requests.items()):
             member_id = connection.contact.peer_id
             if self._connections.get_by_peer_id(member_id) is not connection:
                 del self._open_requests[connection, owner_id]
-            elif self._has_released(member_id, request, group):
+            elif self._has_released(member_id, request):
                 del self._open_requests[connection, owner_id]
                 self._connections.send(connection, ReleaseReply(owner_id, request.epoch))
         if self._clock.now < self._request_at:
             return []
         self._request_at = self._clock.now + _REQUEST_INTERVAL_ROUNDS * self._clock.period_s
-        return self._send_requests(group)
+        return self._send_requests()
 
-    def _send_requests(self, group: GroupConfiguration) -> list[Release]:
-        own_id, releases = self._state.ledger.peer_id, list[Release]()
+    def _send_requests(self) -> list[Released]:
+        own_id, releases = self._state.ledger.peer_id, list[Released]()
         for owner_id, indexes in self._publication.list_former_owners().items():
             holder_id = self._follow_successors(owner_id)
             # If it owns a stripe again, its next publish has the sum.
-            moved = tuple(index for index in indexes if group.owner_ids[index] != holder_id)
+            moved = tuple(index for index in indexes if self._group.configuration.owner_ids[index] != holder_id)
             request = ReleaseRequest(owner_id, self._epoch, moved)
-            if holder_id == own_id and self._has_released(own_id, request, group):
-                releases += [(owner_id, index) for index in indexes]
+            if holder_id == own_id and self._has_released(own_id, request):
+                releases += [Released(index, owner_id) for index in indexes]
             elif (connection := self._connections.get_by_peer_id(holder_id)) and not self._has_open_upload(
                 holder_id, moved
             ):
@@ -92,10 +78,10 @@ class SumRelease:
             if outbox.receiver.peer_id == peer_id
         )
 
-    def _has_released(self, member_id: int, request: ReleaseRequest, group: GroupConfiguration) -> bool:
+    def _has_released(self, member_id: int, request: ReleaseRequest) -> bool:
         state = self._state
         for index in state.holding.sums.keys() & request.stripe_indexes:
-            if group.owner_ids[index] != state.ledger.peer_id or member_id in group.by_peer_id:
+            if index not in self._group.owned_stripes or member_id in self._group.configuration.by_peer_id:
                 return False
         for channel, outbox in state.outboxes.items():
             kinds = {

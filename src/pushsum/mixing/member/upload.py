@@ -2,8 +2,8 @@
 
 import contextlib
 import math
-from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,21 +14,19 @@ from pushsum.codec.vectors import encode_rounded
 from pushsum.ledger.records import PendingSummed
 from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, ShareKind
 from pushsum.ledger.weights import to_float
-from pushsum.mixing.budget import ByteBudget
+from pushsum.mixing.context import MixingComponent, MixingContext
+from pushsum.mixing.events import MixingEvent, UploadedToSelf
+from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.masked_upload import MaskedSender
 from pushsum.mixing.member.pending_weight import PendingWeight
 from pushsum.mixing.member.publication import UNSUMMED, PublicationTracker
-from pushsum.mixing.precision import UNIT_ERROR_STEP, UNIT_REMAINDER_STEP, Precision
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connections
-from pushsum.overlay.writer import StateWriter
+from pushsum.mixing.member.replica import Replica
+from pushsum.mixing.precision import UNIT_ERROR_STEP, UNIT_REMAINDER_STEP
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.tensors.stripes import Stripe
-from pushsum.transfer.transfers import Transfers
 from pushsum.transfer.upload_settlement import Settlement
-from pushsum.wire.configuration import GroupConfiguration
 from pushsum.wire.messages import UploadInvitation
 
 # A step stays while the right one is within this factor. Below it, the remainders are uploaded again.
@@ -52,51 +50,36 @@ class _StripeUploads:
     has_refund: bool = False
 
 
-class Uploader:
+class Uploader(MixingComponent):
     def __init__(
         self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        transfers: Transfers,
-        precision: Precision,
+        context: MixingContext,
         late_mass: LateMass,
-        budget: ByteBudget,
         masking: MaskedSender,
+        replica: Replica,
         publication: PublicationTracker,
         pending_weight: PendingWeight,
-        counters: Counter[str],
-        configuration: GroupConfiguration,
-        on_own_upload: Callable[[ShareKind], None],
     ) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._connections = connections
-        self._transfers = transfers
-        self._precision = precision
+        super().__init__(context)
         self._late_mass = late_mass
-        self._budget = budget
         self._masking = masking
+        self._replica = replica
         self._publication = publication
         self._pending_weight = pending_weight
-        self._counters = counters
-        self._configuration = configuration
-        self._on_own_upload = on_own_upload
-        self._stripes = [_StripeUploads() for _ in writer.state.stripes]
-        self._changed = writer.state.holding.changed_stripes
+        self._stripes = [_StripeUploads() for _ in self._state.stripes]
+        self._changed = self._state.holding.changed_stripes
         # The stripes that have not been uploaded in this turn. A slow peer gets a turn less often.
         self._turn = set(range(len(self._stripes)))
-        self._turn_end = clock.now + _TURN_ROUNDS * clock.period_s
+        self._turn_end = self._clock.now + _TURN_ROUNDS * self._clock.period_s
         self._turn_count = 0
         self._update_turns = deque([-math.inf, -math.inf], maxlen=2)
         self._stale_until = -math.inf
-        self._max_held_weight = writer.state.holding.weight
+        self._max_held_weight = self._state.holding.weight
         # The stripes whose difference from the group's estimate has not been uploaded in full.
         self._rebased: set[int] = set()
         # During a handover, `UploadOffer.due_round`.
         self._due_round: int | None = None
-        if writer.state.receipts.count:
+        if self._state.receipts.count:
             self._changed.update(self._turn)
 
     @property
@@ -167,11 +150,11 @@ class Uploader:
         if self._update_turns[-1] != self._turn_count:
             self._update_turns.append(self._turn_count)
 
-    def record_rebase(self, index: int) -> None:
+    def record_rebase(self, index: int, was_stale: bool) -> None:
         self._rebased.add(index)
         self._late_mass.add_pending(index, Correction(abs(to_float(self._state.holding.weight))))
         self._changed.add(index)
-        if self._clock.mixed_at is not None and not self._clock.is_recent(self._clock.mixed_at):
+        if was_stale:
             self._start_installments(index)
 
     def record_settlement(self, settlement: Settlement) -> None:
@@ -181,7 +164,7 @@ class Uploader:
             self._extend_turn(index)
         if settlement.is_stale:
             self._start_installments(index)
-        if settlement.channel != self._masking.get_channel(index, self._get_owner(index)):
+        if settlement.channel != self._masking.get_channel(index, self._group.get_owner(index)):
             return
         self._publication.record_batch_outcome(index, is_summed=settlement.refund is None)
         if uploads.merge_number == UNSUMMED:
@@ -190,22 +173,23 @@ class Uploader:
 
     def record_return(self, index: int, sender: Contact) -> None:
         """Repeat the stripe's unpublished uploads if `sender` is its owner, whose reports count returned ones too."""
-        if sender.peer_id == self._get_owner(index).peer_id != self._state.ledger.peer_id:
+        if sender.peer_id == self._group.get_owner(index).peer_id != self._state.ledger.peer_id:
             self._publication.discard_uploads(index)
             self._changed.add(index)
 
-    def accept_invitation(self, invitation: UploadInvitation) -> None:
+    def accept_invitation(self, invitation: UploadInvitation) -> list[MixingEvent]:
         index, uploads = invitation.stripe_index, self._stripes[invitation.stripe_index]
         if not invitation.is_deferral:
-            self._upload(self._state.stripes[index], invitation)
-        elif not self.is_flushing:
+            return self._upload(self._state.stripes[index], invitation)
+        if not self.is_flushing:
             self._turn.discard(index)
             uploads.has_refund = False
             self._publication.record_deferral(index)
+        return []
 
     def find_last_number(self, index: int) -> float | None:
         """Return the number of the stripe's last upload, or None if it has pending mass that needs another."""
-        owner = self._get_owner(index)
+        owner = self._group.get_owner(index)
         if index in self._changed:
             return None
         is_unsummed = self._masking.is_in_doubt(index, owner)
@@ -228,7 +212,7 @@ class Uploader:
         if weight <= 0:
             return
         self._counters["stale_shares_limited"] += 1
-        limit = tuning.STALE_WEIGHT_FRACTION * max(1, self._configuration.weight - weight)
+        limit = tuning.STALE_WEIGHT_FRACTION * max(1, self._group.configuration.weight - weight)
         self._stale_until = clock.now + (min(weight / limit, tuning.MAX_STALE_ROUNDS) - 1) * clock.period_s
         self._stripes[index].installment_at = clock.now - clock.period_s
 
@@ -246,46 +230,54 @@ class Uploader:
         if included_number is not None and included_number >= (uploads.merge_number or 0):
             uploads.merge_number = None
 
-    def reconfigure(self, configuration: GroupConfiguration, moved_stripes: list[int]) -> None:
-        self._configuration = configuration
-        for index in moved_stripes:
+    def reconfigure(self, change: GroupChange) -> None:
+        for index in change.moved_stripes:
             uploads = self._stripes[index]
             if self._publication.has_new_update(index):
                 self._changed.add(index)
             self._masking.forget_offer(index)
             uploads.merge_number = uploads.merge_number and 0
-            uploads.swarm_size = len(configuration.members)
+            uploads.swarm_size = len(change.new.members)
 
-    def advance(self, is_stripe_synced: Callable[[int], bool]) -> None:
-        clock, configuration = self._clock, self._configuration
+    def advance(self) -> list[MixingEvent]:
+        clock, configuration = self._clock, self._group.configuration
         due = self._changed if self.is_flushing else self._changed & self._turn
         if len(due) < len(self._changed) and clock.now < self._turn_end:
             due = due | set(filter(self._is_urgent, self._changed))
         if not (self.is_flushing or (due and clock.now < self._turn_end and self._budget.has_room)):
             # Turns and the budget limit network traffic, and a correction to this peer's own sum causes none.
-            owned = self._changed.intersection(configuration.stripes_by_owner.get(self._state.ledger.peer_id, ()))
+            owned = self._changed.intersection(self._group.owned_stripes)
             due = set(filter(self._is_urgent, owned))
+        events: list[MixingEvent] = []
         if not due:
-            return
+            return events
         is_in_phase = self.is_flushing or clock.now < clock.get_time(clock.swarm_round + tuning.UPLOAD_END_PHASE)
         # Updates add up in pending mass at no cost, whereas uploads to an overloaded owner would queue without bound.
-        backlogged = {index for index in due if self._transfers.count_unacknowledged(self._get_owner(index))}
+        backlogged = {index for index in due if self._transfers.count_unacknowledged(self._group.get_owner(index))}
         for index in sorted(due):
-            stripe, owner, kind = self._state.stripes[index], self._get_owner(index), self._choose_share_kind(index)
+            stripe, owner, kind = (
+                self._state.stripes[index],
+                self._group.get_owner(index),
+                self._choose_share_kind(index),
+            )
             is_urgent = self._is_urgent(index)
             has_due_update = kind.has_update and index not in backlogged
             is_due = is_urgent or has_due_update or index in self._rebased or not self._is_streaming
-            if not is_due or self._masking.is_in_doubt(index, owner) or not is_stripe_synced(index):
+            if not is_due or self._masking.is_in_doubt(index, owner) or not self._replica.confirm_counted(index):
                 continue
             if not (self.is_flushing or self._late_mass.confirm_uploadable(index)):
                 continue
             if self._masking.needs_invitation(index, len(configuration.members)):
-                is_training = configuration.by_peer_id[self._state.ledger.peer_id].is_training
+                is_training = self._group.own_member.is_training
                 may_defer = is_training and not (self.is_flushing or is_urgent or index in self._rebased)
-                self._masking.offer_stripe(stripe, owner, kind, self._due_round, may_defer, self._compute_fine_steps)
+                offer = self._masking.offer_stripe(
+                    stripe, owner, kind, self._due_round, may_defer, self._compute_fine_steps
+                )
+                events += [offer] if offer else []
                 self._extend_turn(index)
             elif is_in_phase or is_urgent or self._stripes[index].swarm_size <= len(configuration.members):
-                self._upload(stripe, UploadInvitation(index, is_exposed=True))
+                events += self._upload(stripe, UploadInvitation(index, is_exposed=True))
+        return events
 
     @property
     def _is_streaming(self) -> bool:
@@ -303,29 +295,27 @@ class Uploader:
         self._turn.add(index)
         self._turn_end = self._clock.now + _TURN_ROUNDS * self._clock.period_s
 
-    def _get_owner(self, index: int) -> Contact:
-        return self._configuration.by_peer_id[self._configuration.owner_ids[index]].contact
-
     def _choose_share_kind(self, index: int) -> ShareKind:
         uploads = self._stripes[index]
         if not (self._publication.has_new_update(index) or uploads.has_refund):
             return ShareKind.UPLOAD
         return ShareKind.COARSE_UPDATE if self._is_streaming else ShareKind.UPDATE
 
-    def _upload(self, stripe: Stripe, invitation: UploadInvitation) -> None:
-        state, uploads, owner = self._state, self._stripes[stripe.index], self._get_owner(stripe.index)
+    def _upload(self, stripe: Stripe, invitation: UploadInvitation) -> list[MixingEvent]:
+        state, uploads, owner = self._state, self._stripes[stripe.index], self._group.get_owner(stripe.index)
         is_own = owner.peer_id == state.ledger.peer_id
         connection = self._connections.get_by_peer_id(owner.peer_id)
         # A commit is final, so it must not go to an owner that has vanished since it was last heard.
         is_connected = connection is not None and connection.contact.incarnation == owner.incarnation
         if not is_own and not (connection is not None and is_connected and self._connections.confirm_alive(connection)):
-            return
+            return []
+        events: list[MixingEvent] = []
         kind, fraction = self._choose_share_kind(stripe.index), self._take_upload_fraction(uploads)
         correction = self._late_mass.take_pending(stripe.index, fraction)
         # Only after the departure timeout does a group take an update that outweighs it.
         if (
             kind.has_update
-            and (missing_weight := state.joined_weight - self._configuration.weight) > 0
+            and (missing_weight := state.joined_weight - self._group.configuration.weight) > 0
             and not state.is_last_update_step
         ):
             correction += Correction(late_weight=to_float(missing_weight))
@@ -335,7 +325,7 @@ class Uploader:
             self._late_mass.add_to_sum(stripe.index, correction, owner.incarnation)
             self._writer.write(PendingSummed(stripe.index, fraction))
             uploads.steps = None
-            self._on_own_upload(kind)
+            events.append(UploadedToSelf(kind))
         elif is_masked and connection is not None:
             is_unclipped = self._masking.send_upload(connection, invitation, fraction, self.scale, correction)
             self._late_mass.add_pending(stripe.index, correction.mark_late() * (not is_unclipped))
@@ -348,7 +338,7 @@ class Uploader:
             self._turn.discard(stripe.index)
         if not is_whole:
             self._publication.record_partial_upload(stripe.index, owner.peer_id)
-            return
+            return events
         self._changed.discard(stripe.index)
         uploads.grid_steps, uploads.has_refund = None, False
         number = UNSUMMED if is_masked else state.ledger.committed_counts.get(owner.incarnation, 0)
@@ -356,6 +346,7 @@ class Uploader:
             self._rebased.remove(stripe.index)
             uploads.merge_number = number
         self._publication.record_upload(stripe.index, owner.peer_id, number, has_update=kind.has_update)
+        return events
 
     def _take_upload_fraction(self, uploads: _StripeUploads) -> float:
         """Return the fraction of the stripe's pending mass that may go up now."""
@@ -393,5 +384,5 @@ class Uploader:
 
         The remainders of any set of peers are then within the tolerance for that set, whichever other peers stop.
         """
-        weight = min(self._pending_weight.units, max(1, self._configuration.weight))
+        weight = min(self._pending_weight.units, max(1, self._group.configuration.weight))
         return self._precision.compute_tolerances(stripe) * (to_float(weight) * UNIT_REMAINDER_STEP)

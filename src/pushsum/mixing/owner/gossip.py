@@ -9,8 +9,6 @@ earlier costs nothing. An owner takes part in one exchange at a time.
 """
 
 import math
-import random
-from collections import Counter
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -20,19 +18,15 @@ from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.codec import lattice, sketch
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, ShareKind
-from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
-from pushsum.mixing.budget import ByteBudget
+from pushsum.mixing.context import MixingComponent, MixingContext
+from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.owner.gossip_coding import PartnerMean, Selection, check_segment_values
 from pushsum.mixing.owner.swarm_size import SwarmSizeEstimator
-from pushsum.mixing.precision import Precision
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
 from pushsum.tensors.arithmetic import add_scaled, compute_rms
 from pushsum.tensors.stripes import Stripe
-from pushsum.transfer.transfers import Transfers
-from pushsum.wire.configuration import GroupConfiguration
 from pushsum.wire.messages import GossipDecline, GossipMean, GossipOffer, GossipRefinement, MeanSummary
 
 _BACKOFF_ROUND_TRIPS = 4
@@ -69,31 +63,11 @@ class _OwnedStripe:
     distances: Float64Array | None = None
 
 
-class Gossip:
-    def __init__(
-        self,
-        state: PeerState,
-        clock: Clock,
-        connections: Connections,
-        transfers: Transfers,
-        precision: Precision,
-        late_mass: LateMass,
-        budget: ByteBudget,
-        counters: Counter[str],
-        rng: random.Random,
-        configuration: GroupConfiguration,
-    ) -> None:
-        self._state = state
-        self._clock = clock
-        self._connections = connections
-        self._transfers = transfers
-        self._precision = precision
+class Gossip(MixingComponent):
+    def __init__(self, context: MixingContext, late_mass: LateMass) -> None:
+        super().__init__(context)
         self._late_mass = late_mass
-        self._budget = budget
-        self._counters = counters
-        self._rng = rng
-        self._configuration = configuration
-        self._swarm_size = SwarmSizeEstimator(clock)
+        self._swarm_size = SwarmSizeEstimator(context.clock)
         self._swarm: tuple[float, float] | None = None
         self._owned: dict[int, _OwnedStripe] = {}
         # The swarm time until which some group expects more updates.
@@ -112,7 +86,7 @@ class Gossip:
 
     def measure_swarm(self) -> tuple[float, float]:
         """Return the weight and the number of the connected peers."""
-        self._swarm = self._swarm or self._swarm_size.estimate_swarm(self._configuration)
+        self._swarm = self._swarm or self._swarm_size.estimate_swarm(self._group.configuration)
         return self._swarm
 
     def record_upload(self, kind: ShareKind) -> None:
@@ -132,12 +106,12 @@ class Gossip:
         distances, owned.distances = owned.distances, None
         return distances
 
-    def reconfigure(self, configuration: GroupConfiguration) -> None:
-        previous, self._configuration, self._swarm = self._configuration, configuration, None
+    def reconfigure(self, change: GroupChange) -> None:
+        previous, configuration, self._swarm = change.old, change.new, None
         has_split = len(previous.members) >= 1.5 * len(configuration.members)
         if previous.group_id != configuration.group_id and not has_split:
             self._swarm_size.retire_group(previous.group_id)
-        indexes = configuration.stripes_by_owner.get(self._state.ledger.peer_id, ())
+        indexes = self._group.owned_stripes
         self._owned = {index: self._owned.get(index) or _OwnedStripe() for index in indexes}
         # A member that has restarted keeps its peer id, but its previous incarnation's part leaves the sum.
         incarnations = {each.contact.incarnation for each in configuration.members}
@@ -149,7 +123,7 @@ class Gossip:
 
     def add_partner(self, index: int, contact: Contact, *, may_replace: bool) -> None:
         owned = self._owned.get(index)
-        if owned is None or contact.peer_id in self._configuration.by_peer_id:
+        if owned is None or contact.peer_id in self._group.configuration.by_peer_id:
             return
         if may_replace or len(owned.partners) < tuning.GOSSIP_PARTNER_COUNT:
             owned.partners[contact.peer_id] = contact
@@ -157,13 +131,13 @@ class Gossip:
             del owned.partners[next(iter(owned.partners))]
 
     def advance(self) -> None:
-        if self._configuration.weight > 0:
+        if self._group.configuration.weight > 0:
             for index, owned in self._owned.items():
                 if owned.partners:
                     self._advance_stripe(self._state.stripes[index], owned)
 
     def handle_offer(self, connection: Connection, offer: GossipOffer, *, may_gossip: bool) -> None:
-        configuration, index = self._configuration, offer.stripe_index
+        configuration, index = self._group.configuration, offer.stripe_index
         owned = self._owned.get(index)
         is_possible = (
             may_gossip
@@ -182,7 +156,7 @@ class Gossip:
         # A mean must not overtake the share of the previous exchange.
         is_ready = self._budget.has_room and not self._transfers.count_unacknowledged(connection.contact)
         if owned is None or not is_possible or self._is_occupied(owned) or not is_ready:
-            owner = configuration.by_peer_id[configuration.owner_ids[index]].contact if is_possible else None
+            owner = self._group.get_owner(index) if is_possible else None
             self._connections.send(connection, GossipDecline(index, offer.exchange_id, owner))
         else:
             self._send_mean(connection, offer, owned)
@@ -311,17 +285,17 @@ class Gossip:
         thresholds = self._precision.compute_tolerances(stripe)
         summary = self._late_mass.summarize_mean(stripe.index)
         if self.is_busy and (total := self._state.holding.sums.get(stripe.index)) is not None:
-            changes = compute_rms(total, stripe.bounds) / to_float(self._configuration.weight)
+            changes = compute_rms(total, stripe.bounds) / to_float(self._group.configuration.weight)
             thresholds = np.maximum(thresholds, tuning.GOSSIP_STOP_RATIO * changes)
         offer = GossipOffer(
             stripe.index,
             exchange_id,
-            self._configuration.group_id,
-            max(self._configuration.members, key=lambda each: each.weight).contact.peer_id,
+            self._group.configuration.group_id,
+            max(self._group.configuration.members, key=lambda each: each.weight).contact.peer_id,
             summary,
             sketch.compute_sketch(self._compute_mean(stripe), stripe.bounds, exchange_id),
             thresholds,
-            _EMPTY if owned.started_count else self._swarm_size.build_table(self._configuration),
+            _EMPTY if owned.started_count else self._swarm_size.build_table(self._group.configuration),
             self._busy_until,
             clock.swarm_time,
         )
@@ -368,7 +342,7 @@ class Gossip:
             exact.gather(mean),
             data,
             self._rng.choice(list(owned.partners.values())) if len(offer.census) and owned.partners else None,
-            self._swarm_size.build_table(self._configuration) if len(offer.census) else _EMPTY,
+            self._swarm_size.build_table(self._group.configuration) if len(offer.census) else _EMPTY,
             self._busy_until,
             self._clock.swarm_time,
         )
@@ -415,8 +389,8 @@ class Gossip:
     def _compute_mean(self, stripe: Stripe) -> Float64Array:
         holding = self._state.holding
         mean = stripe.select(holding.estimate).astype(np.float64)
-        if (total := holding.sums.get(stripe.index)) is not None and self._configuration.weight > 0:
-            add_scaled(mean, total, 1 / to_float(self._configuration.weight))
+        if (total := holding.sums.get(stripe.index)) is not None and self._group.configuration.weight > 0:
+            add_scaled(mean, total, 1 / to_float(self._group.configuration.weight))
         return mean
 
     def _count_bytes(self, byte_count: int) -> None:
@@ -426,5 +400,5 @@ class Gossip:
 
     def _spend_budget(self, byte_count: int) -> None:
         """An owner of more than its part of the stripes gossips on the whole group's budget."""
-        fair_count = self._state.stripe_count / len(self._configuration.members)
+        fair_count = self._state.stripe_count / len(self._group.configuration.members)
         self._budget.spend(byte_count * min(1.0, fair_count / len(self._owned)))

@@ -10,8 +10,6 @@ missing one is never read. So an owner learns only the sums that it saves, and n
 """
 
 import math
-import random
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -23,16 +21,14 @@ from pushsum.ledger.channels import Channel
 from pushsum.ledger.masked_uploads import get_cursor
 from pushsum.ledger.records import BatchSummed
 from pushsum.ledger.shares import CodedBlock, Correction, ShareKind
+from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.masked_deferral import coarsen_offer, is_group_streaming, should_defer
 from pushsum.mixing.member.masked_upload import can_fill_batch
 from pushsum.mixing.owner.gossip import Gossip
 from pushsum.mixing.owner.publish import Publisher
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
-from pushsum.overlay.writer import StateWriter
-from pushsum.settings import SwarmSettings
-from pushsum.wire.configuration import Capability, GroupConfiguration
+from pushsum.overlay.connections import Connection
+from pushsum.wire.configuration import Capability
 from pushsum.wire.messages import MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
 
 _BATCH_ID_BIT_COUNT = 96
@@ -74,31 +70,14 @@ class _OfferQueue:
         return [*self.offers.values(), *filter(None, [self.own_offer])]
 
 
-class BatchCollector:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        publisher: Publisher,
-        gossip: Gossip,
-        late_mass: LateMass,
-        settings: SwarmSettings,
-        rng: random.Random,
-        on_own_invitation: Callable[[None, UploadInvitation], None],
-    ) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._connections = connections
+class BatchCollector(MixingComponent):
+    def __init__(self, context: MixingContext, publisher: Publisher, gossip: Gossip, late_mass: LateMass) -> None:
+        super().__init__(context)
         self._publisher = publisher
         self._gossip = gossip
         self._late_mass = late_mass
-        self._settings = settings
-        self._min_count = settings.min_aggregation_count
-        self._may_expose = settings.small_batch_policy == "upload"
-        self._rng = rng
-        self._on_own_invitation = on_own_invitation
+        self._min_count = self._settings.min_aggregation_count
+        self._may_expose = self._settings.small_batch_policy == "upload"
         # By batch id.
         self._batches: dict[int, _Batch] = {}
         # Both by stripe index.
@@ -126,7 +105,8 @@ class BatchCollector:
         else:
             queue.offers[connection] = offer
 
-    def handle_upload(self, connection: Connection, upload: MaskedUpload) -> None:
+    def handle_upload(self, connection: Connection, upload: MaskedUpload) -> list[UploadInvitation]:
+        """Add `upload` to its batch. If that completes it, return any invitation for this peer itself."""
         duration_s = self._connections.complete_request(connection, upload.batch_id) or 0.0
         batch = self._batches.get(upload.batch_id)
         if batch is None or connection not in batch.arrivals:
@@ -142,7 +122,8 @@ class BatchCollector:
             if not upload.number:
                 self._end_batch(batch)
             elif None not in batch.arrivals.values():
-                self._sum_batch(batch)
+                return self._sum_batch(batch)
+        return []
 
     def reconfigure(self) -> None:
         """Abort the batches that the group could magnify. Call it after the publisher's `reconfigure`."""
@@ -150,42 +131,46 @@ class BatchCollector:
             if not all(self._publisher.accepts_upload(each.contact, batch.stripe_index) for each in batch.arrivals):
                 self._abort_batch(batch)
 
-    def advance(self, configuration: GroupConfiguration) -> None:
-        clock = self._clock
+    def advance(self) -> list[UploadInvitation]:
+        """Abort broken batches and close the queues that are due. Return the invitations for this peer itself."""
+        clock, invitations = self._clock, []
         for batch in list(self._batches.values()):
             is_broken = any(batch.batch_id not in each.requests for each in batch.list_missing())
             if is_broken or clock.is_due(batch.opened_at + clock.staleness_limit_s):
                 self._abort_batch(batch)
         if not self._queues:
-            return
+            return []
         # With other groups, a late sum would be published before it has been gossiped.
-        is_only_group = self._gossip.measure_swarm()[1] <= len(configuration.members)
+        is_only_group = self._gossip.measure_swarm()[1] <= len(self._group.configuration.members)
         phases = tuning.BATCH_PHASES[: None if is_only_group else 1]
         is_in_phase = is_only_group or clock.now < clock.get_time(clock.swarm_round + phases[0])
         for index, queue in list(self._queues.items()):
             queue.close_at = queue.close_at or self._find_closing_time(phases)
             if queue.has_new_offer and is_in_phase:
                 queue.has_new_offer = False
-                queue.close_at = min(queue.close_at, clock.now + self._compute_offer_wait_s(queue, configuration))
+                queue.close_at = min(queue.close_at, clock.now + self._compute_offer_wait_s(queue))
             if self._has_overdue_offer(queue):
                 queue.close_at = min(queue.close_at, clock.now + tuning.OVERDUE_OFFER_WAIT_ROUNDS * clock.period_s)
             if clock.now >= queue.close_at:
                 queue.close_at = self._find_closing_time(phases)
-                self._close_queue(index, queue, configuration)
+                invitations += self._close_queue(index, queue)
             if queue.offers or queue.own_offer:
                 clock.schedule(queue.close_at)
             else:
                 del self._queues[index]
+        return invitations
 
     def _has_overdue_offer(self, queue: _OfferQueue) -> bool:
         due_rounds = (each.due_round for each in queue.list_offers() if each.due_round is not None)
         return self._clock.now >= self._clock.get_time(min(due_rounds, default=math.inf) + tuning.BATCH_PHASES[0])
 
-    def _compute_offer_wait_s(self, queue: _OfferQueue, configuration: GroupConfiguration) -> float:
+    def _compute_offer_wait_s(self, queue: _OfferQueue) -> float:
         """Return how long it is worth waiting for the members that have not offered."""
         peer_ids = {each.contact.peer_id for each in queue.offers}
         peer_ids.update([self._state.ledger.peer_id] if queue.own_offer else [])
-        capabilities = {each.capability for each in configuration.members if each.contact.peer_id not in peer_ids}
+        capabilities = {
+            each.capability for each in self._group.configuration.members if each.contact.peer_id not in peer_ids
+        }
         if capabilities - {Capability.SLOW}:
             return math.inf
         return tuning.SLOW_OFFER_WAIT_ROUNDS * self._clock.period_s if capabilities else 0.0
@@ -194,8 +179,8 @@ class BatchCollector:
         times = (self._clock.get_time(self._clock.swarm_round + phase) for phase in (*phases, 1 + phases[0]))
         return next(time for time in times if time > self._clock.now)
 
-    def _close_queue(self, index: int, queue: _OfferQueue, configuration: GroupConfiguration) -> None:
-        if configuration.owner_ids[index] != self._state.ledger.peer_id:
+    def _close_queue(self, index: int, queue: _OfferQueue) -> list[UploadInvitation]:
+        if self._group.configuration.owner_ids[index] != self._state.ledger.peer_id:
             queue.own_offer = None
         # Ordering by id keeps a member's neighbors, and the members of a small batch, the same in every round.
         queue.offers = offers = {
@@ -205,21 +190,21 @@ class BatchCollector:
             and self._publisher.accepts_upload(each.contact, index)
         }
         is_exposed = not self._meets_min_aggregation_count(queue.list_offers())
-        if is_exposed and not self._has_waited(index, queue, configuration):
-            return
+        if is_exposed and not self._has_waited(index, queue):
+            return []
         queue.offers = {}
         is_deferral = len(offers) > 1 and self._defer_offers(index, list(offers.values()), queue.own_offer)
         if len(offers) > 1 and not is_deferral:
             for connection in offers if is_group_streaming(offers.values()) else ():
-                if configuration.by_peer_id[connection.contact.peer_id].is_training:
+                if self._group.configuration.by_peer_id[connection.contact.peer_id].is_training:
                     offers[connection] = coarsen_offer(offers[connection], self._state.stripes[index].bounds)
             for part in self._separate_slow_members(offers):
                 self._open_batch(index, part, is_exposed)
-            return
+            return []
         invitation = UploadInvitation(index, is_exposed=not is_deferral, is_deferral=is_deferral)
         for connection in offers:
             self._connections.send(connection, invitation)
-        self._invite_self(invitation)
+        return self._invite_self(invitation)
 
     def _defer_offers(self, index: int, offers: list[UploadOffer], own_offer: UploadOffer | None) -> bool:
         """Return whether the stripe stays pending, and track for how long it has."""
@@ -233,12 +218,12 @@ class BatchCollector:
         """Remainders hide each other, but not a new update."""
         return (sum(each.kind.has_update for each in offers) or len(offers)) >= self._min_count
 
-    def _has_waited(self, index: int, queue: _OfferQueue, configuration: GroupConfiguration) -> bool:
+    def _has_waited(self, index: int, queue: _OfferQueue) -> bool:
         """Return whether too few offers may go up anyway. Members of an open batch are about to offer again."""
         if not self._may_expose or any(each.stripe_index == index for each in self._batches.values()):
             return False
         wait_rounds = tuning.AGGREGATION_WAIT_ROUNDS
-        if sum(each.is_training for each in configuration.members) >= self._min_count:
+        if sum(each.is_training for each in self._group.configuration.members) >= self._min_count:
             wait_rounds = tuning.TRAINING_AGGREGATION_WAIT_ROUNDS
         has_timed_out = self._clock.now - queue.waiting_since >= wait_rounds * self._clock.period_s
         return has_timed_out or self._has_overdue_offer(queue) or not can_fill_batch(self._state, self._settings)
@@ -270,7 +255,7 @@ class BatchCollector:
             self._connections.send_request(connection, invitation, batch_id)
             self._open_channels.add(channel)
 
-    def _sum_batch(self, batch: _Batch) -> None:
+    def _sum_batch(self, batch: _Batch) -> list[UploadInvitation]:
         index, codec = batch.stripe_index, batch.codec
         arrivals = {connection: arrival for connection, arrival in batch.arrivals.items() if arrival is not None}
         numbers = {
@@ -283,7 +268,7 @@ class BatchCollector:
             self._publisher.record_masked_upload(connection.contact, kind)
         self._gossip.resume_stripe(index)
         self._end_batch(batch)
-        self._invite_self(UploadInvitation(index, batch.is_exposed))
+        return self._invite_self(UploadInvitation(index, batch.is_exposed))
 
     def _abort_batch(self, batch: _Batch) -> None:
         """Close the connection of one missing upload: one whose request has ended, if there is any."""
@@ -299,10 +284,11 @@ class BatchCollector:
             if arrival is not None:
                 self._send_outcome(connection, batch.stripe_index, arrival.number, arrival.duration_s)
 
-    def _invite_self(self, invitation: UploadInvitation) -> None:
+    def _invite_self(self, invitation: UploadInvitation) -> list[UploadInvitation]:
         if (queue := self._queues.get(invitation.stripe_index)) is not None and queue.own_offer is not None:
             queue.own_offer = None
-            self._on_own_invitation(None, invitation)
+            return [invitation]
+        return []
 
     def _send_outcome(self, connection: Connection, index: int, number: int, duration_s: float) -> None:
         if number and self._connections.get(connection.connection_id) is connection:

@@ -5,8 +5,6 @@ it gets its part. Otherwise the sum would be spread over less weight than it cam
 """
 
 import math
-from collections import Counter
-from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
@@ -19,17 +17,16 @@ from pushsum.ledger.records import Location, MembersCounted, StripePublished, Su
 from pushsum.ledger.shares import EMPTY_SHARE, CodedBlock, Contact, MassShare, Publish, ShareKind
 from pushsum.ledger.state import CountedMember
 from pushsum.ledger.weights import to_float
+from pushsum.mixing.context import MixingComponent, MixingContext
+from pushsum.mixing.events import Reported
+from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.replica import MAX_SYNC_STRIPE_COUNT, Replica
 from pushsum.mixing.owner.gossip import Gossip
-from pushsum.mixing.precision import UNIT_ERROR_STEP, Precision
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
-from pushsum.overlay.writer import StateWriter
+from pushsum.mixing.precision import UNIT_ERROR_STEP
+from pushsum.overlay.connections import Connection
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.tensors.stripes import Stripe
-from pushsum.transfer.transfers import Transfers
-from pushsum.wire.configuration import GroupConfiguration
 from pushsum.wire.messages import OwnerReport, StripeStatus, SyncRequest
 
 # Finer steps than this multiple of the distance between groups would publish their disagreement.
@@ -38,34 +35,13 @@ _DISTANCE_STEP_RATIO = 2.0
 _RETURN_TOLERANCE_RATIO = 0.5
 
 
-class Publisher:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        transfers: Transfers,
-        precision: Precision,
-        late_mass: LateMass,
-        replica: Replica,
-        gossip: Gossip,
-        counters: Counter[str],
-        configuration: GroupConfiguration,
-        on_own_report: Callable[[int, float, float | None], None],
-    ) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._connections = connections
-        self._transfers = transfers
-        self._precision = precision
+class Publisher(MixingComponent):
+    def __init__(self, context: MixingContext, late_mass: LateMass, replica: Replica, gossip: Gossip) -> None:
+        super().__init__(context)
         self._late_mass = late_mass
         self._replica = replica
         self._gossip = gossip
-        self._counters = counters
-        self._configuration = configuration
-        self._on_own_report = on_own_report
-        self._published_round = clock.swarm_round
+        self._published_round = self._clock.swarm_round
         self._pause_rounds = 0.0
         # The members that have not been told of the last publish, each with its last share that was in it.
         self._unreported: dict[Contact, int] = {}
@@ -77,9 +53,9 @@ class Publisher:
 
     def accepts_upload(self, sender: Contact, stripe_index: int) -> bool:
         """The group may have lost weight since `sender` last heard of it."""
-        if stripe_index not in self._owned_stripes or not self._is_counted(sender):
+        if stripe_index not in self._group.owned_stripes or not self._is_counted(sender):
             return False
-        return self._configuration.weight >= self._configuration.by_peer_id[sender.peer_id].pending_weight
+        return self._group.configuration.weight >= self._group.configuration.by_peer_id[sender.peer_id].pending_weight
 
     def record_upload(self, kind: ShareKind) -> None:
         self.unpublished_upload_count += 1
@@ -95,10 +71,9 @@ class Publisher:
         self._unreported = {key: each for key, each in self._unreported.items() if key.peer_id != sender.peer_id}
         self.record_upload(kind)
 
-    def reconfigure(self, configuration: GroupConfiguration) -> None:
-        state, own_id = self._state, self._state.ledger.peer_id
-        self._configuration = configuration
-        self.withheld_stripes.intersection_update(self._owned_stripes)
+    def reconfigure(self, change: GroupChange) -> None:
+        state, own_id, configuration = self._state, self._state.ledger.peer_id, change.new
+        self.withheld_stripes.intersection_update(self._group.owned_stripes)
         sender_ids = {configuration.coordinator.peer_id, *configuration.owner_ids}
         counted = tuple(
             CountedMember(each.contact, each.weight, each.contact.peer_id in sender_ids)
@@ -126,20 +101,21 @@ class Publisher:
                 self._transfers.commit(member.contact, EMPTY_SHARE)
         self._writer.write(MembersCounted(counted))
 
-    def advance(self, *, may_publish: bool) -> None:
-        clock, configuration = self._clock, self._configuration
-        slack_s = 0.0 if self._owned_stripes else clock.round_slack_s
+    def advance(self, *, may_publish: bool) -> list[Reported]:
+        clock, configuration, events = self._clock, self._group.configuration, []
+        slack_s = 0.0 if self._group.owned_stripes else clock.round_slack_s
         if clock.is_due(clock.get_time(self._published_round + 1), slack_s):
             self._published_round = max(self._published_round + 1, clock.swarm_round)
             clock.schedule(clock.get_time(self._published_round + 1) + slack_s)
             self.unpublished_upload_count = 0
-            if may_publish and self._owned_stripes and configuration.weight > 0 and self._acquire_publish_slot():
-                self._publish_round()
-            elif not self._owned_stripes:
+            if may_publish and self._group.owned_stripes and configuration.weight > 0 and self._acquire_publish_slot():
+                events = self._publish_round()
+            elif not self._group.owned_stripes:
                 self.is_awaiting_gossip = False
         for index in list(self._state.holding.sums):
             if configuration.owner_ids[index] != self._state.ledger.peer_id and self._replica.is_stripe_synced(index):
                 self._forward_sum(self._state.stripes[index])
+        return events
 
     def send_reports(self) -> None:
         """Tell each member of the last publish, once its shares are on their way."""
@@ -154,7 +130,9 @@ class Publisher:
     def handle_sync_request(self, connection: Connection, request: SyncRequest) -> None:
         state, data = self._state, {}
         indexes = [
-            index for index in request.samples if index in self._owned_stripes and self._can_report(connection.contact)
+            index
+            for index in request.samples
+            if index in self._group.owned_stripes and self._can_report(connection.contact)
         ]
         for index in indexes[:MAX_SYNC_STRIPE_COUNT]:
             stripe, samples = state.stripes[index], request.samples[index]
@@ -168,15 +146,13 @@ class Publisher:
             self._counters["payload_bytes_sent"] += len(data[index])
         self._connections.send(connection, self._build_report(connection.contact, None, data))
 
-    @property
-    def _owned_stripes(self) -> list[int]:
-        return self._configuration.stripes_by_owner.get(self._state.ledger.peer_id, [])
-
     def _acquire_publish_slot(self) -> bool:
         """Return whether to publish in this round. If most members lag, this peer's own link is full."""
-        members = [each for each in self._configuration.members if each.contact.peer_id != self._state.ledger.peer_id]
-        is_overloaded = self._configuration.members_per_owner >= tuning.OVERLOAD_MEMBER_COUNT
-        max_count = 0 if is_overloaded else len(self._owned_stripes)
+        members = [
+            each for each in self._group.configuration.members if each.contact.peer_id != self._state.ledger.peer_id
+        ]
+        is_overloaded = self._group.configuration.members_per_owner >= tuning.OVERLOAD_MEMBER_COUNT
+        max_count = 0 if is_overloaded else len(self._group.owned_stripes)
         if 2 * sum(self._transfers.count_unacknowledged(each.contact) > max_count for each in members) > len(members):
             max_rounds = self._clock.staleness_limit_s / self._clock.period_s // 8
             self._pause_rounds = min(self._pause_rounds + tuning.PUBLISH_PAUSE_ROUNDS * is_overloaded, max_rounds)
@@ -184,15 +160,15 @@ class Publisher:
         is_paused, self._pause_rounds = self._pause_rounds > 0, max(0, self._pause_rounds - 1)
         return not is_paused
 
-    def _publish_round(self) -> None:
-        state, configuration = self._state, self._configuration
+    def _publish_round(self) -> list[Reported]:
+        state, configuration, events = self._state, self._group.configuration, []
         swarm_weight, swarm_size = self._gossip.measure_swarm()
         # Late shares may have repeated an update in a stale group, so it gets one round of gossip before it is current.
         is_stale = self._clock.mixed_at is not None and not self._clock.is_recent(self._clock.mixed_at)
         needs_gossip = is_stale and not self.is_awaiting_gossip and not self._gossip.lacks_partners(1)
         self.is_awaiting_gossip = is_stale and configuration.is_mixed
         self.withheld_stripes.clear()
-        for index in self._owned_stripes:
+        for index in self._group.owned_stripes:
             stripe, distances = state.stripes[index], self._gossip.take_distances(index)
             useful_steps = 0.0 if distances is None else _DISTANCE_STEP_RATIO * distances
             data, grid_steps = self._encode_change(stripe, math.inf if self._gossip.is_busy else useful_steps)
@@ -211,9 +187,10 @@ class Publisher:
             is_mixed |= distances is not None and len(configuration.members) == 1
             if is_mixed:
                 self._replica.record_own_publish(index)
-            self._on_own_report(index, swarm_size, math.inf)
+            events.append(Reported(index, swarm_size, math.inf, is_published=True))
         inbox = state.ledger.inboxes[state.ledger.head.incarnation]
         self._unreported = {each.contact: inbox.cursors.get(each.contact.incarnation, 0) for each in state.counted}
+        return events
 
     def _encode_change(self, stripe: Stripe, useful_steps: Float64Array | float) -> tuple[bytes, Float64Array]:
         """Return the coded sum per unit of counted weight, which is empty if negligible, and the estimate's grid."""
@@ -272,7 +249,7 @@ class Publisher:
 
     def _forward_sum(self, stripe: Stripe) -> None:
         """Pass a sum to the stripe's new owner, which counts the same members."""
-        connection = self._connections.get_by_peer_id(self._configuration.owner_ids[stripe.index])
+        connection = self._connections.get_by_peer_id(self._group.configuration.owner_ids[stripe.index])
         if connection is None or not self._connections.confirm_alive(connection):
             return
         counted_weight = sum(member.weight for member in self._state.counted)
@@ -285,14 +262,14 @@ class Publisher:
         self._clock.schedule(self._clock.now)
 
     def _is_counted(self, contact: Contact) -> bool:
-        member = self._configuration.by_peer_id.get(contact.peer_id)
+        member = self._group.configuration.by_peer_id.get(contact.peer_id)
         return member is not None and member.contact.incarnation == contact.incarnation
 
     def _can_report(self, contact: Contact) -> bool:
         return self._is_counted(contact) and not self._transfers.has_unsent(contact)
 
     def _build_report(self, contact: Contact, included_number: int | None, data: dict[int, bytes]) -> OwnerReport:
-        state, configuration = self._state, self._configuration
+        state, configuration = self._state, self._group.configuration
         statuses = tuple(
             StripeStatus(
                 index,
@@ -303,7 +280,7 @@ class Publisher:
                 data.get(index),
                 index in self.withheld_stripes,
             )
-            for index in (self._owned_stripes if self._can_report(contact) else ())
+            for index in (self._group.owned_stripes if self._can_report(contact) else ())
         )
         counted_weight = configuration.by_peer_id[contact.peer_id].weight if statuses else 0
         return OwnerReport(
