@@ -20,7 +20,7 @@ class UpdateConflictError(InvalidInputError):
 
 
 class StaleUpdateError(PushsumError):
-    """The update's `base` is older than the staleness limit, or its generation has been replaced. Nothing was saved."""
+    """The update's `base` is older than the staleness limit, or its generation was replaced. No estimate gets it."""
 
 
 class GenerationMismatchError(InvalidInputError):

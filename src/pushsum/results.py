@@ -104,7 +104,7 @@ class Status:
     pending_generation: int | None = None
     # 0 stands for the unsigned settings in credentials from version 0.1.
     settings_version: int = 0
-    # The budget allows no updates for now, or for the rest of this run. The phase is "suspending", then "dormant".
+    # The budget allows no updates for now, or ever again, restarts included. The phase is "suspending", then "dormant".
     is_throttled: bool = False
     is_budget_spent: bool = False
     # None where there is no such limit.

@@ -26,6 +26,9 @@ class SwarmSettings:
     departure_timeout_s: float = _declare(
         3600.0, "Seconds of silence after which an audit counts a peer as departed. It never moves weight."
     )
+    # A limit keeps one faulty trainer from ruining the model for all peers. It is off because a safe value depends on
+    # the model and the optimizer, and one that is too low refuses good updates. Set it once the norm of a normal update
+    # is known, and above all if the application calls `submit_update` without a trainer; see journal/diverged-steps.md.
     max_update_norm: float | None = _declare(None, "Largest L2 norm of one update. Unset, any finite one is accepted.")
     agreement_tolerance: float = _declare(
         3e-4,
@@ -53,6 +56,9 @@ class SwarmSettings:
         ("masked", "plain"),
     )
     min_aggregation_count: int = _declare(8, "Updates that a sum of masked uploads waits for. At least 3.")
+    # With "hold", no owner ever sees a sum of fewer than `min_aggregation_count` updates. It is off because, while too
+    # few members update, their updates do not mix and `suspend` and `leave` time out. Choose it if privacy matters more
+    # than progress, and that many members of each group train at the same time; see journal/masking.md.
     small_batch_policy: str = _declare(
         "upload", "If fewer members update: upload after a bounded wait, or hold the updates.", ("upload", "hold")
     )

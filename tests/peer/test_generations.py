@@ -187,3 +187,13 @@ def test_forged_damaged_and_replayed_files_change_nothing(swarm, swarm_factory, 
     status = peer.get_status()
     assert (status.generation, status.pending_generation) == (2, None)
     assert is_near(peer.wait_for_estimate().tensors, 7)
+
+
+def test_wait_for_an_update_of_a_replaced_generation_raises(swarm, open_peer):
+    peer = open_peer()
+    dropped_receipt = peer.submit_update(create_model(1), update_id="dropped")
+    peer.install_generation(sign_generation(swarm.directory, create_model(2)))
+    receipt = peer.submit_update(create_model(3), update_id="kept")
+    assert is_near(peer.wait_for_estimate(mixed_after=receipt).tensors, 5)
+    with pytest.raises(StaleUpdateError, match="'dropped' was dropped with generation 0; the peer is in generation 1"):
+        peer.wait_for_estimate(mixed_after=dropped_receipt)

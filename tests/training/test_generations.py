@@ -1,5 +1,7 @@
 """The trainer follows a new generation and signed settings."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -80,3 +82,20 @@ def test_app_settings_follow_the_signed_table(swarm, join_trainer):
     trainer.peer.install_settings(sign_settings(swarm.directory))
     trainer.step()
     assert trainer.app_settings == {"learning_rate": 0.01}
+
+
+def test_switch_during_the_wait_for_a_publish_loads_the_new_model(swarm, join_trainer, monkeypatch):
+    settings = TrainerSettings(max_step_ratio=np.inf)
+    trainer = join_trainer(model := {"w": np.zeros(4)}, trainer_class=Trainer, settings=settings)
+    peer, get_status, wait_for_estimate = trainer.peer, trainer.peer.get_status, trainer.peer.wait_for_estimate
+
+    def switch_and_wait(**options):
+        monkeypatch.setattr(peer, "get_status", get_status)
+        peer.install_generation(sign_generation(swarm.directory, {"w": np.full(4, MODEL_VALUE)}))
+        return wait_for_estimate(**options)
+
+    monkeypatch.setattr(peer, "get_status", lambda: replace(get_status(), settled_update_index=0, contact_count=1))
+    monkeypatch.setattr(peer, "wait_for_estimate", switch_and_wait)
+    model["w"] += POISON
+    trainer.synchronize()
+    assert (trainer.generation, model["w"].tolist()) == (1, [MODEL_VALUE] * 4)

@@ -163,12 +163,25 @@ class PeerDriver:
         return await self._batches.submit_call(lambda core, _: core.get_checkpoint())
 
     async def wait_for_estimate(self, *, mixed_after: Receipt | str | None = None, timeout_s: float) -> Estimate:
-        """`mixed_after` is the receipt or the id of an update that this peer has saved."""
-        update_index = 0
+        """Return the estimate once it is current and has `mixed_after`, the receipt or id of an update of this peer.
+
+        Raise StaleUpdateError if that update's generation has been replaced, before or during the wait.
+        """
+        receipt = None
         if mixed_after is not None:
-            update_index = await self._batches.submit_call(lambda core, _: _find_update_index(core, mixed_after))
+            receipt = await self._batches.submit_call(lambda core, _: _find_receipt(core, mixed_after))
+        update_index = 0 if receipt is None else receipt.update_index
+
+        def poll(core: PeerCore, now: float) -> Estimate | Pending:
+            if receipt is not None and receipt.generation != core.state.generation_number:
+                raise StaleUpdateError(
+                    f"update_id {receipt.update_id!r} was dropped with generation {receipt.generation}; "
+                    f"the peer is in generation {core.state.generation_number}"
+                )
+            return core.get_estimate(now) if core.has_mixed(update_index, now) else PENDING
+
         return await self._wait_for_result(
-            lambda core, now: core.get_estimate(now) if core.has_mixed(update_index, now) else PENDING,
+            poll,
             timeout_s,
             lambda core, now: f"{_describe_wait(core, update_index)}: {_describe_connectivity(core, now)}",
         )
@@ -390,8 +403,8 @@ class PeerDriver:
             self._worker.stop_thread()
 
 
-def _find_update_index(core: PeerCore, mixed_after: Receipt | str) -> int:
-    """Return the index of this peer's update with the id of `mixed_after`, or raise InvalidInputError."""
+def _find_receipt(core: PeerCore, mixed_after: Receipt | str) -> Receipt:
+    """Return the receipt of this peer's update with the id of `mixed_after`, or raise InvalidInputError."""
     update_id = mixed_after if isinstance(mixed_after, str) else mixed_after.update_id
     try:
         receipt = core.get_receipt(update_id)
@@ -402,7 +415,7 @@ def _find_update_index(core: PeerCore, mixed_after: Receipt | str) -> int:
         receipt = mixed_after
     if receipt is None:
         raise InvalidInputError(f"mixed_after names update_id {update_id!r}, which this peer has not saved")
-    return receipt.update_index
+    return receipt
 
 
 def _describe_wait(core: PeerCore, update_index: int) -> str:

@@ -49,7 +49,9 @@ class Peer(FrontEnd):
         shaping: Emulates a slow device or link.
         constants: A digest for each tensor that is left out of `model`. Peers whose digests differ refuse each other.
         interrupt_event: Once it is set, a constructor that is still waiting raises `PeerTimeoutError`.
-        budget: Limits the bytes that this run sends and writes. The peer is dormant for part of the time to meet it.
+        budget: Limits the bytes that the peer sends and writes in `duration_s`, across restarts. It is off by default,
+            because the peer meets it by being dormant for part of the time, and then takes no updates. Set it on a
+            metered link, or to limit flash wear; see journal/budget.md.
     """
 
     def __init__(

@@ -9,7 +9,7 @@ from functools import partial
 from typing import Any
 
 from pushsum.base.arrays import Tensors
-from pushsum.errors import PeerTimeoutError
+from pushsum.errors import PeerTimeoutError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.model_check import check_schema
 from pushsum.peer.peer import Peer
@@ -160,7 +160,8 @@ class PeerMonitor:
             self._waiter.sleep_until(self._waiter.read_clock() + timeout_s)
             return None
         wait = partial(self._peer.wait_for_estimate, mixed_after=self.unpublished[-1].receipt, timeout_s=timeout_s)
-        with contextlib.suppress(PeerTimeoutError):
+        # After a switch of generation, the refresh that follows forgets the dropped updates.
+        with contextlib.suppress(PeerTimeoutError, StaleUpdateError):
             return self._waiter.run_call(wait)
         return None
 
