@@ -1,5 +1,6 @@
 """The owners that this peer has recently left. Until each has been heard from, it may hold shares for this peer."""
 
+import math
 from collections.abc import Iterable
 
 from pushsum.base import tuning
@@ -10,7 +11,14 @@ from pushsum.mixing.context import MixingComponent, MixingContext
 class FormerOwners(MixingComponent):
     def __init__(self, context: MixingContext) -> None:
         super().__init__(context)
+        self._max_wait_s = tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
         self._left_at: dict[Contact, float] = {}
+        self.add_owners(each.contact for each in self._state.counted if each.is_sender)
+
+    @property
+    def deadline(self) -> float:
+        """The time at which the last of them expires."""
+        return max(self._left_at.values(), default=-math.inf) + self._max_wait_s
 
     def add_owners(self, contacts: Iterable[Contact]) -> None:
         self._drop_expired()
@@ -29,5 +37,5 @@ class FormerOwners(MixingComponent):
         return not self._left_at
 
     def _drop_expired(self) -> None:
-        cutoff = self._clock.now - tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
+        cutoff = self._clock.now - self._max_wait_s
         self._left_at = {contact: time for contact, time in self._left_at.items() if time > cutoff}

@@ -33,10 +33,9 @@ class GroupView(Protocol):
 
 
 class GroupState:
-    configuration: GroupConfiguration
-
-    def __init__(self, own_id: int) -> None:
+    def __init__(self, own_id: int, configuration: GroupConfiguration) -> None:
         self._own_id = own_id
+        self.configuration = configuration
 
     @property
     def own_member(self) -> Member:

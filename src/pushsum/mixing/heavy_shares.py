@@ -4,7 +4,6 @@ That group would magnify the updates in it. So it is divided among groups that h
 to their weight. Until those have half of the weight that it was meant for, it waits.
 """
 
-import math
 from dataclasses import dataclass
 
 from pushsum.base import tuning
@@ -16,6 +15,11 @@ from pushsum.wire.configuration import GroupSummary
 
 MAX_MAGNIFICATION = 2
 _EXPIRY_SHUFFLE_COUNT = 4
+
+
+def would_magnify(weight: float, available_units: int) -> bool:
+    """Return whether a weight of `available_units` is too little for mass that was meant for `weight`."""
+    return weight > MAX_MAGNIFICATION * to_float(available_units)
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,12 +35,6 @@ class HeavyShares(MixingComponent):
         super().__init__(context)
         # By the coordinator's peer id, oldest first.
         self._groups = BoundedDict[int, _ObservedGroup](tuning.VIEW_SIZE)
-        self._last_deferred_at = -math.inf
-
-    @property
-    def is_waiting(self) -> bool:
-        """Whether a share was deferred at its last delivery, which is repeated once a round."""
-        return self._clock.now - self._last_deferred_at <= 2 * self._clock.period_s
 
     def observe_group(self, summary: GroupSummary, *, is_direct: bool) -> None:
         self._groups.put(summary.coordinator.peer_id, _ObservedGroup(summary, self._clock.now, is_direct))
@@ -59,9 +57,6 @@ class HeavyShares(MixingComponent):
                 total += to_float(summary.weight)
         is_enough = weight <= MAX_MAGNIFICATION * total
         return {contact: each / total for contact, each in weights.items()} if is_enough else {}
-
-    def record_deferral(self) -> None:
-        self._last_deferred_at = self._clock.now
 
     def _list_recent(self) -> list[_ObservedGroup]:
         cutoff = self._clock.now - _EXPIRY_SHUFFLE_COUNT * max(self._clock.period_s, tuning.MIN_SHUFFLE_PERIOD_S)

@@ -22,7 +22,6 @@ from pushsum.ledger.shares import Correction
 from pushsum.ledger.state import HeaviestPeer
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.context import MixingComponent, MixingContext
-from pushsum.mixing.former_owners import FormerOwners
 from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
 from pushsum.wire.messages import MeanSummary
@@ -51,9 +50,8 @@ class _StripeAccount:
 
 
 class LateMass(MixingComponent):
-    def __init__(self, context: MixingContext, *, may_withhold: bool) -> None:
+    def __init__(self, context: MixingContext) -> None:
         super().__init__(context)
-        self._may_withhold = may_withhold
         state = self._state
         self._max_wait_s = tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
         weight = abs(to_float(state.holding.weight))
@@ -71,8 +69,6 @@ class LateMass(MixingComponent):
         # By incarnation, since when each member has been counted with at least its present weight.
         self._counted_at = {state.ledger.head.incarnation: self._clock.now}
         self._heaviest = state.heaviest_peer
-        self._former_owners = FormerOwners(context)
-        self._former_owners.add_owners(each.contact for each in state.counted if each.is_sender)
         # In a large swarm few exchanges reach the heaviest peer, but its updates are a small part of the average.
         self._is_diluting = False
         self.is_estimate_unverified = state.has_late_mass
@@ -87,7 +83,7 @@ class LateMass(MixingComponent):
     @property
     def has_dominant_peer(self) -> bool:
         """Whether one peer's update can be over half of the group's mean, so that counting it twice magnifies it."""
-        return self._may_withhold and 2 * self.find_heaviest().weight > to_float(self._group.configuration.weight)
+        return 2 * self.find_heaviest().weight > to_float(self._group.configuration.weight)
 
     def observe_heaviest(self, peer: HeaviestPeer) -> None:
         cutoff = self._clock.swarm_time - self._max_wait_s
@@ -95,7 +91,6 @@ class LateMass(MixingComponent):
 
     def reconfigure(self, change: GroupChange) -> None:
         old, new, moved_stripes = change
-        self._former_owners.add_owners(old.by_peer_id[old.owner_ids[index]].contact for index in moved_stripes)
         old_weights = {each.contact.incarnation: each.weight for each in old.members}
         self._counted_at = {
             key: self._counted_at[key] if each.weight <= old_weights.get(key, -math.inf) else self._clock.now
@@ -129,12 +124,12 @@ class LateMass(MixingComponent):
         self._accounts[index].has_late_share |= correction.late_weight > 0
         self.add_pending(index, correction)
 
-    def confirm_uploadable(self, index: int) -> bool:
-        """A former owner may hold mass that cancels a late share. No group is heavy enough to hide a dominant one."""
-        if not (self._may_withhold and self._accounts[index].has_late_share and self.has_heavy_correction(index)):
-            return True
+    def has_dominant_late_share(self, index: int) -> bool:
+        """Return whether the stripe `index` has a pending late share that no group is heavy enough to dilute."""
+        if not (self._accounts[index].has_late_share and self.has_heavy_correction(index)):
+            return False
         weight = max(to_float(self._group.configuration.weight), self.find_heaviest().weight)
-        return 2 * to_float(self._state.joined_weight) <= weight or self._former_owners.confirm_settled()
+        return 2 * to_float(self._state.joined_weight) > weight
 
     def has_heavy_correction(self, index: int) -> bool:
         """Return whether the stripe's pending corrections weigh enough to matter to the group's mean."""
@@ -209,8 +204,11 @@ class LateMass(MixingComponent):
         account.unspread_weight = max(0.0, account.unspread_weight - own.unspread_weight) + unspread_weight
         self._save_flag(account.late_weight)
 
-    def confirm_publishable(self, index: int, swarm_weight: float, *, has_partners: bool) -> bool:
-        """Return whether the stripe's mean is safe to publish, and forget late mass that can no longer magnify."""
+    def assess_publish(self, index: int, swarm_weight: float, *, has_partners: bool) -> int:
+        """Return for how many rounds at most the stripe's publish must wait: 0 if its mean is safe to publish now.
+
+        It also forgets late mass that can no longer magnify. `MixingGate.request_stripe_publish` has the parameters.
+        """
         account, weight = self._accounts[index], to_float(self._group.configuration.weight)
         heaviest_weight = self.find_heaviest().weight
         self._is_diluting = has_partners and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
@@ -220,9 +218,9 @@ class LateMass(MixingComponent):
         account.late_weight *= weight < heaviest_weight
         max_late_fraction = tuning.MAX_UNSPREAD_FRACTION if self._is_diluting else tuning.MAX_LATE_FRACTION
         is_spread = account.unspread_weight <= tuning.MAX_UNSPREAD_FRACTION * weight
-        is_safe = (is_spread and account.late_weight <= max_late_fraction * weight) or not self._may_withhold
+        is_safe = is_spread and account.late_weight <= max_late_fraction * weight
         account.withheld_count = 0 if is_safe else account.withheld_count + 1
-        return is_safe
+        return 0 if is_safe else tuning.MAX_WITHHOLDING_ROUNDS + 1 - account.withheld_count
 
     def clear_sum(self, index: int) -> None:
         """Note that the mean equals the published estimate."""

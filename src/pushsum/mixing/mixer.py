@@ -17,6 +17,7 @@ from pushsum.mixing.context import MixingContext
 from pushsum.mixing.coordinator.formation import Formation
 from pushsum.mixing.coordinator.weight_sender import WeightSender
 from pushsum.mixing.events import MixingEvent, Rebased, Released, Reported, UploadedToSelf
+from pushsum.mixing.gate import MixingGate, Wait
 from pushsum.mixing.group_view import GroupState
 from pushsum.mixing.heavy_shares import HeavyShares
 from pushsum.mixing.interface import MixerStatus, Withdrawal
@@ -44,7 +45,7 @@ from pushsum.transfer.share_receiver import Origin
 from pushsum.transfer.transfers import Transfers
 from pushsum.transfer.upload_settlement import Settlement
 from pushsum.wire import messages
-from pushsum.wire.configuration import Capability, Connectivity, GroupConfiguration, Member, get_min_size
+from pushsum.wire.configuration import Capability, Connectivity, GroupConfiguration, Member
 from pushsum.wire.messages import (
     GossipOffer,
     MaskedUpload,
@@ -88,52 +89,40 @@ class GroupMixer:
         self._is_reachable = is_reachable
         self._connectivity = Connectivity.DEPENDENT
         self._is_busy_relay = False
-        self._max_size = 1 if settings.mixing == "pairs" else settings.group_size
         self.slowness = SlownessDetector(clock)
         self._drain = Drain(state, clock, connections, transfers)
         self._is_synced = self._is_merged = True
         # Disk format 1 had no publishes, so its late mass is in the estimate itself.
         self._is_estimate_unverified = state.has_late_mass
-        self._stale_since: float | None = None
-        self._gossip_at = self._publish_at = self._advanced_at = clock.now
         self._unreported_stripes = set(range(state.stripe_count))
-        self._group = group = GroupState(state.ledger.peer_id)
+        weight_sender, own = (
+            WeightSender(state, clock, connections, transfers),
+            self._describe_self(state.joined_weight),
+        )
+        self.formation = Formation(writer, clock, connections, membership, weight_sender, rng, settings.group_size, own)
+        self._group = group = GroupState(state.ledger.peer_id, self.formation.configuration)
         precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
-        context = MixingContext(
-            writer, clock, connections, transfers, settings, counters, rng, group, precision, budget
-        )
-        self.heavy_shares = HeavyShares(context)
-        self.publication = publication = PublicationTracker(context)
-        self.sum_release = SumRelease(context, publication)
-        self.pending_weight = PendingWeight(context, publication)
-        self._late_mass = late_mass = LateMass(context, may_withhold=settings.mixing != "pairs")
-        self.gossip = Gossip(context, late_mass)
-        self.masking = MaskedSender(context, self.slowness)
-        self.replica = Replica(context)
-        self.uploader = Uploader(context, late_mass, self.masking, self.replica, publication, self.pending_weight)
-        self.publisher = Publisher(context, late_mass, self.replica, self.gossip)
-        self.batches = BatchCollector(context, self.publisher, self.gossip, late_mass)
-        self._shares = ShareRouter(
-            state,
-            transfers,
-            self.uploader,
-            self.gossip,
-            self.publisher,
-            self.replica,
-            self.heavy_shares,
-            self.pending_weight,
-            late_mass,
-            counters,
-            group,
-            may_magnify=settings.mixing == "pairs",
-        )
-        weight_sender = WeightSender(state, clock, connections, transfers)
-        self.formation = Formation(
-            writer, clock, connections, membership, weight_sender, rng, self._max_size, self._describe_self()
+        self._create_components(
+            MixingContext(writer, clock, connections, transfers, settings, counters, rng, group, precision, budget)
         )
         self._handlers = self._build_handlers()
-        group.configuration = self.formation.configuration
         self._reconfigure(group.configuration)
+
+    def _create_components(self, context: MixingContext) -> None:
+        """Create the components. Each may call those before it, and reaches later ones only by returning an event."""
+        self.heavy_shares = HeavyShares(context)
+        self._late_mass = late_mass = LateMass(context)
+        self.publication = PublicationTracker(context)
+        self.pending_weight = pending_weight = PendingWeight(context, self.publication)
+        self.gate = gate = MixingGate(context, self.formation, pending_weight, late_mass, self.heavy_shares)
+        self.sum_release = SumRelease(context, self.publication)
+        self.replica = replica = Replica(context)
+        self.masking = MaskedSender(context, self.slowness)
+        self.uploader = Uploader(context, gate, late_mass, self.masking, replica, self.publication, pending_weight)
+        self.gossip = gossip = Gossip(context, late_mass)
+        self.publisher = publisher = Publisher(context, gate, late_mass, replica, gossip)
+        self.batches = BatchCollector(context, publisher, gossip, late_mass)
+        self._shares = ShareRouter(context, gate, late_mass, pending_weight, replica, self.uploader, gossip, publisher)
 
     @property
     def configuration(self) -> GroupConfiguration:
@@ -145,11 +134,7 @@ class GroupMixer:
 
     @property
     def is_waiting_for_weight(self) -> bool:
-        return self.pending_weight.is_waiting
-
-    @property
-    def is_withholding_mass(self) -> bool:
-        return self.heavy_shares.is_waiting or bool(self.publisher.withheld_stripes)
+        return self.gate.is_waiting_for_weight
 
     @property
     def settled_update_index(self) -> int:
@@ -172,7 +157,7 @@ class GroupMixer:
             staged_share_count=self.publisher.unpublished_upload_count,
             is_leaf=self.slowness.is_slow,
             is_waiting_for_weight=self.is_waiting_for_weight,
-            is_withholding_mass=self.is_withholding_mass,
+            is_withholding_mass=self.gate.is_withholding_mass,
             group_id=group.group_id,
             group_size=len(group.members),
             owned_stripe_count=group.owner_ids.count(self._state.ledger.peer_id),
@@ -187,16 +172,16 @@ class GroupMixer:
         self.uploader.start_turn()
         self._late_mass.start_round()
         backlog_round_count = max(map(self._count_backlog_rounds, self._connections), default=0)
-        self.formation.observe_backlog(backlog_round_count, self._describe_self())
+        self.formation.observe_backlog(backlog_round_count, self._describe_self(self.pending_weight.units))
         self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
-        if self.heavy_shares.is_waiting:
+        if self.gate.check_credit() is not None:
             self._membership.sample(tuning.SAMPLE_COUNT)
         elif self.gossip.lacks_partners(1):
             self._membership.sample(1, self.configuration.by_peer_id, may_retry=False)
 
     def advance(self, *, is_reachable: bool, connectivity: Connectivity) -> None:
         self._is_reachable, self._connectivity = is_reachable, connectivity
-        self._wait_after_pause()
+        self.gate.detect_pause()
         self._is_synced |= self.replica.is_synced
         if self._is_estimate_unverified and self.is_current:
             self._is_estimate_unverified = self._late_mass.is_estimate_unverified = False
@@ -205,21 +190,23 @@ class GroupMixer:
                 self._transfers.count_unacknowledged(each.contact) for each in self._list_owners()
             )
         self.formation.advance(
-            self._describe_self(), self.replica.unreachable_owner_ids, may_send_weight=self.uploader.is_merge_published
+            self._describe_self(self.pending_weight.units),
+            self.replica.unreachable_owner_ids,
+            may_send_weight=self.uploader.is_merge_published,
         )
         self.uploader.track_held_weight()
         self.apply_configuration()
-        if self._is_mixing:
+        if self.gate.check_group() is None:
             self.pending_weight.advance()
         self.publish_if_alone()
         self.replica.advance()
-        may_publish = self._is_mixing and not self._is_forming and self._clock.now >= self._publish_at
-        self._route_events(self.publisher.advance(may_publish=may_publish))
-        if self._is_mixing and not self.is_waiting_for_weight and (self._drain.is_leaving or not self._is_forming):
+        self._route_events(self.publisher.advance())
+        if self.gate.check_upload(is_leaving=self._drain.is_leaving) is None:
             self._route_events(self.uploader.advance())
         self._route_events(self.batches.advance())
         self._route_events(self.sum_release.advance())
-        if self._may_gossip:
+        self.gate.track_staleness()
+        if self.gate.check_gossip() is None:
             self.gossip.advance()
 
     def send_reports(self) -> None:
@@ -278,7 +265,7 @@ class GroupMixer:
             if len(staying) > 1:
                 self.uploader.blind_remainders(staying[-2].contact)
         withdrawal = Withdrawal(tuple(each.contact for each in staying), self.uploader.scale)
-        self.formation.withdraw(self._describe_self())
+        self.formation.withdraw(self._describe_self(self.pending_weight.units))
         self.apply_configuration()
         return withdrawal
 
@@ -303,13 +290,14 @@ class GroupMixer:
         group = self.configuration
         if self.formation.is_withdrawn:
             return shuffle
-        indexes = request.owned_stripes if request is not None and self._may_gossip else ()
+        may_gossip = self.gate.check_gossip() is None
+        indexes = request.owned_stripes if request is not None and may_gossip else ()
         return replace(
             shuffle,
             group=group.summary,
             other_group=self.heavy_shares.sample_group() if request is not None else None,
-            owned_stripes=tuple(group.stripes_by_owner.get(self._contact.peer_id, ())) if self._may_gossip else (),
-            owners=tuple((index, group.by_peer_id[group.owner_ids[index]].contact) for index in indexes),
+            owned_stripes=tuple(self._group.owned_stripes) if may_gossip else (),
+            owners=tuple((index, self._group.get_owner(index)) for index in indexes),
         )
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
@@ -326,12 +314,12 @@ class GroupMixer:
         # No sample finds a group with no public member. Its coordinator declines an offer by naming the owner.
         if (other := shuffle.other_group) is not None and other.coordinator.address is None:
             self.formation.observe_group(connection, other)
-            for index in self.configuration.stripes_by_owner.get(self._contact.peer_id, ()) if may_replace else ():
+            for index in self._group.owned_stripes if may_replace else ():
                 self.gossip.add_partner(index, other.coordinator, may_replace=False)
 
     def handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
-        self._wait_after_pause()
-        self.gossip.handle_offer(connection, offer, may_gossip=self._may_gossip)
+        self.gate.detect_pause()
+        self.gossip.handle_offer(connection, offer, may_gossip=self.gate.check_gossip() is None)
 
     def handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
         self._late_mass.observe_heaviest(report.heaviest)
@@ -345,9 +333,9 @@ class GroupMixer:
 
     def handle_invitation(self, connection: Connection | None, invitation: UploadInvitation) -> None:
         """`connection` is None if this peer is the owner."""
-        may_upload = self.masking.take_offer(connection, invitation) and self._is_mixing
+        may_upload = self.masking.take_offer(connection, invitation) and self.gate.check_invited_upload() is None
         # Weight that has moved inside the group since the offer is no reason to abort the batch.
-        if may_upload and not self.is_waiting_for_weight and self.replica.is_stripe_synced(invitation.stripe_index):
+        if may_upload and self.replica.is_stripe_synced(invitation.stripe_index):
             self._route_events(self.uploader.accept_invitation(invitation))
         else:
             self.masking.decline_invitation(connection, invitation)
@@ -363,10 +351,10 @@ class GroupMixer:
         )
 
     def _handle_coordinator_report(self, connection: Connection, report: messages.CoordinatorReport) -> None:
-        self.formation.handle_coordinator_report(connection, report, self._describe_self())
+        self.formation.handle_coordinator_report(connection, report, self._describe_self(self.pending_weight.units))
 
     def _handle_redirect(self, connection: Connection, redirect: messages.Redirect) -> None:
-        self.formation.handle_redirect(connection, redirect, self._describe_self())
+        self.formation.handle_redirect(connection, redirect, self._describe_self(self.pending_weight.units))
 
     def _build_handlers(self) -> dict[type, Callable[[Connection, Any], object]]:
         return {
@@ -393,7 +381,7 @@ class GroupMixer:
             self.handle_settlement(settlement)
 
     def must_wait_for_weight(self, kind: ShareKind, weight: float, *, is_overdue: bool) -> bool:
-        return self._shares.must_wait(kind, weight, is_overdue)
+        return isinstance(self.gate.request_credit(kind, weight, is_overdue=is_overdue), Wait)
 
     def is_in_open_batch(self, channel: Channel) -> bool:
         return self.batches.is_in_open_batch(channel)
@@ -406,47 +394,11 @@ class GroupMixer:
             # It was meant for the leaver's weight, so it takes the path of any other returned share.
             self._transfers.commit(self._contact, refund)
 
-    @property
-    def _is_mixing(self) -> bool:
-        """A peer that is looking for a group keeps its estimate, which is then cheaper to replace."""
-        return not self.formation.is_withdrawn and (
-            len(self.configuration.members) > 1 or get_min_size(self._max_size) == 1
-        )
-
-    @property
-    def _is_forming(self) -> bool:
-        """Whether members are queued for a sync, and too few have merged for a publish to make any of them current.
-
-        Other payloads would delay the syncs. Mass that enters a sum also costs a copy for each member that splits off.
-        """
-        return bool(self.configuration.queued_ids) and not self.configuration.is_mixed
-
-    @property
-    def _may_gossip(self) -> bool:
-        """A stale group first gets the time to merge into a current one, where its mass enters at a limited rate."""
-        clock = self._clock
-        if clock.mixed_at is None or clock.is_recent(clock.mixed_at):
-            self._stale_since = None
-        elif self._stale_since is None or not self._connections:
-            self._stale_since = clock.now
-        has_waited = (
-            self._stale_since is None or clock.now > self._stale_since + tuning.MAX_STALE_ROUNDS * clock.period_s
-        )
-        is_ready = self.formation.is_settled and (has_waited or self.publisher.is_awaiting_gossip)
-        return self._is_mixing and not self._is_forming and is_ready and clock.is_due(self._gossip_at)
-
     def _count_served_members(self) -> float:
         """Return how many members' worth of traffic shares this peer's link with its uploads."""
         group = self.configuration
         is_owner = self._contact.peer_id in group.stripes_by_owner
         return is_owner * group.members_per_owner + self._connections.relay_count / len(group.members)
-
-    def _wait_after_pause(self) -> None:
-        """After a pause the configuration may count members that have gone elsewhere."""
-        now, timeout_s = self._clock.now, self._connections.timeouts.base_s
-        was_paused, self._advanced_at = now - self._advanced_at > timeout_s, now
-        if was_paused and len(self.configuration.members) > 1 and self._late_mass.has_dominant_peer:
-            self._gossip_at = self._publish_at = now + self._connections.timeouts.member_drop_s
 
     def _count_backlog_rounds(self, connection: Connection) -> float:
         stripes = self.configuration.stripes_by_owner.get(connection.contact.peer_id)
@@ -455,7 +407,7 @@ class GroupMixer:
     def _list_owners(self) -> list[Member]:
         return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]
 
-    def _describe_self(self) -> Member:
+    def _describe_self(self, pending_weight: int) -> Member:
         capability = (
             Capability.SLOW if self.slowness.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
         )
@@ -469,7 +421,7 @@ class GroupMixer:
             self._is_merged,
             is_training=self._steps.is_training,
             step_weight=0 if self._drain.is_leaving else self._steps.step_weight,
-            pending_weight=self.pending_weight.units,
+            pending_weight=pending_weight,
             is_estimate_unverified=self._is_estimate_unverified,
             connectivity=self._connectivity,
         )
@@ -492,13 +444,7 @@ class GroupMixer:
         self.replica.reconfigure(change)
         self.uploader.reconfigure(change)
         self.gossip.reconfigure(change)
-        # Until the previous owner's sum has arrived, the group's mean lacks what that owner got by gossip.
-        if any(new.owner_ids[index] == own_id and old.owner_ids[index] in new.by_peer_id for index in moved_stripes):
-            self._gossip_at = max(self._gossip_at, self._clock.now + self._connections.timeouts.sum_transfer_s)
-        # Until a timeout, the previous group of a new member may count it too, and gossip in its name.
-        new_weight = sum(each.weight for each in new.members if each.contact.peer_id not in old.by_peer_id)
-        if new_weight > tuning.STALE_WEIGHT_FRACTION * new.weight and self._late_mass.has_dominant_peer:
-            self._gossip_at = self._clock.now + self._connections.timeouts.member_drop_s
+        self.gate.reconfigure(change)
         has_new_stripe = len(old.members) == 1 or any(new.owner_ids[index] == own_id for index in moved_stripes)
         if has_new_stripe and len(new.members) > 1 and self.gossip.lacks_partners(tuning.SAMPLE_COUNT):
             self._membership.sample(tuning.SAMPLE_COUNT, new.by_peer_id)

@@ -62,6 +62,11 @@ class Clock:
     def round_index(self) -> int:
         return self.to_round_index(self.local_time)
 
+    @property
+    def is_stale(self) -> bool:
+        """Whether the estimate has mixed, but not within the staleness limit."""
+        return self.mixed_at is not None and not self.is_recent(self.mixed_at)
+
     def apply_settings(self, settings: SwarmSettings) -> None:
         """With another round period both round counters go on from their values, so the swarm time is rescaled."""
         period_s = settings.round_period_s

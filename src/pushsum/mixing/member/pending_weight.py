@@ -35,16 +35,18 @@ class PendingWeight(MixingComponent):
         # Since when the group has had insufficient weight for this peer's joined weight.
         self._insufficient_since = math.inf
 
-    @property
-    def is_waiting(self) -> bool:
-        """Whether the pending mass may not be uploaded.
+    def find_wait_deadline(self) -> float | None:
+        """Return until when at most the pending mass may not be uploaded, or None if it may.
 
         A group that holds under half of its members' weight magnifies no single update, but it would count all of them
         in full. That wait leaves time to converge, and does not apply to steps, whose scales add up to the weight.
         """
-        max_wait_s = min(self._settings.departure_timeout_s, tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s)
-        is_early = 0 <= self._clock.now - self._insufficient_since <= max_wait_s
-        return self._group.configuration.weight < self.units or (is_early and not self._state.is_last_update_step)
+        since, timeout_s = self._insufficient_since, self._settings.departure_timeout_s
+        if self._group.configuration.weight < self.units:
+            return since + timeout_s
+        max_wait_s = min(timeout_s, tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s)
+        is_early = 0 <= self._clock.now - since <= max_wait_s
+        return since + max_wait_s if is_early and not self._state.is_last_update_step else None
 
     def reconfigure(self, change: GroupChange) -> None:
         old, new, state = change.old, change.new, self._state

@@ -151,10 +151,7 @@ class Replica(MixingComponent):
             if is_equal or self._rebase(status):
                 self._unsynced.pop(index, None)
                 if not is_equal:
-                    mixed_at = self._clock.mixed_at
-                    events.append(
-                        Rebased(index, was_stale=mixed_at is not None and not self._clock.is_recent(mixed_at))
-                    )
+                    events.append(Rebased(index, was_stale=self._clock.is_stale))
                 events.append(Reported(index, report.swarm_size, report.included_number, not status.is_withheld))
                 if status.mixed_at is not None:
                     self.record_mix([index], status.mixed_at)

@@ -16,6 +16,7 @@ from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, Pu
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.events import MixingEvent, UploadedToSelf
+from pushsum.mixing.gate import MixingGate
 from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
 from pushsum.mixing.late_mass import LateMass
@@ -54,6 +55,7 @@ class Uploader(MixingComponent):
     def __init__(
         self,
         context: MixingContext,
+        gate: MixingGate,
         late_mass: LateMass,
         masking: MaskedSender,
         replica: Replica,
@@ -61,6 +63,7 @@ class Uploader(MixingComponent):
         pending_weight: PendingWeight,
     ) -> None:
         super().__init__(context)
+        self._gate = gate
         self._late_mass = late_mass
         self._masking = masking
         self._replica = replica
@@ -265,7 +268,7 @@ class Uploader(MixingComponent):
             is_due = is_urgent or has_due_update or index in self._rebased or not self._is_streaming
             if not is_due or self._masking.is_in_doubt(index, owner) or not self._replica.confirm_counted(index):
                 continue
-            if not (self.is_flushing or self._late_mass.confirm_uploadable(index)):
+            if not self.is_flushing and self._gate.request_stripe_upload(index) is not None:
                 continue
             if self._masking.needs_invitation(index, len(configuration.members)):
                 is_training = self._group.own_member.is_training

@@ -19,6 +19,7 @@ from pushsum.ledger.state import CountedMember
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.events import Reported
+from pushsum.mixing.gate import MixingGate
 from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.replica import MAX_SYNC_STRIPE_COUNT, Replica
@@ -36,8 +37,11 @@ _RETURN_TOLERANCE_RATIO = 0.5
 
 
 class Publisher(MixingComponent):
-    def __init__(self, context: MixingContext, late_mass: LateMass, replica: Replica, gossip: Gossip) -> None:
+    def __init__(
+        self, context: MixingContext, gate: MixingGate, late_mass: LateMass, replica: Replica, gossip: Gossip
+    ) -> None:
         super().__init__(context)
+        self._gate = gate
         self._late_mass = late_mass
         self._replica = replica
         self._gossip = gossip
@@ -46,10 +50,6 @@ class Publisher(MixingComponent):
         # The members that have not been told of the last publish, each with its last share that was in it.
         self._unreported: dict[Contact, int] = {}
         self.unpublished_upload_count = 0
-        # The stripes whose last publish was left out because of late mass.
-        self.withheld_stripes: set[int] = set()
-        # Whether the group was stale at the last publish, although its members had merged.
-        self.is_awaiting_gossip = False
 
     def accepts_upload(self, sender: Contact, stripe_index: int) -> bool:
         """The group may have lost weight since `sender` last heard of it."""
@@ -73,7 +73,6 @@ class Publisher(MixingComponent):
 
     def reconfigure(self, change: GroupChange) -> None:
         state, own_id, configuration = self._state, self._state.ledger.peer_id, change.new
-        self.withheld_stripes.intersection_update(self._group.owned_stripes)
         sender_ids = {configuration.coordinator.peer_id, *configuration.owner_ids}
         counted = tuple(
             CountedMember(each.contact, each.weight, each.contact.peer_id in sender_ids)
@@ -101,17 +100,16 @@ class Publisher(MixingComponent):
                 self._transfers.commit(member.contact, EMPTY_SHARE)
         self._writer.write(MembersCounted(counted))
 
-    def advance(self, *, may_publish: bool) -> list[Reported]:
+    def advance(self) -> list[Reported]:
         clock, configuration, events = self._clock, self._group.configuration, []
         slack_s = 0.0 if self._group.owned_stripes else clock.round_slack_s
         if clock.is_due(clock.get_time(self._published_round + 1), slack_s):
             self._published_round = max(self._published_round + 1, clock.swarm_round)
             clock.schedule(clock.get_time(self._published_round + 1) + slack_s)
             self.unpublished_upload_count = 0
+            may_publish = self._gate.check_publish() is None
             if may_publish and self._group.owned_stripes and configuration.weight > 0 and self._acquire_publish_slot():
                 events = self._publish_round()
-            elif not self._group.owned_stripes:
-                self.is_awaiting_gossip = False
         for index in list(self._state.holding.sums):
             if configuration.owner_ids[index] != self._state.ledger.peer_id and self._replica.is_stripe_synced(index):
                 self._forward_sum(self._state.stripes[index])
@@ -163,11 +161,7 @@ class Publisher(MixingComponent):
     def _publish_round(self) -> list[Reported]:
         state, configuration, events = self._state, self._group.configuration, []
         swarm_weight, swarm_size = self._gossip.measure_swarm()
-        # Late shares may have repeated an update in a stale group, so it gets one round of gossip before it is current.
-        is_stale = self._clock.mixed_at is not None and not self._clock.is_recent(self._clock.mixed_at)
-        needs_gossip = is_stale and not self.is_awaiting_gossip and not self._gossip.lacks_partners(1)
-        self.is_awaiting_gossip = is_stale and configuration.is_mixed
-        self.withheld_stripes.clear()
+        needs_gossip = self._gate.start_publish_round() and not self._gossip.lacks_partners(1)
         for index in self._group.owned_stripes:
             stripe, distances = state.stripes[index], self._gossip.take_distances(index)
             useful_steps = 0.0 if distances is None else _DISTANCE_STEP_RATIO * distances
@@ -175,9 +169,7 @@ class Publisher(MixingComponent):
             has_partners = self._gossip.has_partners(index)
             if not data:
                 self._late_mass.clear_sum(index)
-            if not self._late_mass.confirm_publishable(index, swarm_weight, has_partners=has_partners):
-                self.withheld_stripes.add(index)
-                self._counters["publishes_withheld"] += 1
+            if self._gate.request_stripe_publish(index, swarm_weight, has_partners=has_partners) is not None:
                 continue
             if data:
                 self._late_mass.record_install(index, configuration.by_peer_id[state.ledger.peer_id].weight)
@@ -275,10 +267,10 @@ class Publisher(MixingComponent):
                 index,
                 state.holding.get_digest(state.stripes[index]),
                 self._replica.get_mixed_at(index)
-                if configuration.is_mixed and index not in self.withheld_stripes
+                if configuration.is_mixed and not self._gate.is_publish_withheld(index)
                 else None,
                 data.get(index),
-                index in self.withheld_stripes,
+                self._gate.is_publish_withheld(index),
             )
             for index in (self._group.owned_stripes if self._can_report(contact) else ())
         )
