@@ -169,7 +169,7 @@ def test_gossip_share_is_late_if_a_member_restarts_during_the_exchange(has_resta
 def test_owner_sums_its_own_heavy_correction_without_a_turn():
     swarm, owner, _ = create_single_stripe_group("ab")
     state, mixer = swarm.devices[owner].state, get_protocol(swarm, owner).mixer
-    mixer.uploader._turn_end = -np.inf
+    mixer.uploader._turns._ends_at = -np.inf
     state.holding.add_pending(state.stripes[0], np.ones(state.schema.size), -0.5)
     mixer.uploader.record_rebase(0, was_stale=False)
     mixer.uploader.advance()

@@ -1,10 +1,11 @@
-"""A member's uploads: it rounds its pending mass, and commits each stripe to its owner. The remainder stays pending."""
+"""A member's uploads: it rounds its pending mass, and commits each stripe to its owner. The remainder stays pending.
+
+`upload_turns.py` says when a stripe is due, the mixing gate whether it may go, and `upload_state.py` how far it is.
+"""
 
 import contextlib
 import math
-from collections import deque
 from collections.abc import Iterator
-from dataclasses import dataclass
 
 import numpy as np
 
@@ -24,6 +25,8 @@ from pushsum.mixing.member.masked_upload import MaskedSender
 from pushsum.mixing.member.pending_weight import PendingWeight
 from pushsum.mixing.member.publication import UNSUMMED, PublicationTracker
 from pushsum.mixing.member.replica import Replica
+from pushsum.mixing.member.upload_state import StripeUpload, UploadEvent, UploadState
+from pushsum.mixing.member.upload_turns import UploadTurns
 from pushsum.mixing.precision import UNIT_ERROR_STEP, UNIT_REMAINDER_STEP
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.tensors.stripes import Stripe
@@ -32,23 +35,6 @@ from pushsum.wire.messages import UploadInvitation
 
 # A step stays while the right one is within this factor. Below it, the remainders are uploaded again.
 _STEP_HYSTERESIS = 1.3
-# A turn outlasts its round, so that it spans a whole upload phase even if it starts late.
-_TURN_ROUNDS = 1.5
-
-
-@dataclass(slots=True)
-class _StripeUploads:
-    # The steps to which the stripe's pending mass was last rounded.
-    steps: Float64Array | None = None
-    # The coarsest grid onto which a publish has moved the estimate since.
-    grid_steps: Float64Array | None = None
-    swarm_size: float = 1.0
-    # The number of the share with the last of a rebase, until that is published.
-    merge_number: float | None = None
-    # While stale mass goes up in installments, the time of the last one.
-    installment_at: float | None = None
-    # Whether a refused masked upload is pending.
-    has_refund: bool = False
 
 
 class Uploader(MixingComponent):
@@ -69,21 +55,16 @@ class Uploader(MixingComponent):
         self._replica = replica
         self._publication = publication
         self._pending_weight = pending_weight
-        self._stripes = [_StripeUploads() for _ in self._state.stripes]
+        self._stripes = [StripeUpload() for _ in self._state.stripes]
+        # The stripes whose pending mass needs an upload. The ledger adds to this set too.
         self._changed = self._state.holding.changed_stripes
-        # The stripes that have not been uploaded in this turn. A slow peer gets a turn less often.
-        self._turn = set(range(len(self._stripes)))
-        self._turn_end = self._clock.now + _TURN_ROUNDS * self._clock.period_s
-        self._turn_count = 0
-        self._update_turns = deque([-math.inf, -math.inf], maxlen=2)
+        self._turns = UploadTurns(self._clock, len(self._stripes))
         self._stale_until = -math.inf
         self._max_held_weight = self._state.holding.weight
-        # The stripes whose difference from the group's estimate has not been uploaded in full.
-        self._rebased: set[int] = set()
         # During a handover, `UploadOffer.due_round`.
         self._due_round: int | None = None
         if self._state.receipts.count:
-            self._changed.update(self._turn)
+            self._changed.update(range(len(self._stripes)))
 
     @property
     def scale(self) -> float:
@@ -92,11 +73,12 @@ class Uploader(MixingComponent):
 
     @property
     def has_merged(self) -> bool:
-        return not self._rebased and all(each.merge_number != UNSUMMED for each in self._stripes)
+        """Whether the differences that rebases have left are all committed to owners."""
+        return all(each.state in (UploadState.IDLE, UploadState.SENT) for each in self._stripes)
 
     @property
     def is_merge_published(self) -> bool:
-        return self.has_merged and all(each.merge_number is None for each in self._stripes)
+        return all(each.state is UploadState.IDLE for each in self._stripes)
 
     @property
     def is_idle(self) -> bool:
@@ -109,19 +91,17 @@ class Uploader(MixingComponent):
     def start_flush(self) -> None:
         """Upload all pending mass by the next batch, without a turn or the budget, and leave no coarse remainder."""
         self._due_round = math.ceil(self._clock.swarm_time / self._clock.period_s - tuning.BATCH_PHASES[0])
-        self.find_coarse_remainders()
+        self._queue_coarse_remainders()
 
     def stop_flush(self) -> None:
         self._due_round = None
 
     def start_turn(self) -> None:
-        self._turn = set(range(len(self._stripes)))
-        self._turn_end = self._clock.now + _TURN_ROUNDS * self._clock.period_s
-        self._turn_count += 1
+        self._turns.start_turn()
         if not self._is_streaming:
-            self.find_coarse_remainders()
+            self._queue_coarse_remainders()
 
-    def find_coarse_remainders(self) -> None:
+    def _queue_coarse_remainders(self) -> None:
         self._changed.update(self._masking.list_private_stripes())
         for stripe, uploads in zip(self._state.stripes, self._stripes, strict=True):
             if (
@@ -137,7 +117,10 @@ class Uploader(MixingComponent):
 
     @contextlib.contextmanager
     def install_publish(self, share: PublishShare) -> Iterator[None]:
-        """Moving onto the grid leaves pending mass, which needs no upload while the grid is within the tolerance."""
+        """Return a context in which the caller credits `share` to the estimate.
+
+        Moving onto its grid leaves pending mass, which needs no upload while the grid is within the tolerance.
+        """
         index = share.publish.stripe_index
         was_changed, uploads = index in self._changed, self._stripes[index]
         self._late_mass.record_install(index, share.counted_weight)
@@ -150,29 +133,28 @@ class Uploader(MixingComponent):
 
     def record_update(self) -> None:
         self._changed.update(range(len(self._stripes)))
-        if self._update_turns[-1] != self._turn_count:
-            self._update_turns.append(self._turn_count)
+        self._turns.record_update()
 
     def record_rebase(self, index: int, was_stale: bool) -> None:
-        self._rebased.add(index)
+        """Queue the difference that a rebase of the stripe `index` has left, in installments if it `was_stale`."""
+        self._stripes[index].apply_event(UploadEvent.REBASED)
         self._late_mass.add_pending(index, Correction(abs(to_float(self._state.holding.weight))))
         self._changed.add(index)
         if was_stale:
             self._start_installments(index)
 
     def record_settlement(self, settlement: Settlement) -> None:
+        """Note the outcome of a masked upload. If `settlement` has a refund, that goes up again in this turn."""
         index, uploads = settlement.stripe_index, self._stripes[settlement.stripe_index]
         if settlement.refund is not None:
             uploads.has_refund = True
-            self._extend_turn(index)
+            self._turns.renew_turn(index)
         if settlement.is_stale:
             self._start_installments(index)
         if settlement.channel != self._masking.get_channel(index, self._group.get_owner(index)):
             return
         self._publication.record_batch_outcome(index, is_summed=settlement.refund is None)
-        if uploads.merge_number == UNSUMMED:
-            uploads.merge_number = 0
-            self._rebased.update([index] if settlement.refund else [])
+        uploads.apply_event(UploadEvent.BATCH_SUMMED if settlement.refund is None else UploadEvent.BATCH_REFUSED)
 
     def record_return(self, index: int, sender: Contact) -> None:
         """Repeat the stripe's unpublished uploads if `sender` is its owner, whose reports count returned ones too."""
@@ -181,11 +163,12 @@ class Uploader(MixingComponent):
             self._changed.add(index)
 
     def accept_invitation(self, invitation: UploadInvitation) -> list[MixingEvent]:
+        """Upload the stripe that `invitation` names, or leave it pending if the owner has deferred it."""
         index, uploads = invitation.stripe_index, self._stripes[invitation.stripe_index]
         if not invitation.is_deferral:
-            return self._upload(self._state.stripes[index], invitation)
+            return self._upload_stripe(self._state.stripes[index], invitation)
         if not self.is_flushing:
-            self._turn.discard(index)
+            self._turns.use_turn(index)
             uploads.has_refund = False
             self._publication.record_deferral(index)
         return []
@@ -222,16 +205,16 @@ class Uploader(MixingComponent):
     def record_merge(self) -> None:
         """Note that all pending mass has entered the estimate."""
         self._changed.clear()
-        self._rebased.clear()
         for uploads in self._stripes:
-            uploads.steps = uploads.merge_number = None
+            uploads.steps = None
+            uploads.apply_event(UploadEvent.MERGED_ALONE)
 
     def record_report(self, index: int, swarm_size: float, included_number: float | None) -> None:
-        """`included_number` is None unless the owner has just published."""
+        """Note the owner's report on the stripe `index`. `events.Reported` describes the parameters."""
         uploads = self._stripes[index]
         uploads.swarm_size = swarm_size
-        if included_number is not None and included_number >= (uploads.merge_number or 0):
-            uploads.merge_number = None
+        if included_number is not None and included_number >= uploads.sent_number:
+            uploads.apply_event(UploadEvent.PUBLISHED)
 
     def reconfigure(self, change: GroupChange) -> None:
         for index in change.moved_stripes:
@@ -239,64 +222,63 @@ class Uploader(MixingComponent):
             if self._publication.has_new_update(index):
                 self._changed.add(index)
             self._masking.forget_offer(index)
-            uploads.merge_number = uploads.merge_number and 0
+            uploads.apply_event(UploadEvent.OWNER_CHANGED)
             uploads.swarm_size = len(change.new.members)
 
     def advance(self) -> list[MixingEvent]:
+        """Upload or offer each stripe that is due. Call it only while `MixingGate.check_upload` has no wait."""
         clock, configuration = self._clock, self._group.configuration
-        due = self._changed if self.is_flushing else self._changed & self._turn
-        if len(due) < len(self._changed) and clock.now < self._turn_end:
-            due = due | set(filter(self._is_urgent, self._changed))
-        if not (self.is_flushing or (due and clock.now < self._turn_end and self._budget.has_room)):
-            # Turns and the budget limit network traffic, and a correction to this peer's own sum causes none.
-            owned = self._changed.intersection(self._group.owned_stripes)
-            due = set(filter(self._is_urgent, owned))
-        events: list[MixingEvent] = []
+        due, events = self._find_due_stripes(), list[MixingEvent]()
         if not due:
             return events
         is_in_phase = self.is_flushing or clock.now < clock.get_time(clock.swarm_round + tuning.UPLOAD_END_PHASE)
         # Updates add up in pending mass at no cost, whereas uploads to an overloaded owner would queue without bound.
         backlogged = {index for index in due if self._transfers.count_unacknowledged(self._group.get_owner(index))}
         for index in sorted(due):
-            stripe, owner, kind = (
-                self._state.stripes[index],
-                self._group.get_owner(index),
-                self._choose_share_kind(index),
-            )
-            is_urgent = self._is_urgent(index)
+            stripe, uploads, owner = self._state.stripes[index], self._stripes[index], self._group.get_owner(index)
+            kind, is_urgent = self._choose_share_kind(index), self._is_urgent(index)
             has_due_update = kind.has_update and index not in backlogged
-            is_due = is_urgent or has_due_update or index in self._rebased or not self._is_streaming
+            is_due = is_urgent or has_due_update or uploads.is_rebased or not self._is_streaming
             if not is_due or self._masking.is_in_doubt(index, owner) or not self._replica.confirm_counted(index):
                 continue
             if not self.is_flushing and self._gate.request_stripe_upload(index) is not None:
                 continue
             if self._masking.needs_invitation(index, len(configuration.members)):
                 is_training = self._group.own_member.is_training
-                may_defer = is_training and not (self.is_flushing or is_urgent or index in self._rebased)
+                may_defer = is_training and not (self.is_flushing or is_urgent or uploads.is_rebased)
                 offer = self._masking.offer_stripe(
                     stripe, owner, kind, self._due_round, may_defer, self._compute_fine_steps
                 )
                 events += [offer] if offer else []
-                self._extend_turn(index)
-            elif is_in_phase or is_urgent or self._stripes[index].swarm_size <= len(configuration.members):
-                events += self._upload(stripe, UploadInvitation(index, is_exposed=True))
+                # Waiting for a batch must not cost a slow peer its turn.
+                self._turns.renew_turn(index)
+            elif is_in_phase or is_urgent or uploads.swarm_size <= len(configuration.members):
+                events += self._upload_stripe(stripe, UploadInvitation(index, is_exposed=True))
         return events
 
     @property
     def _is_streaming(self) -> bool:
         """Whether another update is expected soon, with which a coarse remainder can go up."""
-        previous, last = self._update_turns
-        is_recent = self._turn_count - last <= tuning.STREAMING_ROUNDS
-        return is_recent and last - previous <= tuning.STREAMING_ROUNDS and not self.is_flushing
+        return self._turns.expects_update and not self.is_flushing
 
     def _is_urgent(self, index: int) -> bool:
-        """A heavy correction may cancel mass that is already in the owner's sum, so it must not miss the publish."""
+        """Return whether the stripe `index` has a heavy correction that is not going up in installments.
+
+        It may cancel mass that is already in the owner's sum, so it must not miss the publish.
+        """
         return self._stripes[index].installment_at is None and self._late_mass.has_heavy_correction(index)
 
-    def _extend_turn(self, index: int) -> None:
-        """Waiting for a batch, or repeating one, must not cost a slow peer its turn."""
-        self._turn.add(index)
-        self._turn_end = self._clock.now + _TURN_ROUNDS * self._clock.period_s
+    def _find_due_stripes(self) -> set[int]:
+        """Return the changed stripes that the turn and the byte budget allow. An urgent one may repeat in a turn."""
+        if self.is_flushing or not self._changed:
+            return set(self._changed)
+        if self._turns.is_open:
+            due = self._turns.select_remaining(self._changed)
+            due.update(filter(self._is_urgent, self._changed - due))
+            if due and self._budget.has_room:
+                return due
+        # Turns and the budget limit network traffic, and a correction to this peer's own sum causes none.
+        return set(filter(self._is_urgent, self._changed.intersection(self._group.owned_stripes)))
 
     def _choose_share_kind(self, index: int) -> ShareKind:
         uploads = self._stripes[index]
@@ -304,7 +286,7 @@ class Uploader(MixingComponent):
             return ShareKind.UPLOAD
         return ShareKind.COARSE_UPDATE if self._is_streaming else ShareKind.UPDATE
 
-    def _upload(self, stripe: Stripe, invitation: UploadInvitation) -> list[MixingEvent]:
+    def _upload_stripe(self, stripe: Stripe, invitation: UploadInvitation) -> list[MixingEvent]:
         state, uploads, owner = self._state, self._stripes[stripe.index], self._group.get_owner(stripe.index)
         is_own = owner.peer_id == state.ledger.peer_id
         connection = self._connections.get_by_peer_id(owner.peer_id)
@@ -338,20 +320,18 @@ class Uploader(MixingComponent):
             self._commit_rounded(stripe, owner, kind, fraction, correction)
             self._masking.clear_private_bit(stripe.index)
         if fraction < 1 or (is_masked and is_whole and kind.has_update):
-            self._turn.discard(stripe.index)
+            self._turns.use_turn(stripe.index)
         if not is_whole:
             self._publication.record_partial_upload(stripe.index, owner.peer_id)
             return events
         self._changed.discard(stripe.index)
         uploads.grid_steps, uploads.has_refund = None, False
         number = UNSUMMED if is_masked else state.ledger.committed_counts.get(owner.incarnation, 0)
-        if stripe.index in self._rebased:
-            self._rebased.remove(stripe.index)
-            uploads.merge_number = number
+        uploads.apply_event(UploadEvent.UPLOADED_MASKED if is_masked else UploadEvent.UPLOADED, number)
         self._publication.record_upload(stripe.index, owner.peer_id, number, has_update=kind.has_update)
         return events
 
-    def _take_upload_fraction(self, uploads: _StripeUploads) -> float:
+    def _take_upload_fraction(self, uploads: StripeUpload) -> float:
         """Return the fraction of the stripe's pending mass that may go up now."""
         now, previous = self._clock.now, uploads.installment_at
         if previous is None or now >= self._stale_until or self.is_flushing:
@@ -380,7 +360,7 @@ class Uploader(MixingComponent):
             self._budget.spend(len(data))
             # Remainders must not use up the turn of an update that is about to be saved.
             if kind is not ShareKind.UPLOAD:
-                self._turn.discard(stripe.index)
+                self._turns.use_turn(stripe.index)
 
     def _compute_fine_steps(self, stripe: Stripe) -> Float64Array:
         """Return the steps whose remainder is the tolerance times this peer's weight.
