@@ -4,6 +4,21 @@ from dataclasses import dataclass
 
 from pushsum.results import Status
 
+# By `Status.wait_reason`.
+WAIT_DESCRIPTIONS = {
+    "no_group": "mixing waits for a group",
+    "syncing": "mixing waits for new members to sync",
+    "missing_weight": "uploads wait for missing weight",
+    "former_owner": "an upload waits for a former owner",
+    "regrouping": "gossip waits for a new coordinator",
+    "stale": "gossip waits for a current group",
+    "paused": "gossip and publishes wait after a pause",
+    "new_member": "gossip waits for a member's previous group",
+    "owner_change": "gossip waits for the previous owner's sum",
+    "late_mass": "a publish waits for late mass to spread",
+    "heavy_share": "a share waits for missing weight",
+}
+
 
 @dataclass(frozen=True, slots=True)
 class Health:
@@ -28,6 +43,10 @@ def describe_health(status: Status) -> Health:
     if status.group_id is not None:
         group = f"{status.group_id}, {format_count(status.group_size, 'member')}; "
         group += f"this peer owns {format_count(status.owned_stripe_count, 'stripe')}"
+    if status.wait_reason is not None:
+        group += f"; {WAIT_DESCRIPTIONS.get(status.wait_reason, status.wait_reason)}"
+    if status.wait_remaining_s is not None:
+        group += f" (up to {status.wait_remaining_s:,.1f} s)"
     estimate = _describe_estimate(status)
     if status.generation or status.pending_generation:
         estimate += f"; generation {status.generation}"

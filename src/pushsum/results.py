@@ -124,6 +124,10 @@ class Status:
     is_withholding_mass: bool = False
     # Why its own certificate is revoked or has expired, or None.
     credentials_error: str | None = None
+    # Why some of its mixing waits, such as "late_mass", or None. docs/operations.md lists the values.
+    wait_reason: str | None = None
+    # The time by which that wait ends unless its cause recurs, or None if it has no timeout.
+    wait_remaining_s: float | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -27,6 +27,7 @@ def test_live_status_fits_a_standard_terminal(status, extra_counter_count):
     counters = {f"other_bytes_sent_{index}": 10**9 for index in range(extra_counter_count)} | status.counters
     refusal = "127.0.0.1:7400: the remote peer's certificate (b) is revoked"
     console = Console(width=80, file=io.StringIO())
+    status = replace(status, wait_reason="new_member", wait_remaining_s=12.0)
     console.print(build_live_view(replace(status, last_refusal=refusal, counters=counters)))
     text = console.file.getvalue()
     assert len(text.splitlines()) <= 24

@@ -31,6 +31,8 @@ class MixerStatus:
     group_id: int | None = None
     group_size: int = 0
     owned_stripe_count: int = 0
+    wait_reason: str | None = None
+    wait_remaining_s: float | None = None
 
 
 @dataclass(frozen=True, slots=True)

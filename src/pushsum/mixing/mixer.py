@@ -1,5 +1,6 @@
 """Wires formation, upload, gossip and publish together."""
 
+import math
 import random
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -150,6 +151,7 @@ class GroupMixer:
 
     def get_status(self) -> MixerStatus:
         group = self.configuration
+        wait = None if self._membership.is_alone else self.gate.find_wait(is_leaving=self._drain.is_leaving)
         return MixerStatus(
             mean_partner_weight=to_float(group.weight) / len(group.members),
             mixed_update_index=self.publication.find_last_published(self._state.receipts.count),
@@ -161,6 +163,8 @@ class GroupMixer:
             group_id=group.group_id,
             group_size=len(group.members),
             owned_stripe_count=group.owner_ids.count(self._state.ledger.peer_id),
+            wait_reason=wait.reason.value if wait else None,
+            wait_remaining_s=max(0.0, wait.deadline - self._clock.now) if wait and wait.deadline < math.inf else None,
         )
 
     def start_round(self) -> None:

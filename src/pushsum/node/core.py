@@ -348,6 +348,8 @@ class PeerCore:
             owned_stripe_count=mixing.owned_stripe_count,
             is_waiting_for_weight=mixing.is_waiting_for_weight,
             is_withholding_mass=mixing.is_withholding_mass,
+            wait_reason=mixing.wait_reason,
+            wait_remaining_s=mixing.wait_remaining_s,
             generation=state.generation_number,
             pending_generation=state.download.generation.number if state.download else None,
             settings_version=protocol.settings_version,
