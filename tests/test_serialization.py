@@ -31,7 +31,7 @@ MEMBER_NAMES = {
         ForwardedDelivery PieceInventory PieceRequest PieceReply UploadOffer UploadInvitation MaskedUpload
         UploadOutcome
         ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage
-        ReleaseRequest ReleaseReply""",
+        ReleaseRequest ReleaseReply PairOffer PairReply Keepalive KeepaliveReply""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged

@@ -17,6 +17,8 @@ RETRY_ROUNDS = 1 / 8
 MAX_RETRY_S = 0.25
 # Periodic work moves by up to this much to share a wake-up, which costs more CPU than most handlers do.
 TIMER_SLACK_S = 0.25
+# A timer that is later than this shows that the peer itself has stalled.
+MAX_TIMER_LATENESS_S = MIN_TIMEOUT_S / 8
 # The receiver of a large message reports its progress this often.
 PROGRESS_INTERVAL_S = MIN_TIMEOUT_S / 4
 # An idle connection costs a descriptor, and a new one 4 kB and 5 ms of CPU.
@@ -55,6 +57,11 @@ MAX_JOIN_COPY_COUNT = 8
 DIAL_BACK_ROUNDS = 256
 # Below the shortest lifetime of a mobile carrier's TCP mappings.
 KEEPALIVE_S = 25.0
+# With short rounds, a rendezvous gets keepalives more often, so that it does not close the connection as idle.
+KEEPALIVE_ROUNDS = IDLE_TIMEOUT_ROUNDS / 2
+MIN_KEEPALIVE_S = MIN_IDLE_TIMEOUT_S / 3
+# A peer leaves a rendezvous whose load exceeds this multiple of another's by a whole view.
+RENDEZVOUS_LOAD_RATIO = 1.5
 # A relayed pair counts as this many connections when peers compare their loads.
 RELAY_LOAD = 8
 # Relaying this many pairs costs about as much as owning two stripes, so such a peer owns none if others can.

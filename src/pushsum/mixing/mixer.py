@@ -440,8 +440,7 @@ class GroupMixer:
         self.publication.record_owner_changes(moved_stripes)
         if moved_stripes:
             self.sum_release.record_owner_change()
-        self._connections.slow_peer_ids = new.by_peer_id if own_id in new.slow_ids else new.slow_ids
-        self._connections.min_timeout_factor = new.timeout_factor
+        self._connections.handle_configuration(new, own_id)
         self.publisher.reconfigure(change)
         self._late_mass.reconfigure(change)
         self.batches.reconfigure()

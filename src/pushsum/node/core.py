@@ -11,7 +11,6 @@ import numpy as np
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Array, Buffer
-from pushsum.base.hosts import join_address
 from pushsum.errors import PeerStateError
 from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.health import describe_health
@@ -135,11 +134,7 @@ class PeerCore:
         if connection is not None and self.phase == "dormant":
             connections.close(connection)
         elif connection is not None:
-            connection.remote_host = remote_host
-            connection.has_reached_host = connection_id < 0 or connection.dialed_address is not None
-            connection.local_address = local_address if connection.is_from_punch_port else None
-            if connection_id < 0:
-                connection.punch_addresses = (join_address(remote_host, remote_port),)
+            connection.record_handshake(remote_host, remote_port, local_address)
 
     def handle_message(self, connection_id: int, message: Message, now: float) -> None:
         protocol = self._set_time(now)
@@ -160,8 +155,8 @@ class PeerCore:
         connections = self._set_time(now).connections
         if (connection := connections.get(connection_id)) is not None and connection.remote is not None:
             connections.record_progress(connection, is_inbound=True)
-        elif connection is not None and connection.dialed_address is not None:
-            connection.has_reached_host = True
+        elif connection is not None:
+            connection.record_dial_progress()
 
     def handle_disconnected(
         self, connection_id: int, now: float, refusal: str | None = None, failure: str | None = None
@@ -181,7 +176,7 @@ class PeerCore:
         """Report a connection that was closed because the remote peer uses another protocol version."""
         protocol = self._set_time(now)
         if (connection := protocol.connections.get(connection_id)) is not None:
-            protocol.refuse_connection(connection, error)
+            protocol.connections.refuse(connection, error)
 
     def get_deadline(self) -> float:
         """Return the latest time at which to call `advance`, which may be infinity."""
@@ -363,8 +358,8 @@ class PeerCore:
 
     def _set_time(self, now: float) -> ProtocolNode:
         clock = self._clock
-        stall_s, clock.now = now - max(clock.now, clock.deadline), now
-        if stall_s <= tuning.MIN_TIMEOUT_S / 8:
+        stall_s = clock.set_time(now)
+        if stall_s <= tuning.MAX_TIMER_LATENESS_S:
             return self._protocol
         self._protocol.connections.requests.extend_deadlines(stall_s)
         # What has waited in the sockets for that long must not count as recent contact.

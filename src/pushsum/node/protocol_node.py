@@ -4,7 +4,6 @@ Handlers only record what has arrived. `advance` then lets every component do wh
 step depends on catching one particular event.
 """
 
-import math
 import random
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
@@ -27,9 +26,9 @@ from pushsum.node.adoption import Adoption
 from pushsum.node.handover import Handover
 from pushsum.node.share_dispatch import ShareDispatcher
 from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import AddressFailed, Connection, Connections, RequestsLost, RouteRequested
 from pushsum.overlay.effects import Archive, Effects
-from pushsum.overlay.handshake import Handshake, identify_sender, restrict_message
+from pushsum.overlay.handshake import Handshake, record_addresses, record_hello, restrict_message
 from pushsum.overlay.membership import Membership
 from pushsum.overlay.reachability import Reachability
 from pushsum.overlay.traversal import Traversal
@@ -42,7 +41,6 @@ from pushsum.wire import messages
 from pushsum.wire.configuration import Connectivity
 from pushsum.wire.metrics_messages import MetricsMessage, MetricsRequest
 from pushsum.wire.validation import check_message
-from pushsum.wire.versions import IncompatibleProtocolError, negotiate_features
 
 # Records expire by whole incarnations, so a peer that never restarts starts a new one after this many partners.
 MAX_CHANNEL_COUNT = 20_000
@@ -81,18 +79,11 @@ class ProtocolNode:
         self._start_incarnation(int(wall_time))
         self._expire_at = clock.now
         self.handshake = Handshake(state, clock, self.counters, constants, settings_version)
-        self.connections = connections = Connections(
-            clock,
-            self.effects,
-            self.counters,
-            self.handshake,
-            lambda contact: self.traversal.connect(contact),
-            self._handle_closed,
-        )
+        self.connections = connections = Connections(clock, self.effects, self.counters, self.handshake)
         other_seeds = [seed for seed in seeds if seed != address]
-        self.membership = membership = Membership(writer, clock, connections, rng, other_seeds, self._complete_shuffle)
+        self.membership = membership = Membership(writer, clock, connections, rng, other_seeds)
         self.reachability = Reachability(clock, connections, membership, address, alternate_address)
-        self.traversal: Traversal = Traversal(state, clock, connections, self.counters, rng)
+        self.traversal = Traversal(state, clock, connections, self.counters, rng)
         self.forks = forks = ForkDetector(writer, clock, connections, membership, rng)
         self.joins = JoinReplication(writer, connections, membership)
         self.transfers = transfers = Transfers(
@@ -141,6 +132,8 @@ class ProtocolNode:
             messages.EstimateReply: self.adoption.handle_reply,
             messages.Addresses: self._handle_addresses,
             messages.DialBackRequest: self.reachability.handle_dial_back_request,
+            messages.Keepalive: connections.handle_keepalive,
+            messages.KeepaliveReply: connections.handle_keepalive,
             messages.RouteRequest: self.traversal.handle_route_request,
             messages.RouteReply: self.traversal.handle_route_reply,
             messages.IntroductionRequest: self.traversal.handle_introduction_request,
@@ -172,6 +165,7 @@ class ProtocolNode:
         return Connectivity.PUNCHING if self.traversal.has_punched else Connectivity.DEPENDENT
 
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
+        self._handle_overlay_events()
         self.connections.record_message(connection, resets_idle_time=not isinstance(message, _BACKGROUND_TYPES))
         if isinstance(message, messages.UnknownMessage):
             self.counters["unknown_messages"] += 1
@@ -195,22 +189,17 @@ class ProtocolNode:
             elif not isinstance(message, messages.Addresses):
                 raise ProtocolError(f"expected a Hello, got {type(message).__name__}")
         except ProtocolError as error:
-            self.refuse_connection(connection, error)
-
-    def refuse_connection(self, connection: Connection, error: ProtocolError) -> None:
-        if isinstance(error, IncompatibleProtocolError):
-            self.connections.incompatible.record_refusal(connection.dialed_address, error)
-            connection.is_incompatible = True
-        self.handshake.record_refusal(connection, error)
-        self.connections.close(connection, str(error))
+            self.connections.refuse(connection, error)
 
     def advance(self) -> None:
-        self.clock.deadline = math.inf
+        self.clock.clear_timer()
+        self._handle_overlay_events()
         self.models.switch_if_complete()
         if self.handover.is_finished:
             return
         self.models.advance()
-        self.connections.advance()
+        self.connections.advance(avoids_relaying=self.mixer is not None and self.mixer.avoids_relaying)
+        self._handle_overlay_events()
         self.reachability.advance()
         self.traversal.advance()
         self.membership.advance()
@@ -219,7 +208,6 @@ class ProtocolNode:
             self._activate_if_possible()
         self.joins.advance()
         if self.mixer is not None:
-            self.connections.avoids_relaying = self.mixer.avoids_relaying
             if not (self.is_reachable or self.reachability.is_symmetric):
                 self.traversal.test_punching(self._state.recent_partners[: len(self._state.counted) - 1])
             self.mixer.advance(is_reachable=self.is_reachable, connectivity=self._connectivity)
@@ -227,6 +215,7 @@ class ProtocolNode:
             self.mixer.send_reports()
         self.metrics.advance()
         self.handover.advance(self.mixer)
+        self._handle_overlay_events()
 
     def start_round(self) -> None:
         clock = self.clock
@@ -323,8 +312,7 @@ class ProtocolNode:
             self.mixer.handle_message(connection, message)
 
     def _handle_addresses(self, connection: Connection, addresses: messages.Addresses) -> None:
-        connection.addresses = addresses
-        connection.remote = identify_sender(connection, connection.contact.peer_id, connection.contact.incarnation)
+        record_addresses(connection, addresses)
         self.forks.observe_address(connection.contact)
         self.membership.add_partner(connection)
 
@@ -337,17 +325,16 @@ class ProtocolNode:
             self.reachability.handle_probe(connection, hello)
             self.connections.close(connection)
             return
-        connection.addresses, connection.load = hello.addresses, hello.load
         ledger = self._state.ledger
-        contact = identify_sender(connection, hello.lineage.peer_id, hello.lineage.head.incarnation)
         # The answering Hello goes out first, so that a refused dialer learns the reason too.
         if not connection.is_outbound:
             self.connections.send_hello(connection)
-        connection.features = negotiate_features(hello.features, hello.required_features)
+        contact = record_hello(connection, hello)
         if not self.handshake.has_compatible_model(hello):
             self.connections.send(connection, self.handshake.describe_model())
         elif contact.peer_id == ledger.peer_id:
             self.connections.close(connection, "it is this peer, or a copy of it")
+            self._handle_overlay_events()
             if contact.incarnation == ledger.head.incarnation and connection.dialed_address is not None:
                 self.membership.remove_own_address(connection.dialed_address)
             self._check_evidence(hello.lineage)
@@ -355,8 +342,7 @@ class ProtocolNode:
             # The connection stays open for one more message, which may be evidence against this peer.
             return
         elif self.connections.register(connection, contact, ledger.peer_id):
-            connection.generation_number = hello.generation_number
-            connection.can_mix = self.handshake.can_mix(connection, hello, self.settings_version)
+            self.handshake.record_compatibility(connection, hello)
             if connection.can_mix:
                 self.clock.observe(hello.swarm_time)
             self.traversal.targets.record_connection(connection)
@@ -394,6 +380,8 @@ class ProtocolNode:
 
     def _handle_shuffle(self, connection: Connection, shuffle: messages.Shuffle) -> None:
         self.membership.handle_shuffle(connection, shuffle)
+        # The reply must not repeat what the other components learn from the request.
+        self._handle_overlay_events()
         self.transfers.locate_receivers(connection)
         if self.mixer is not None:
             self.mixer.handle_shuffle(connection, shuffle)
@@ -419,7 +407,14 @@ class ProtocolNode:
         is_suitable = is_current if request.needs_current else self.mixer is not None
         self.adoption.handle_request(connection, is_suitable=is_suitable, is_current=is_current)
 
-    def _handle_closed(self, connection: Connection, failed_address: str | None) -> None:
-        self.counters["exchanges_broken"] += sum(key in self._state.outboxes for key in connection.requests)
-        if failed_address is not None:
-            self.membership.remove_failed(failed_address, is_incompatible=connection.is_incompatible)
+    def _handle_overlay_events(self) -> None:
+        for event in self.connections.take_events():
+            match event:
+                case RouteRequested():
+                    self.traversal.connect(event.contact)
+                case AddressFailed():
+                    self.membership.remove_failed(event.address, is_incompatible=event.is_incompatible)
+                case RequestsLost():
+                    self.counters["exchanges_broken"] += sum(key in self._state.outboxes for key in event.keys)
+        for prepared in self.membership.take_shuffles():
+            self.connections.send(prepared.connection, self._complete_shuffle(prepared.shuffle, prepared.request))

@@ -98,6 +98,14 @@ class Clock:
             self._catch_up_until = min(self._catch_up_until, self.now + tuning.FENCE_ROUNDS * self.period_s)
             self._count_downtime(self._swarm_offset - self._saved_swarm_offset)
 
+    def set_time(self, now: float) -> float:
+        """Move to `now`. Return how late that is for the timer, which is positive if the peer has stalled."""
+        stall_s, self.now = now - max(self.now, self.deadline), now
+        return stall_s
+
+    def clear_timer(self) -> None:
+        self.deadline = math.inf
+
     def schedule(self, deadline: float) -> None:
         if deadline < self.deadline:
             self.deadline = deadline

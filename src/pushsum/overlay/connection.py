@@ -4,6 +4,7 @@ import math
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
+from pushsum.base.hosts import join_address
 from pushsum.base.limits import BoundedDict, TokenBucket
 from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Contact
@@ -71,6 +72,18 @@ class Connection:
     def is_waiting(self) -> bool:
         """Whether the other end owes a reply or its Hello."""
         return bool(self.requests) or self.ping_sent_at is not None or self.remote is None
+
+    def record_handshake(self, remote_host: str, remote_port: int, local_address: str | None) -> None:
+        """Record the two ends of the socket, once its TLS handshake has finished."""
+        self.remote_host = remote_host
+        self.has_reached_host = self.connection_id < 0 or self.dialed_address is not None
+        self.local_address = local_address if self.is_from_punch_port else None
+        if self.connection_id < 0:
+            self.punch_addresses = (join_address(remote_host, remote_port),)
+
+    def record_dial_progress(self) -> None:
+        """Record that the TCP connection is established, if this is a dial."""
+        self.has_reached_host |= self.dialed_address is not None
 
     def resolve(self, contact: Contact) -> Contact:
         """Return `contact` as named by the other end, which does not know its own address if that is a wildcard."""

@@ -5,9 +5,11 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Container, Hashable, Iterator
+from collections.abc import Container, Hashable, Iterator
+from dataclasses import dataclass
 
 from pushsum.base import tuning
+from pushsum.errors import ProtocolError
 from pushsum.ledger.shares import Contact
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connection import Connection
@@ -17,38 +19,60 @@ from pushsum.overlay.handshake import Handshake
 from pushsum.overlay.incompatible_peers import IncompatiblePeers
 from pushsum.overlay.requests import Requests
 from pushsum.overlay.timeouts import Timeouts
-from pushsum.wire.messages import Addresses, Introduction, Message, Progress
+from pushsum.wire.configuration import GroupConfiguration
+from pushsum.wire.messages import Addresses, Introduction, Keepalive, KeepaliveReply, Message, Progress
+from pushsum.wire.versions import IncompatibleProtocolError
 
-__all__ = ["Connection", "Connections"]
+__all__ = ["AddressFailed", "Connection", "Connections", "RequestsLost", "RouteRequested"]
+
+_KEEPALIVE = "keepalive"
+
+
+@dataclass(frozen=True, slots=True)
+class RouteRequested:
+    """A component needs a connection to `contact`, which only a route through neighbors may provide."""
+
+    contact: Contact
+
+
+@dataclass(frozen=True, slots=True)
+class AddressFailed:
+    address: str
+    is_incompatible: bool
+
+
+@dataclass(frozen=True, slots=True)
+class RequestsLost:
+    """A connection has closed while the requests with `keys` were open."""
+
+    keys: tuple[Hashable, ...]
+
+
+ConnectionEvent = RouteRequested | AddressFailed | RequestsLost
+
+
+@dataclass(frozen=True, slots=True)
+class _GroupLoad:
+    # The timeouts for which one publish fills an owner's link. Positive if each serves many members that cannot punch.
+    owner_queue_timeouts: int = 0
+    # The group's slow members, or all its members if this peer is one. Nobody's progress depends on a slow member.
+    slow_peer_ids: Container[int] = ()
 
 
 class Connections:
-    def __init__(
-        self,
-        clock: Clock,
-        effects: Effects,
-        counters: Counter[str],
-        handshake: Handshake,
-        start_traversal: Callable[[Contact], None],
-        on_closed: Callable[[Connection, str | None], None],
-    ) -> None:
-        """`on_closed` gets each closed connection, and the address that has failed, if one has."""
+    def __init__(self, clock: Clock, effects: Effects, counters: Counter[str], handshake: Handshake) -> None:
         self._clock = clock
         self._effects = effects
         self._counters = counters
         self._handshake = handshake
-        self._start_traversal = start_traversal
-        self._on_closed = on_closed
+        self._events: list[ConnectionEvent] = []
         self.incompatible = IncompatiblePeers(clock)
         self.dials = Dials(clock)
         self.requests = Requests(clock, effects)
         # What this peer has announced about itself.
         self.addresses = Addresses()
-        self.avoids_relaying = False
-        # Above 1 in a group whose few owners each serve many members that cannot punch.
-        self.min_timeout_factor = 1
-        # The group's slow members, or all its members if this peer is one. Nobody's progress depends on a slow member.
-        self.slow_peer_ids: Container[int] = ()
+        self._avoids_relaying = False
+        self._group_load = _GroupLoad()
         # For each tunnel or relay, the connections that carry it. The core does not see that traffic on them.
         self._carrier_ids: dict[int, tuple[int, ...]] = {}
         self._relay_ids: set[int] = set()
@@ -79,7 +103,7 @@ class Connections:
     @property
     def load(self) -> int:
         """What other peers compare when they choose a relay or a rendezvous."""
-        return len(self) + tuning.FULL_LOAD * self.avoids_relaying
+        return len(self) + tuning.FULL_LOAD * self._avoids_relaying
 
     @property
     def is_dialing(self) -> bool:
@@ -93,6 +117,16 @@ class Connections:
     @property
     def relay_count(self) -> int:
         return len(self._relay_ids)
+
+    def take_events(self) -> list[ConnectionEvent]:
+        """Return the events since the last call, oldest first."""
+        events, self._events = self._events, []
+        return events
+
+    def handle_configuration(self, configuration: GroupConfiguration, own_peer_id: int) -> None:
+        """Allow in each timeout for the publishes of this peer's new group `configuration`."""
+        slow_ids = configuration.by_peer_id if own_peer_id in configuration.slow_ids else configuration.slow_ids
+        self._group_load = _GroupLoad(configuration.timeout_factor - 1, slow_ids)
 
     def is_opening(self, connection: Connection) -> bool:
         return connection.remote is None and connection.connection_id in self._by_id
@@ -112,14 +146,14 @@ class Connections:
         return contact.peer_id not in self._by_peer_id and self.dials.has_every_route_failed(contact, since)
 
     def connect(self, contact: Contact) -> Connection | None:
-        """Return the connection to that peer. If there is none yet, start to connect and return None."""
+        """Return the connection to `contact`. If there is none yet, start to connect and return None."""
         if (connection := self._by_peer_id.get(contact.peer_id)) is not None:
             return connection
         self.incompatible.observe_contact(contact)
         if contact.address is not None:
             self.dial(contact.address, contact.peer_id)
         if self.dials.may_retry(contact.peer_id, contact.peer_id):
-            self._start_traversal(contact)
+            self._events.append(RouteRequested(contact))
         return None
 
     def dial(self, address: str, expected_peer_id: int | None = None) -> None:
@@ -170,7 +204,7 @@ class Connections:
         return self._add(connection_id, None)
 
     def register(self, connection: Connection, contact: Contact, own_peer_id: int) -> bool:
-        """Record who is at the other end. Return False if the connection is a duplicate, and has been closed."""
+        """Record `contact` as the other end. Return False if `connection` is a duplicate, and has been closed."""
         connection.remote = contact
         self.dials.record_success(connection)
         if connection.dialed_address is not None:
@@ -223,6 +257,17 @@ class Connections:
         """End a request and return its duration, or None if the reply is a duplicate or comes too late."""
         return self.requests.complete(connection, key)
 
+    def send_keepalive(self, connection: Connection) -> None:
+        """Keep both ends from closing `connection` as idle, which a ping does not, and learn the other end's load."""
+        self.send_request(connection, Keepalive(), _KEEPALIVE)
+
+    def handle_keepalive(self, connection: Connection, message: Keepalive | KeepaliveReply) -> None:
+        if isinstance(message, Keepalive):
+            self.send(connection, KeepaliveReply(self.load, self.relay_count))
+        else:
+            self.complete_request(connection, _KEEPALIVE)
+            connection.load, connection.relay_count = message.load, message.relay_count
+
     def confirm_alive(self, connection: Connection) -> bool:
         """Return whether the other end has just been heard. If not, ping it, so that it soon will have been."""
         if self._clock.now - connection.heard_at <= self.timeouts.recently_heard_s:
@@ -251,11 +296,20 @@ class Connections:
             self._effects.closes.append(connection.connection_id)
             self.remove(connection, failure)
 
+    def refuse(self, connection: Connection, error: ProtocolError) -> None:
+        """Close `connection` because of `error`. An incompatible protocol also blocks the address that was dialed."""
+        if isinstance(error, IncompatibleProtocolError):
+            self.incompatible.record_refusal(connection.dialed_address, error)
+            connection.is_incompatible = True
+        self._handshake.record_refusal(connection, error)
+        self.close(connection, str(error))
+
     def close_all(self) -> None:
         """Make every partner read a new Hello."""
         for connection in list(self._by_id.values()):
             self.close(connection)
         self.dials.clear_outcomes()
+        self._events = [each for each in self._events if not isinstance(each, RouteRequested)]
 
     def remove(self, connection: Connection, failure: str | None) -> None:
         """Forget a connection that the driver has already closed."""
@@ -272,14 +326,18 @@ class Connections:
             del self._by_peer_id[connection.remote.peer_id]
         if failure is not None and address is not None:
             self.dials.record_failure(address, failure)
+            self._events.append(AddressFailed(address, connection.is_incompatible))
         if failure is not None and connection.remote is not None:
             # A peer that falls silent counts as failed on every route, so that failover waits for no relay.
             self.dials.record_failure(connection.remote.peer_id, failure)
-        self._on_closed(connection, None if failure is None else address)
-        connection.requests.clear()
+        if connection.requests:
+            self._events.append(RequestsLost(tuple(connection.requests)))
+            connection.requests.clear()
 
-    def advance(self) -> None:
-        clock, timeout_s = self._clock, self.timeouts.failure_s
+    def advance(self, *, avoids_relaying: bool) -> None:
+        """Send the pings that are due, and close what has timed out. `avoids_relaying` makes `load` full."""
+        self._avoids_relaying = avoids_relaying
+        clock, timeouts = self._clock, self.timeouts
         if self.dials_from_punch_port and self._by_peer_id and clock.is_due(self._keepalive_at):
             self._renew_mappings()
         if (address := self.incompatible.take_due_address(is_isolated=not self)) and not self.dials.get(address):
@@ -287,13 +345,13 @@ class Connections:
         for connection in self.requests.list_watched():
             if not connection.is_waiting or connection.connection_id not in self._by_id:
                 self.requests.unwatch(connection)
-            elif clock.is_due(connection.silent_since + self._extend_timeout(connection, timeout_s)):
+            elif clock.is_due(connection.silent_since + self._compute_timeout_s(connection, timeouts)):
                 self._counters["timeouts"] += 1
                 # If nobody else has answered either, it may be this peer's own link that is slow.
                 if all(each.heard_at <= connection.silent_since for each in self):
-                    self.requests.back_off(timeout_s)
-                self._handle_timeout(connection, timeout_s)
-            elif connection.requests and clock.is_due(min(connection.requests.values()) + timeout_s / 2):
+                    self.requests.back_off(timeouts.failure_s)
+                self._handle_timeout(connection, timeouts.failure_s)
+            elif connection.requests and clock.is_due(min(connection.requests.values()) + timeouts.request_s):
                 self.ping(connection)
 
     def start_round(self) -> None:
@@ -320,16 +378,19 @@ class Connections:
         else:
             self.close(connection, failure)
 
-    def _extend_timeout(self, connection: Connection, timeout_s: float) -> float:
-        """Publishes fill a relay's or a slow member's link at one moment, before any round trip has measured that."""
+    def _compute_timeout_s(self, connection: Connection, timeouts: Timeouts) -> float:
+        """Return `timeouts.failure_s` plus the longest queue that a publish can cause on the path of `connection`.
+
+        A publish fills a link at one moment, before any round trip has measured that. A dial has no path yet.
+        """
         if connection.dialed_address and connection.remote is None and not connection.has_reached_host:
-            # A device that has been offline must soon dial again.
-            return min(timeout_s, self.timeouts.max_dial_s)
-        carrier = self.find_carrier(connection) or connection
-        factor = 1 + max(self.relay_count, carrier.relay_count) // tuning.RELAYS_PER_TIMEOUT
-        is_slow = connection.remote is not None and connection.remote.peer_id in self.slow_peer_ids
-        factor = max(factor, self.min_timeout_factor)
-        return factor * timeout_s + is_slow * tuning.SLOW_MEMBER_ROUNDS * self._clock.period_s
+            return min(timeouts.failure_s, timeouts.max_dial_s)
+        relay_count = max(self.relay_count, (self.find_carrier(connection) or connection).relay_count)
+        is_slow = connection.remote is not None and connection.remote.peer_id in self._group_load.slow_peer_ids
+        relay_queue_s = relay_count // tuning.RELAYS_PER_TIMEOUT * timeouts.failure_s
+        owner_queue_s = self._group_load.owner_queue_timeouts * timeouts.failure_s
+        member_queue_s = is_slow * tuning.SLOW_MEMBER_ROUNDS * self._clock.period_s
+        return timeouts.failure_s + max(relay_queue_s, owner_queue_s, member_queue_s)
 
     def _renew_mappings(self) -> None:
         """Ping the silent connections, which a NAT would otherwise forget without telling either end."""

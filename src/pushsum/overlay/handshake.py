@@ -19,7 +19,7 @@ from pushsum.tensors.schema import format_names
 from pushsum.wire import messages
 from pushsum.wire.messages import Addresses, Hello, ModelDescription
 from pushsum.wire.metrics_messages import MetricsMessage
-from pushsum.wire.versions import REQUIRED_FEATURES, SUPPORTED_FEATURES, IncompatibleProtocolError
+from pushsum.wire.versions import REQUIRED_FEATURES, SUPPORTED_FEATURES, IncompatibleProtocolError, negotiate_features
 
 # A refusal that is among this many recent ones is not logged again.
 _LOGGED_REFUSAL_COUNT = 64
@@ -35,6 +35,8 @@ _UNRESTRICTED_MESSAGES = (
     | messages.LocateReply
     | messages.Addresses
     | messages.DialBackRequest
+    | messages.Keepalive
+    | messages.KeepaliveReply
     | messages.RouteRequest
     | messages.RouteReply
     | messages.IntroductionRequest
@@ -93,8 +95,14 @@ class Handshake:
             REQUIRED_FEATURES.value,
         )
 
-    def can_mix(self, connection: Connection, hello: Hello, settings_version: int) -> bool:
+    def record_compatibility(self, connection: Connection, hello: Hello) -> None:
+        """Record in `connection` the generation that `hello` names, and whether the two ends can mix."""
+        connection.generation_number = hello.generation_number
+        connection.can_mix = self._can_mix(connection, hello)
+
+    def _can_mix(self, connection: Connection, hello: Hello) -> bool:
         """Swarm times in different round periods are not comparable, but nothing would reconcile unsigned settings."""
+        settings_version = self._settings_version
         has_same_period = (
             hello.round_period_s == self._clock.period_s or hello.settings_version == settings_version == 0
         )
@@ -149,7 +157,20 @@ def restrict_message(message: messages.Message) -> messages.Message | None:
     return message if isinstance(message, _UNRESTRICTED_MESSAGES) else None
 
 
-def identify_sender(connection: Connection, peer_id: int, incarnation: int) -> Contact:
+def record_hello(connection: Connection, hello: Hello) -> Contact:
+    """Record `hello` in `connection` and return its sender. A missing feature raises IncompatibleProtocolError."""
+    connection.addresses, connection.load = hello.addresses, hello.load
+    connection.features = negotiate_features(hello.features, hello.required_features)
+    return _identify_sender(connection, hello.lineage.peer_id, hello.lineage.head.incarnation)
+
+
+def record_addresses(connection: Connection, addresses: Addresses) -> None:
+    """Record the new `addresses` of the other end of `connection`, which may change its contact."""
+    connection.addresses = addresses
+    connection.remote = _identify_sender(connection, connection.contact.peer_id, connection.contact.incarnation)
+
+
+def _identify_sender(connection: Connection, peer_id: int, incarnation: int) -> Contact:
     """Return the other end, at the address that was dialed or else the one that it advertises."""
     address, host = connection.dialed_address or connection.addresses.public, connection.remote_host
     if address is not None and connection.dialed_address is None and is_wildcard(address):

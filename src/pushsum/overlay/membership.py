@@ -6,8 +6,8 @@ partition meet again. Failure only steers the choice of partners; it never moves
 
 import logging
 import random
-from collections.abc import Callable, Container, Sequence
-from dataclasses import replace
+from collections.abc import Container, Sequence
+from dataclasses import dataclass, replace
 
 from pushsum.base import tuning
 from pushsum.ledger.shares import Contact
@@ -23,6 +23,16 @@ _MAX_SAVED_LOST_COUNT = 2 * tuning.VIEW_SIZE
 _logger = logging.getLogger(__name__)
 
 
+@dataclass(frozen=True, slots=True)
+class ShufflePrepared:
+    """`shuffle` is to be sent on `connection`, once the other components have added their fields."""
+
+    connection: Connection
+    shuffle: Shuffle
+    # The shuffle that it answers, if any.
+    request: Shuffle | None
+
+
 class Membership:
     def __init__(
         self,
@@ -31,15 +41,13 @@ class Membership:
         connections: Connections,
         rng: random.Random,
         seeds: Sequence[str],
-        complete_shuffle: Callable[[Shuffle, Shuffle | None], Shuffle],
     ) -> None:
-        """`complete_shuffle(shuffle, request)` adds what other components send along."""
         self._writer = writer
         self._clock = clock
         self._connections = connections
         self._incompatible = connections.incompatible
         self._rng = rng
-        self._complete_shuffle = complete_shuffle
+        self._prepared: list[ShufflePrepared] = []
         self.seeds = list(dict.fromkeys(seeds))
         # Seeds whose peer has left. They do not keep this peer from being alone, but a new peer may start there.
         left_addresses = {each.address for each in writer.state.ledger.observations.values() if each.has_left}
@@ -77,6 +85,11 @@ class Membership:
     @property
     def is_sampling(self) -> bool:
         return self._connections.is_dialing or any(_SHUFFLE in each.requests for each in self._connections)
+
+    def take_shuffles(self) -> list[ShufflePrepared]:
+        """Return the shuffles that have been prepared since the last call, and whose connections are still open."""
+        prepared, self._prepared = self._prepared, []
+        return [each for each in prepared if self._connections.get(each.connection.connection_id)]
 
     def list_contacts(self) -> list[Contact]:
         return [contact for contact, _ in self._view.values()]
@@ -228,12 +241,11 @@ class Membership:
         others = [peer_id for peer_id in self._view if peer_id != connection.contact.peer_id]
         self._sent_ids = self._rng.sample(others, min(tuning.SHUFFLE_SIZE - (request is None), len(others)))
         shuffle = Shuffle(tuple(self._view[peer_id] for peer_id in self._sent_ids), request is not None, is_reconnect)
+        self._prepared.append(ShufflePrepared(connection, shuffle, request))
         if request is None:
-            self._connections.send_request(connection, self._complete_shuffle(shuffle, None), _SHUFFLE)
+            self._connections.requests.start(connection, _SHUFFLE)
             # The partner takes a fresh entry for this peer, so this peer gives up its entry for the partner.
             self._sent_ids.append(connection.contact.peer_id)
-        else:
-            self._connections.send(connection, self._complete_shuffle(shuffle, request))
 
     def _merge(self, entries: list[tuple[Contact, int]]) -> None:
         """Add `entries` in place of those that were sent, which keeps in-degrees even."""

@@ -15,10 +15,9 @@ from pushsum.base.limits import compute_backoff_s
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
-from pushsum.wire.messages import Addresses, DialBackRequest, Hello, RouteRequest
+from pushsum.wire.messages import Addresses, DialBackRequest, Hello
 
 _DIAL_BACK = "dial back"
-_KEEPALIVE = ("route", 0)
 _logger = logging.getLogger(__name__)
 
 
@@ -63,7 +62,7 @@ class Reachability:
             if (
                 current is not None
                 and hello.addresses.public
-                and 1.5 * connection.load + tuning.VIEW_SIZE < current.load
+                and tuning.RENDEZVOUS_LOAD_RATIO * connection.load + tuning.VIEW_SIZE < current.load
             ):
                 self._set_rendezvous(connection)
 
@@ -116,11 +115,10 @@ class Reachability:
         clock, connections, connection = self._clock, self._connections, self._rendezvous
         if connection is not None and connections.get_by_peer_id(connection.contact.peer_id) is connection:
             if clock.is_due(self._keepalive_at):
-                self._keepalive_at = clock.now + min(
-                    max(2 * clock.period_s, tuning.MIN_IDLE_TIMEOUT_S / 3), tuning.KEEPALIVE_S
-                )
+                interval_s = max(tuning.KEEPALIVE_ROUNDS * clock.period_s, tuning.MIN_KEEPALIVE_S)
+                self._keepalive_at = clock.now + min(interval_s, tuning.KEEPALIVE_S)
                 clock.schedule(self._keepalive_at)
-                connections.send_request(connection, RouteRequest(0), _KEEPALIVE)
+                connections.send_keepalive(connection)
         elif dialed := self._list_dialed():
             self._set_rendezvous(
                 min(dialed, key=lambda each: (each.dialed_address != self._membership.rendezvous, each.load))

@@ -11,7 +11,6 @@ from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import PeerState
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
-from pushsum.wire.messages import RouteRequest
 
 # A relay outside the group cannot forward publishes from its own copy, which more than doubles the added bytes.
 _NON_MEMBER_COST = tuning.RELAY_LOAD * tuning.BUSY_RELAY_COUNT
@@ -81,7 +80,7 @@ class RelaySelection:
         )
         idle = [each for each in others if each.used_at < self._clock.now - connections.timeouts.relay_poll_s]
         for relay in filter(None, (connections.find_carrier(tunnel), *idle)):
-            connections.send_request(relay, RouteRequest(0), ("route", 0))
+            connections.send_keepalive(relay)
 
     def _list_member_ids(self) -> set[int]:
         return {each.contact.peer_id for each in self._state.counted}

@@ -58,6 +58,8 @@ class Traversal:
 
     def connect(self, contact: Contact) -> None:
         """Connect to `contact` through neighbors. If it has an address, wait for the caller's dial to fail first."""
+        if self._connections.get_by_peer_id(contact.peer_id) is not None:
+            return
         if (route := self._routes.get(contact.peer_id)) is not None:
             if route.role is RouteRole.TESTER:
                 route.role = RouteRole.INITIATOR

@@ -375,6 +375,17 @@ class DialBackRequest:
 
 
 @dataclass(frozen=True, slots=True)
+class Keepalive:
+    """The sender needs the connection to stay open, and asks for the receiver's load."""
+
+
+@dataclass(frozen=True, slots=True)
+class KeepaliveReply:
+    load: int
+    relay_count: Annotated[int, Range(0, tuning.MAX_RELAY_COUNT)]
+
+
+@dataclass(frozen=True, slots=True)
 class RouteRequest:
     peer_id: int
 
@@ -642,6 +653,8 @@ Message = (
     | ReleaseReply
     | PairOffer
     | PairReply
+    | Keepalive
+    | KeepaliveReply
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 
