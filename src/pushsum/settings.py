@@ -41,8 +41,11 @@ class SwarmSettings:
     # "float32" saves the codec's CPU and sends 9 times the bytes. Choose it only where bandwidth is free; see
     # journal/share-codec.md.
     share_encoding: str = _declare("lattice", "How shares are encoded.", ("lattice", "float32"))
+    # "pairs" is literal push-sum: it has no coordinator or stripe owner, and a round needs only one other peer. It is
+    # off because it sends about 4 times the bytes, masks nothing, and can magnify an update until that has spread.
+    # Choose it as a baseline, or for a small swarm of devices that trust each other; see journal/literal-push-sum.md.
     mixing: str = _declare(
-        "auto", "Mix in groups, as auto does too, or in pairs of whole models.", ("auto", "pairs", "groups")
+        "auto", "Mix in groups, as auto does too, or by push-sum with random peers.", ("auto", "pairs", "groups")
     )
     group_size: int = _declare(48, "Most members of a group. Larger groups send fewer bytes over more connections.")
     relay_bytes_per_parameter: float = _declare(

@@ -74,7 +74,7 @@ class Scenario:
     announcements: tuple = ()
     # Whether the update starts in the estimate of A's group, instead of in A's pending mass.
     is_published: bool = False
-    # Whether a group of one mixes, as with mixing="pairs". It also stands for a larger group of that weight.
+    # Whether a group of one mixes, as with group_size=1. It also stands for a larger group of that weight.
     singletons_mix: bool = False
     # If given, the rest of `weights` is a surplus from peers that have left. A has no surplus.
     joined_weights: tuple = ()

@@ -40,7 +40,7 @@ _UNROTATED_STEP_RATIOS = {STEP_EXACT: 2.0**-56, STEP_FLOAT32: 2.0**-24}
 
 def can_fill_batch(state: PeerState, settings: SwarmSettings) -> bool:
     """Return whether more offers may come. In a large swarm, a small group is about to merge."""
-    max_group_size = 1 if settings.mixing == "pairs" else min(settings.group_size, len(state.ledger.observations) + 1)
+    max_group_size = min(settings.group_size, len(state.ledger.observations) + 1)
     return max_group_size >= settings.min_aggregation_count or settings.small_batch_policy == "hold"
 
 
