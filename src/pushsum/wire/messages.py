@@ -381,7 +381,7 @@ class Keepalive:
 
 @dataclass(frozen=True, slots=True)
 class KeepaliveReply:
-    load: int
+    load: Load
     relay_count: Annotated[int, Range(0, tuning.MAX_RELAY_COUNT)]
 
 
