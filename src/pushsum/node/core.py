@@ -13,23 +13,26 @@ from pushsum.base import tuning
 from pushsum.base.arrays import Array, Buffer
 from pushsum.errors import PeerStateError
 from pushsum.fleet.metrics_results import FleetMetrics
-from pushsum.health import describe_health
 from pushsum.ledger import audit
 from pushsum.ledger.generations import Generation
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState
 from pushsum.ledger.weights import to_float, to_units
-from pushsum.mixing.interface import MixerStatus
 from pushsum.mixing.member.step_scale import StepScaler
 from pushsum.node import updates
+from pushsum.node.dispatch import Dispatcher
 from pushsum.node.handover import Throttle
+from pushsum.node.life_cycle import (
+    FINISHED_STATES,
+    State,
+)
 from pushsum.node.protocol_node import ProtocolNode
-from pushsum.overlay.audit_routing import route_audit_message
+from pushsum.node.status import build_ledger_report, build_status
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.effects import Archive, Effects
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
-from pushsum.wire.messages import AuditReply, AuditRequest, ExportRequest, Message
-from pushsum.wire.versions import PROTOCOL_VERSION, IncompatibleProtocolError
+from pushsum.wire.messages import Message
+from pushsum.wire.versions import IncompatibleProtocolError
 
 FINAL_PHASES = ("suspended", "left")
 
@@ -57,7 +60,6 @@ class PeerCore:
             raise PeerStateError("this peer has left the swarm; join again with an empty data directory")
         self.state = state
         self._archive = archive
-        self._address = address
         self._clock = Clock(state.clock, settings, now, wall_time)
         self._protocol = ProtocolNode(
             state,
@@ -74,14 +76,13 @@ class PeerCore:
             get_bytes_sent,
             StepScaler(state, self._clock, has_budget=has_budget),
         )
+        self._dispatcher = Dispatcher(self._protocol)
         self._started_round = self._clock.swarm_round
         self.advance(now)
 
     @property
     def phase(self) -> str:
-        if self.state.is_joining:
-            return "joining"
-        return self._protocol.handover.phase or ("frozen" if self._protocol.mixer is None else "active")
+        return self._protocol.life_cycle.phase
 
     @property
     def is_making_first_contact(self) -> bool:
@@ -131,7 +132,7 @@ class PeerCore:
         """Report a finished handshake. The driver numbers inbound connections -1, -2, and so on."""
         connections = self._set_time(now).connections
         connection = connections.accept(connection_id) if connection_id < 0 else connections.get(connection_id)
-        if connection is not None and self.phase == "dormant":
+        if connection is not None and self._protocol.life_cycle.state is State.DORMANT:
             connections.close(connection)
         elif connection is not None:
             connection.record_handshake(remote_host, remote_port, local_address)
@@ -139,16 +140,8 @@ class PeerCore:
     def handle_message(self, connection_id: int, message: Message, now: float) -> None:
         protocol = self._set_time(now)
         connection = protocol.connections.get(connection_id)
-        if connection is None or protocol.handover.is_finished:
-            return
-        if isinstance(message, AuditRequest | AuditReply):
-            route_audit_message(protocol.connections, connection, message, lambda: self.get_ledger_report(now))
-        elif isinstance(message, ExportRequest):
-            protocol.connections.record_message(connection)
-            refusal = None if protocol.is_current else describe_health(self.get_status(now)).estimate
-            protocol.adoption.handle_export_request(connection, refusal)
-        else:
-            protocol.handle_message(connection, message)
+        if connection is not None and protocol.life_cycle.state not in FINISHED_STATES:
+            self._dispatcher.handle_message(connection, message)
 
     def handle_progress(self, connection_id: int, now: float) -> None:
         """Report that part of a still incomplete message has arrived, or that a slow dial has reached its host."""
@@ -174,9 +167,8 @@ class PeerCore:
 
     def handle_version_refusal(self, connection_id: int, error: IncompatibleProtocolError, now: float) -> None:
         """Report a connection that was closed because the remote peer uses another protocol version."""
-        protocol = self._set_time(now)
-        if (connection := protocol.connections.get(connection_id)) is not None:
-            protocol.connections.refuse(connection, error)
+        if (connection := self._set_time(now).connections.get(connection_id)) is not None:
+            self._protocol.connections.refuse(connection, error)
 
     def get_deadline(self) -> float:
         """Return the latest time at which to call `advance`, which may be infinity."""
@@ -199,7 +191,7 @@ class PeerCore:
     def start_round(self, now: float) -> None:
         protocol = self._set_time(now)
         self._started_round = max(self._started_round + 1, self._clock.swarm_round)
-        if not protocol.handover.is_finished:
+        if protocol.life_cycle.state not in FINISHED_STATES:
             protocol.start_round()
 
     def submit_update(
@@ -233,14 +225,14 @@ class PeerCore:
         return self.state.checkpoint
 
     def get_estimate(self, now: float) -> Estimate:
-        is_current, clock = self._set_time(now).is_current, self._clock
-        return self._build_estimate(
-            self.state.holding.estimate, clock.to_round_index(clock.mixed_at or 0.0), is_current
-        )
+        self._set_time(now).refresh_estimate()
+        round_index = self._clock.to_round_index(self._clock.mixed_at or 0.0)
+        return self._build_estimate(self.state.holding.estimate, round_index, self._protocol.is_current)
 
     def has_mixed(self, update_index: int, now: float) -> bool:
         """Return whether the estimate is current and has all of that update; 0 stands for no update."""
         protocol = self._set_time(now)
+        protocol.refresh_estimate()
         if not protocol.is_current or (mixer := protocol.mixer) is None:
             return False
         return update_index <= 0 or mixer.is_update_published(update_index)
@@ -264,94 +256,26 @@ class PeerCore:
 
     def begin_handover(self, now: float, *, is_permanent: bool) -> None:
         """Start `leave` or `suspend`. It has finished when `phase` is "left" or "suspended"."""
-        self._set_time(now).handover.begin(is_permanent=is_permanent)
+        self._set_time(now).begin_handover(is_permanent=is_permanent)
         self._clock.schedule(now)
 
     def cancel_handover(self, now: float) -> None:
-        protocol = self._set_time(now)
-        protocol.handover.cancel(protocol.mixer)
+        self._set_time(now).cancel_handover()
         self._clock.schedule(now)
 
     def apply_throttle(self, throttle: Throttle, now: float) -> None:
         """Call it before each `advance` of a peer that has a budget."""
-        protocol = self._set_time(now)
-        protocol.handover.apply_throttle(throttle, protocol.mixer)
+        self._set_time(now).apply_throttle(throttle)
 
     def describe_handover_blocker(self) -> str:
         return self._protocol.handover.blocker
 
     def get_ledger_report(self, now: float) -> audit.LedgerReport:
-        self._set_time(now)
-        contacts = tuple(
-            audit.ContactReport(
-                audit.format_peer_id(key),
-                each.address,
-                self._clock.local_time - each.seen_at,
-                each.has_left,
-                self._protocol.connections.get_by_peer_id(key) is not None,
-            )
-            for key, each in self.state.ledger.observations.items()
-        )
-        return audit.build_ledger_report(self.state, self._address, contacts)
+        return build_ledger_report(self._set_time(now))
 
     def get_status(self, now: float) -> Status:
-        protocol, state, clock = self._set_time(now), self.state, self._clock
-        is_current = protocol.is_current
-        mixing = protocol.mixer.get_status() if protocol.mixer else MixerStatus(to_float(state.joined_weight))
-        counters = dict(+protocol.counters)
-        if durations_s := sorted(protocol.transfers.durations_s):
-            for percentile in (50, 99):
-                counters[f"exchange_p{percentile}_us"] = round(durations_s[len(durations_s) * percentile // 100] * 1e6)
-        return Status(
-            peer_id=audit.format_peer_id(state.ledger.peer_id),
-            address=self._address,
-            phase=self.phase,
-            round_index=clock.round_index,
-            round_period_s=clock.period_s,
-            staleness_limit_rounds=self.settings.staleness_limit_rounds,
-            is_current=is_current,
-            is_stale=clock.mixed_at is not None and not clock.is_recent(clock.mixed_at),
-            is_leaf=mixing.is_leaf,
-            parameter_count=state.schema.size,
-            joined_weight=to_float(state.joined_weight),
-            weight=to_float(max(0, state.holding.weight)),
-            owed_weight=to_float(max(0, -state.holding.weight)),
-            mean_partner_weight=mixing.mean_partner_weight,
-            join_copy_count=len(state.ledger.join_holders),
-            update_count=state.receipts.count,
-            mixed_update_index=mixing.mixed_update_index,
-            settled_update_index=mixing.settled_update_index,
-            in_doubt_update_count=sum(end - start for start, end in state.list_updates_in_doubt()),
-            rounds_since_mix=(clock.local_time - (clock.mixed_at or 0.0)) / clock.period_s,
-            rollback_count=state.ledger.rollback_count,
-            staged_share_count=mixing.staged_share_count,
-            unacknowledged_share_count=sum(outbox.count_open_shares() for outbox in state.outboxes.values()),
-            contact_count=protocol.membership.contact_count,
-            connection_count=len(protocol.connections),
-            last_refusal=protocol.handshake.last_refusal,
-            counters=counters,
-            reachability="public"
-            if protocol.reachability.is_public
-            else "punchable"
-            if protocol.is_reachable
-            else "outbound",
-            relayed_connection_count=sum(each.is_relayed for each in protocol.connections),
-            relay_count=protocol.connections.relay_count,
-            swarm_round_index=clock.swarm_round,
-            group_id=None if mixing.group_id is None else audit.format_peer_id(mixing.group_id),
-            group_size=mixing.group_size,
-            owned_stripe_count=mixing.owned_stripe_count,
-            is_waiting_for_weight=mixing.is_waiting_for_weight,
-            is_withholding_mass=mixing.is_withholding_mass,
-            wait_reason=mixing.wait_reason,
-            wait_remaining_s=mixing.wait_remaining_s,
-            generation=state.generation_number,
-            pending_generation=state.download.generation.number if state.download else None,
-            settings_version=protocol.settings_version,
-            protocol_version=PROTOCOL_VERSION,
-            incompatible_version=protocol.connections.incompatible.get_recent_version(),
-            incompatible_contact_count=len(protocol.connections.incompatible.list_addresses()),
-        )
+        self._set_time(now).refresh_estimate()
+        return build_status(self._protocol)
 
     def _build_estimate(self, values: Array, round_index: int, is_current: bool) -> Estimate:
         return Estimate(self.state.schema.unflatten(values), round_index, is_current, self.state.generation_number)

@@ -8,12 +8,10 @@ A throttled peer suspends in the same way, and is then dormant: it stays open, a
 
 import enum
 import random
-from collections.abc import Callable
 from dataclasses import replace
 from itertools import islice
 
 from pushsum.base.arrays import Buffer
-from pushsum.errors import PeerStateError
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
@@ -22,6 +20,13 @@ from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Contact
 from pushsum.mixing.interface import Mixer, Withdrawal
+from pushsum.node.life_cycle import (
+    CLOSING_STATES,
+    LEAVE_STATES,
+    TRANSITIONS,
+    Event,
+    State,
+)
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connections
 from pushsum.overlay.membership import Membership
@@ -43,20 +48,12 @@ class Throttle(enum.Enum):
     DISCONNECT = enum.auto()
 
 
-class _Goal(enum.Enum):
-    """The values are the phases during the handover and after it."""
-
-    DORMANCY = "suspending", "dormant"
-    SUSPEND = "suspending", "suspended"
-    LEAVE = "leaving", "left"
-
-
-class _Stage(enum.Enum):
-    IDLE = enum.auto()
-    DRAINING = enum.auto()
-    # The peer has withdrawn from its group, and waits for the acknowledgments of its last shares.
-    CLOSING = enum.auto()
+class HandoverEvent(enum.Enum):
+    WITHDRAWN = enum.auto()
     FINISHED = enum.auto()
+    # The peer must mix again, and then repeat the handover.
+    MIXER_NEEDED = enum.auto()
+    INCARNATION_NEEDED = enum.auto()
 
 
 class Handover:
@@ -68,9 +65,6 @@ class Handover:
         membership: Membership,
         transfers: Transfers,
         rng: random.Random,
-        renew_incarnation: Callable[[], None],
-        stop_mixing: Callable[[], None],
-        before_goodbye: Callable[[], None],
     ) -> None:
         self._writer = writer
         self._state = writer.state
@@ -79,114 +73,55 @@ class Handover:
         self._membership = membership
         self._transfers = transfers
         self._rng = rng
-        self._renew_incarnation = renew_incarnation
-        self._stop_mixing = stop_mixing
-        self._before_goodbye = before_goodbye
-        self._stage = _Stage.IDLE
-        self._goal = _Goal.SUSPEND
         # The updates that an earlier run saved, or that any incarnation of this run has seen published.
         self._settled_update_count = writer.state.receipts.count
         self._withdrawal = Withdrawal(())
         # Why the handover has not finished.
         self.blocker = "the peer is frozen after a restart"
 
-    @property
-    def phase(self) -> str | None:
-        return None if self._stage is _Stage.IDLE else self._goal.value[self.is_finished]
-
-    @property
-    def is_finished(self) -> bool:
-        return self._stage is _Stage.FINISHED
-
-    @property
-    def is_throttled(self) -> bool:
-        return self._stage is not _Stage.IDLE and self._goal is _Goal.DORMANCY
-
-    def begin(self, *, is_permanent: bool) -> None:
-        if not self._can_begin:
-            raise PeerStateError(f"the peer cannot hand over while it is {self.phase or 'joining'}")
-        if is_permanent and self._membership.is_alone:
-            raise PeerStateError("the last peer cannot leave: there is no other peer to take its mass")
-        was_dormant = self.is_finished
-        self._stage = _Stage.CLOSING if self._stage is _Stage.CLOSING else _Stage.DRAINING
-        self._goal = _Goal.LEAVE if is_permanent else _Goal.SUSPEND
-        if was_dormant:
-            self.advance(None)
-
-    def apply_throttle(self, throttle: Throttle, mixer: Mixer | None) -> None:
-        """A `suspend` or `leave` takes precedence."""
-        if not self._can_begin:
-            return
-        if throttle is not Throttle.NONE:
-            if self._stage is _Stage.IDLE:
-                self._stage, self._goal = _Stage.DRAINING, _Goal.DORMANCY
-            if throttle is Throttle.DISCONNECT and not self.is_finished:
-                self._finish()
-        elif self._stage is _Stage.DRAINING:
-            self.cancel(mixer)
-        elif self.is_finished:
-            self._stage = _Stage.IDLE
-
-    def cancel(self, mixer: Mixer | None) -> None:
-        if self._stage is _Stage.CLOSING:
-            self._renew_incarnation()
-        if self._stage is _Stage.DRAINING:
-            self._stage = _Stage.IDLE
-        if mixer is not None:
-            mixer.cancel_handover()
-
-    def restart(self) -> None:
-        """Start over in a new incarnation."""
-        if self._stage is _Stage.CLOSING:
-            self._stage = _Stage.DRAINING
-
-    def advance(self, mixer: Mixer | None) -> None:
-        if mixer is not None and self._settled_update_count < self._state.receipts.count:
+    def advance(self, life_state: State, mixer: Mixer | None) -> HandoverEvent | None:
+        """Take the step that `life_state` calls for. The caller applies any event that it returns, and calls again."""
+        update_count, is_permanent = self._state.receipts.count, life_state in LEAVE_STATES
+        if mixer is not None and self._settled_update_count < update_count:
             self._settled_update_count = max(self._settled_update_count, mixer.settled_update_index)
-        if self._stage is _Stage.DRAINING and not self._is_permanent and self._has_nothing_to_hand_over(mixer):
-            self._finish()
-        if self._stage is _Stage.DRAINING and mixer is not None:
-            if (
-                blocker := mixer.drain(has_unsettled_updates=self._settled_update_count < self._state.receipts.count)
-            ) is not None:
-                self.blocker = blocker
-            else:
-                self._withdraw(mixer)
-        if self._stage is _Stage.CLOSING and not self._transfers.is_delivering:
-            self._close()
+        if life_state in CLOSING_STATES:
+            return None if self._transfers.is_delivering else self._advance_closing(is_permanent=is_permanent)
+        if life_state in TRANSITIONS[Event.FINISHED] and self._has_nothing_to_hand_over(mixer):
+            return HandoverEvent.FINISHED
+        if mixer is None or life_state not in TRANSITIONS[Event.WITHDRAWN]:
+            return None
+        if (blocker := mixer.drain(has_unsettled_updates=self._settled_update_count < update_count)) is not None:
+            self.blocker = blocker
+            return None
+        self.blocker = "no reachable peer has acknowledged its last shares"
+        self._withdrawal = mixer.withdraw(is_permanent=is_permanent)
+        return HandoverEvent.WITHDRAWN
 
-    @property
-    def _can_begin(self) -> bool:
-        return (self._stage is _Stage.IDLE or self.is_throttled) and not self._state.is_joining
-
-    @property
-    def _is_permanent(self) -> bool:
-        return self._goal is _Goal.LEAVE
+    def save_departure(self, *, is_permanent: bool) -> DepartureNotice:
+        """Write the handover's last record, and return the notice to send to all partners."""
+        self._writer.write(Left() if is_permanent else self._clock.build_record(), sync=True)
+        return DepartureNotice(self._withdrawal.successors[-1] if is_permanent else None, self._writer.sequence)
 
     def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:
         has_group = mixer is not None and mixer.has_group
         is_empty = self._state.holding.weight == 0 and self._state.receipts.count == self._settled_update_count
         return self._membership.is_alone or (is_empty and not has_group and not self._connections)
 
-    def _withdraw(self, mixer: Mixer) -> None:
-        self._stage, self.blocker = _Stage.CLOSING, "no reachable peer has acknowledged its last shares"
-        self._withdrawal = mixer.withdraw(is_permanent=self._is_permanent)
-
-    def _close(self) -> None:
-        """Called whenever every share is acknowledged or in doubt."""
+    def _advance_closing(self, *, is_permanent: bool) -> HandoverEvent | None:
+        """Take the next step after the withdrawal. Every share must be acknowledged or in doubt."""
         state = self._state
         has_open_shares = any(outbox.count_open_shares() for outbox in state.outboxes.values())
-        if state.holding.weight and not self._is_permanent:
-            # Weight has arrived late. A new incarnation would write the whole holding to disk.
-            self._stop_mixing()
-        elif state.holding.weight or (has_open_shares and not state.ledger.inboxes):
+        if state.holding.weight and not is_permanent:
+            # Weight has arrived late. A new incarnation would write all of the peer's mass to disk.
+            return HandoverEvent.MIXER_NEEDED
+        if state.holding.weight or (has_open_shares and not state.ledger.inboxes):
             # Weight has arrived late, or the successor has failed.
-            self._renew_incarnation()
-        elif self._is_permanent and state.ledger.inboxes:
+            return HandoverEvent.INCARNATION_NEEDED
+        if is_permanent and state.ledger.inboxes:
             self._commit_records(self._withdrawal.successors[-1])
             self._clock.schedule(self._clock.now)
-        else:
-            self._finish()
+            return None
+        return HandoverEvent.FINISHED
 
     def _commit_records(self, successor: Contact) -> None:
         state, ledger = self._state, self._state.ledger
@@ -223,16 +158,6 @@ class Handover:
         waiting_since = outbox.waiting_since - self._clock.local_time
         detached = replace(outbox, shares=shares, archived=None, waiting_since=waiting_since)
         return HandoverRecords(outboxes={channel: seal_outbox(detached)})
-
-    def _finish(self) -> None:
-        self._stage = _Stage.FINISHED
-        self._writer.write(Left() if self._is_permanent else self._clock.build_record(), sync=True)
-        self._before_goodbye()
-        self._connections.broadcast(
-            DepartureNotice(self._withdrawal.successors[-1] if self._is_permanent else None, self._writer.sequence)
-        )
-        if self._goal is _Goal.DORMANCY:
-            self._stop_mixing()
 
 
 def _drop_confirmed_mass(entry: Incarnation) -> Incarnation:

@@ -1,18 +1,17 @@
-"""Wires the protocol's components together, and routes messages, timers and rounds to them.
+"""Owns the protocol's components and the life cycle, and runs the components in order.
 
-Handlers only record what has arrived. `advance` then lets every component do whatever has become possible, so that no
-step depends on catching one particular event.
+Message handlers (`dispatch.py`) only record what has arrived. `advance` then lets every component do whatever has
+become possible, so that no step depends on catching one particular event.
 """
 
 import random
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from typing import Any, get_args
 
 from pushsum.base import tuning
 from pushsum.codec.masking import generate_inbox_key
-from pushsum.errors import ProtocolError
+from pushsum.errors import PeerStateError
 from pushsum.fleet.metrics import MetricsAggregator
 from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.ledger import records
@@ -23,12 +22,20 @@ from pushsum.mixing.member.step_scale import StepScaler
 from pushsum.mixing.mixer import GroupMixer
 from pushsum.mixing.pairwise import PairwiseMixer
 from pushsum.node.adoption import Adoption
-from pushsum.node.handover import Handover
+from pushsum.node.handover import Handover, HandoverEvent, Throttle
+from pushsum.node.life_cycle import (
+    CLOSING_STATES,
+    FINISHED_STATES,
+    THROTTLE_STATES,
+    Event,
+    LifeCycle,
+    State,
+)
 from pushsum.node.share_dispatch import ShareDispatcher
 from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import AddressFailed, Connection, Connections, RequestsLost, RouteRequested
+from pushsum.overlay.connections import AddressFailed, Connections, RequestsLost, RouteRequested
 from pushsum.overlay.effects import Archive, Effects
-from pushsum.overlay.handshake import Handshake, record_addresses, record_hello, restrict_message
+from pushsum.overlay.handshake import Handshake
 from pushsum.overlay.membership import Membership
 from pushsum.overlay.reachability import Reachability
 from pushsum.overlay.traversal import Traversal
@@ -39,15 +46,10 @@ from pushsum.transfer.join_replication import JoinReplication
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire import messages
 from pushsum.wire.configuration import Connectivity
-from pushsum.wire.metrics_messages import MetricsMessage, MetricsRequest
-from pushsum.wire.validation import check_message
 
 # Records expire by whole incarnations, so a peer that never restarts starts a new one after this many partners.
 MAX_CHANNEL_COUNT = 20_000
 _EXPIRY_PERIOD_S = 86400.0
-# These do not keep a connection from being closed as idle.
-_BACKGROUND_TYPES = (messages.Ping, messages.UnknownMessage, *get_args(MetricsMessage))
-_Handlers = dict[type, Callable[[Connection, Any], object]]
 
 
 class ProtocolNode:
@@ -67,7 +69,9 @@ class ProtocolNode:
         get_bytes_sent: Callable[[], int],
         steps: StepScaler,
     ) -> None:
-        self._state = state
+        self.state = state
+        self.life_cycle = LifeCycle(is_joining=state.is_joining)
+        self.address = address
         self.settings = settings
         self.settings_version = settings_version
         self._rng = rng
@@ -89,7 +93,7 @@ class ProtocolNode:
         self.transfers = transfers = Transfers(
             writer, clock, connections, self.counters, rng, settings.departure_timeout_s
         )
-        self._shares = ShareDispatcher(writer, connections, membership, transfers, forks, self.joins)
+        self.shares = ShareDispatcher(writer, connections, membership, transfers, forks, self.joins)
         self.adoption = Adoption(writer, clock, connections, membership, rng)
         self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng, self._handle_switch)
         self.metrics = MetricsAggregator(
@@ -102,55 +106,16 @@ class ProtocolNode:
             lambda: self.is_current,
             get_bytes_sent,
         )
-        self.handover = Handover(
-            writer,
-            clock,
-            connections,
-            membership,
-            transfers,
-            rng,
-            self.renew_incarnation,
-            self.stop_mixing,
-            self.metrics.hand_over,
-        )
-        # None while the peer is joining or fenced.
+        self.handover = Handover(writer, clock, connections, membership, transfers, rng)
+        # None while the peer is joining, frozen or dormant.
         self.mixer: Mixer | None = None
-        self._handlers: _Handlers = {
-            messages.Ping: connections.requests.handle_ping,
-            messages.Progress: lambda connection, _: connections.record_progress(connection, is_inbound=False),
-            messages.ForkCheckReply: self._handle_fork_reply,
-            messages.Activation: lambda connection, _: transfers.resume_with(connection),
-            messages.DepartureNotice: self._handle_departure_notice,
-            messages.Shuffle: self._handle_shuffle,
-            messages.JoinRecord: self.joins.handle_record,
-            messages.Delivery: self._handle_delivery,
-            messages.ForwardedDelivery: self._handle_forwarded,
-            messages.Acknowledgment: self._handle_acknowledgment,
-            messages.LocateRequest: transfers.receiver.handle_locate_request,
-            messages.LocateReply: transfers.handle_locate_reply,
-            messages.EstimateRequest: self._handle_estimate_request,
-            messages.EstimateReply: self.adoption.handle_reply,
-            messages.Addresses: self._handle_addresses,
-            messages.DialBackRequest: self.reachability.handle_dial_back_request,
-            messages.Keepalive: connections.handle_keepalive,
-            messages.KeepaliveReply: connections.handle_keepalive,
-            messages.RouteRequest: self.traversal.handle_route_request,
-            messages.RouteReply: self.traversal.handle_route_reply,
-            messages.IntroductionRequest: self.traversal.handle_introduction_request,
-            messages.Introduction: self._handle_introduction,
-            messages.PieceInventory: self.models.handle_inventory,
-            messages.PieceRequest: self.models.handle_request,
-            messages.PieceReply: self.models.handle_reply,
-            **dict.fromkeys(get_args(MetricsMessage), self.metrics.handle_message),
-        }
         forks.announce_restart()
         if state.is_joining or len(state.ledger.chain) > 1:
             membership.sample(tuning.SAMPLE_COUNT)
 
     @property
     def is_current(self) -> bool:
-        if self.mixer is not None:
-            self.mixer.publish_if_alone()
+        """Whether the estimate is a recent one of the swarm. Call `refresh_estimate` first."""
         return self.mixer is not None and self.mixer.is_current and not self.models.is_outdated
 
     @property
@@ -164,58 +129,39 @@ class ProtocolNode:
             return Connectivity.PUBLIC
         return Connectivity.PUNCHING if self.traversal.has_punched else Connectivity.DEPENDENT
 
-    def handle_message(self, connection: Connection, message: messages.Message) -> None:
-        self._handle_overlay_events()
-        self.connections.record_message(connection, resets_idle_time=not isinstance(message, _BACKGROUND_TYPES))
-        if isinstance(message, messages.UnknownMessage):
-            self.counters["unknown_messages"] += 1
-            return
-        if not connection.can_mix:
-            if (restricted := restrict_message(message)) is None:
-                return
-            message = restricted
-        try:
-            check_message(message, self._state.stripe_count)
-            if connection.remote is not None:
-                self._dispatch(connection, message)
-            elif connection.lineage is not None and not isinstance(message, messages.Addresses):
-                self._refuse_old_copy(connection, message)
-            elif isinstance(message, messages.Hello):
-                self._handle_hello(connection, message)
-            elif isinstance(message, messages.ModelDescription):
-                self.handshake.refuse_model(connection, message)
-            elif isinstance(message, MetricsRequest | messages.Progress):
-                self._dispatch(connection, message)
-            elif not isinstance(message, messages.Addresses):
-                raise ProtocolError(f"expected a Hello, got {type(message).__name__}")
-        except ProtocolError as error:
-            self.connections.refuse(connection, error)
+    def refresh_estimate(self) -> None:
+        """Bring the estimate up to date for a read. It changes only on a swarm's only peer."""
+        if self.mixer is not None:
+            self.mixer.publish_if_alone()
 
     def advance(self) -> None:
+        """Let each component take every step that has become possible, and schedule its next deadline."""
         self.clock.clear_timer()
-        self._handle_overlay_events()
+        self.handle_overlay_events()
         self.models.switch_if_complete()
-        if self.handover.is_finished:
+        if self.life_cycle.state in FINISHED_STATES:
             return
         self.models.advance()
         self.connections.advance(avoids_relaying=self.mixer is not None and self.mixer.avoids_relaying)
-        self._handle_overlay_events()
+        self.handle_overlay_events()
         self.reachability.advance()
         self.traversal.advance()
         self.membership.advance()
         self.adoption.advance(is_outdated=self.models.is_outdated)
-        if self.mixer is None and not self._state.is_joining:
+        if not self.state.is_joining:
+            self.life_cycle.apply_event(Event.JOINED)
+        if self.life_cycle.accepts_event(Event.MIXER_STARTED):
             self._activate_if_possible()
         self.joins.advance()
         if self.mixer is not None:
             if not (self.is_reachable or self.reachability.is_symmetric):
-                self.traversal.test_punching(self._state.recent_partners[: len(self._state.counted) - 1])
+                self.traversal.test_punching(self.state.recent_partners[: len(self.state.counted) - 1])
             self.mixer.advance(is_reachable=self.is_reachable, connectivity=self._connectivity)
-            self._shares.deliver_outboxes(self.mixer)
+            self.shares.deliver_outboxes(self.mixer)
             self.mixer.send_reports()
         self.metrics.advance()
-        self.handover.advance(self.mixer)
-        self._handle_overlay_events()
+        self._advance_handover()
+        self.handle_overlay_events()
 
     def start_round(self) -> None:
         clock = self.clock
@@ -223,18 +169,18 @@ class ProtocolNode:
         self.connections.start_round()
         self.forks.start_round()
         for evidence in self.forks.list_local_evidence():
-            self._check_evidence(evidence)
+            self.check_evidence(evidence)
         self.adoption.start_round()
         self.models.start_round()
         if self.mixer is None:
             return
         self.mixer.start_round()
-        if clock.now >= self._expire_at and self.handover.phase is None:
+        if clock.now >= self._expire_at and self.life_cycle.state is State.ACTIVE:
             self._expire_at = clock.now + _EXPIRY_PERIOD_S
             self.writer.write(records.RecordsExpired(clock.local_time - tuning.RETENTION_S))
-        if len(self._state.ledger.committed_counts) > MAX_CHANNEL_COUNT and self.handover.phase is None:
+        if len(self.state.ledger.committed_counts) > MAX_CHANNEL_COUNT and self.life_cycle.state is State.ACTIVE:
             self.renew_incarnation()
-        self.writer.archive.retain_blobs(self._state.list_blob_names())
+        self.writer.archive.retain_blobs(self.state.list_blob_names())
 
     def apply_settings(self, settings: SwarmSettings, version: int) -> None:
         previous, self.settings, self.settings_version = self.settings, settings, version
@@ -246,17 +192,69 @@ class ProtocolNode:
             self.transfers.set_departure_timeout(settings.departure_timeout_s)
             self._restart_mixing()
 
+    def begin_handover(self, *, is_permanent: bool) -> None:
+        """Start a leave if `is_permanent`, or else a suspend. Raise PeerStateError if neither can start."""
+        event, previous_state = Event.LEAVE if is_permanent else Event.SUSPEND, self.life_cycle.state
+        if not self.life_cycle.accepts_event(event):
+            raise PeerStateError(f"the peer cannot hand over while it is {self.life_cycle.phase}")
+        if is_permanent and self.membership.is_alone:
+            raise PeerStateError("the last peer cannot leave: there is no other peer to take its mass")
+        self.life_cycle.apply_event(event)
+        if previous_state is State.DORMANT:
+            # With nothing to hand over, it suspends before it dials anyone.
+            self._advance_handover()
+
+    def cancel_handover(self) -> None:
+        if self.life_cycle.state in CLOSING_STATES:
+            self.renew_incarnation()
+        self._resume_mixing(Event.CANCEL)
+
+    def apply_throttle(self, throttle: Throttle) -> None:
+        """Do what `throttle` requires, unless a suspend or leave has begun."""
+        if throttle is Throttle.NONE:
+            self._resume_mixing(Event.RESUME)
+            return
+        self.life_cycle.apply_event(Event.THROTTLE)
+        can_disconnect = self.life_cycle.state in THROTTLE_STATES and self.life_cycle.accepts_event(Event.FINISHED)
+        if throttle is Throttle.DISCONNECT and can_disconnect:
+            self._finish_handover()
+
     def renew_incarnation(self) -> None:
         """Start an incarnation in a running peer, which knows that it has not resumed an old disk."""
-        self._start_incarnation(self._state.ledger.head.started_at)
+        self._start_incarnation(self.state.ledger.head.started_at)
         self.writer.write(records.RestartConfirmed())
         self.forks.fence_peer()
-        self.stop_mixing()
+        self._stop_mixing()
 
-    def stop_mixing(self) -> None:
-        """Drop the group and all connections. The next `advance` starts over as a group of one."""
+    def _resume_mixing(self, event: Event) -> None:
+        if self.life_cycle.accepts_event(event) and self.mixer is not None:
+            self.mixer.cancel_handover()
+        self.life_cycle.apply_event(event)
+
+    def _advance_handover(self) -> None:
+        while (event := self.handover.advance(self.life_cycle.state, self.mixer)) is not None:
+            match event:
+                case HandoverEvent.WITHDRAWN:
+                    self.life_cycle.apply_event(Event.WITHDRAWN)
+                case HandoverEvent.FINISHED:
+                    self._finish_handover()
+                case HandoverEvent.MIXER_NEEDED:
+                    self._stop_mixing()
+                case HandoverEvent.INCARNATION_NEEDED:
+                    self.renew_incarnation()
+
+    def _finish_handover(self) -> None:
+        self.life_cycle.apply_event(Event.FINISHED)
+        notice = self.handover.save_departure(is_permanent=self.life_cycle.state is State.LEFT)
+        self.metrics.hand_over()
+        self.connections.broadcast(notice)
+        if self.life_cycle.state is State.DORMANT:
+            self._stop_mixing()
+
+    def _stop_mixing(self) -> None:
+        """Drop the mixer and all connections. A later `advance` starts a new mixer."""
         self.connections.close_all()
-        self.handover.restart()
+        self.life_cycle.apply_event(Event.MIXER_STOPPED)
         self.mixer = None
         self.clock.schedule(self.clock.now)
 
@@ -266,16 +264,16 @@ class ProtocolNode:
         self._restart_mixing()
 
     def _restart_mixing(self) -> None:
-        if not self._state.ledger.inboxes:
+        if not self.state.ledger.inboxes:
             # A leaver has passed the inbox of this incarnation to its successor.
             self.renew_incarnation()
             return
-        self.stop_mixing()
+        self._stop_mixing()
         if self.forks.is_fenced:
             self.forks.announce_restart()
 
     def _start_incarnation(self, started_at: int) -> None:
-        state, writer = self._state, self.writer
+        state, writer = self.state, self.writer
         # The archive defers the deletion until the log, whose saved state may still name those blobs, is synced.
         writer.archive.retain_blobs(state.list_blob_names())
         blob_name = writer.save_blocks(state.list_blocks()) if state.ledger.chain else None
@@ -284,7 +282,7 @@ class ProtocolNode:
         writer.write(self.clock.build_record())
 
     def _activate_if_possible(self) -> None:
-        has_adopted = self._state.has_adopted and len(self._state.ledger.chain) == 1 and self.forks.is_fenced
+        has_adopted = self.state.has_adopted and len(self.state.ledger.chain) == 1 and self.forks.is_fenced
         if has_adopted:
             # The Hello on each open connection said that this peer had no weight.
             self.connections.close_all()
@@ -292,6 +290,7 @@ class ProtocolNode:
         if self.forks.is_fenced:
             return
         self.mixer = self._create_mixer()
+        self.life_cycle.apply_event(Event.MIXER_STARTED)
         if has_adopted:
             self.mixer.record_adoption(self.adoption.adopted_mixed_at)
 
@@ -301,113 +300,15 @@ class ProtocolNode:
             return PairwiseMixer(*services, self.settings, self.counters, self._rng)
         return GroupMixer(*services, self.settings, self.counters, self._rng, self.steps, self.is_reachable)
 
-    def _dispatch(self, connection: Connection, message: messages.Message) -> None:
-        if isinstance(message, messages.Timed):
-            self.clock.observe(message.swarm_time)
-        if isinstance(message, messages.Sequenced):
-            self.forks.observe_sequence(connection, message.sequence)
-        if (handler := self._handlers.get(type(message))) is not None:
-            handler(connection, message)
-        elif self.mixer is not None:
-            self.mixer.handle_message(connection, message)
-
-    def _handle_addresses(self, connection: Connection, addresses: messages.Addresses) -> None:
-        record_addresses(connection, addresses)
-        self.forks.observe_address(connection.contact)
-        self.membership.add_partner(connection)
-
-    def _handle_introduction(self, via: Connection, introduction: messages.Introduction) -> None:
-        self.connections.incompatible.observe_contact(introduction.contact)
-        self.traversal.handle_introduction(via, introduction, self._state.ledger.peer_id, self.reachability.is_public)
-
-    def _handle_hello(self, connection: Connection, hello: messages.Hello) -> None:
-        if hello.is_probe:
-            self.reachability.handle_probe(connection, hello)
-            self.connections.close(connection)
-            return
-        ledger = self._state.ledger
-        # The answering Hello goes out first, so that a refused dialer learns the reason too.
-        if not connection.is_outbound:
-            self.connections.send_hello(connection)
-        contact = record_hello(connection, hello)
-        if not self.handshake.has_compatible_model(hello):
-            self.connections.send(connection, self.handshake.describe_model())
-        elif contact.peer_id == ledger.peer_id:
-            self.connections.close(connection, "it is this peer, or a copy of it")
-            self._handle_overlay_events()
-            if contact.incarnation == ledger.head.incarnation and connection.dialed_address is not None:
-                self.membership.remove_own_address(connection.dialed_address)
-            self._check_evidence(hello.lineage)
-        elif not self.forks.handle_hello(connection, hello, contact.address):
-            # The connection stays open for one more message, which may be evidence against this peer.
-            return
-        elif self.connections.register(connection, contact, ledger.peer_id):
-            self.handshake.record_compatibility(connection, hello)
-            if connection.can_mix:
-                self.clock.observe(hello.swarm_time)
-            self.traversal.targets.record_connection(connection)
-            self.reachability.handle_hello(connection, hello)
-            self.membership.add_partner(connection)
-            self.transfers.resume_with(connection)
-
-    def _handle_fork_reply(self, connection: Connection, reply: messages.ForkCheckReply) -> None:
-        if reply.conflicting_lineage is not None:
-            self._check_evidence(reply.conflicting_lineage)
-        self.forks.record_reply(connection.contact.peer_id)
-
-    def _check_evidence(self, evidence: Lineage) -> None:
+    def check_evidence(self, evidence: Lineage) -> None:
         if self.forks.check_evidence(evidence):
             self.renew_incarnation()
-
-    def _refuse_old_copy(self, connection: Connection, last_message: messages.Message) -> None:
-        self.connections.close(connection, "it runs on an old copy of a data directory")
-        if isinstance(last_message, messages.ForkCheckReply) and last_message.conflicting_lineage is not None:
-            self._check_evidence(last_message.conflicting_lineage)
-
-    def _handle_departure_notice(self, connection: Connection, notice: messages.DepartureNotice) -> None:
-        contact = connection.contact
-        if self.mixer is not None:
-            self.mixer.handle_departure(contact.peer_id)
-        if notice.successor is not None and (observation := self._state.ledger.observations.get(contact.peer_id)):
-            self.writer.write(records.PeerObserved(replace(observation, has_left=True, successor=notice.successor)))
-            self.membership.remove_leaver(contact)
-            self.transfers.redirect_to_successor(contact.peer_id, notice.successor)
-        self.connections.close(connection, "it has suspended" if notice.successor is None else "it has left")
 
     def _complete_shuffle(self, shuffle: messages.Shuffle, request: messages.Shuffle | None) -> messages.Shuffle:
         shuffle = replace(shuffle, announcements=self.forks.list_announcements())
         return shuffle if self.mixer is None else self.mixer.complete_shuffle(shuffle, request)
 
-    def _handle_shuffle(self, connection: Connection, shuffle: messages.Shuffle) -> None:
-        self.membership.handle_shuffle(connection, shuffle)
-        # The reply must not repeat what the other components learn from the request.
-        self._handle_overlay_events()
-        self.transfers.locate_receivers(connection)
-        if self.mixer is not None:
-            self.mixer.handle_shuffle(connection, shuffle)
-        for announcement in shuffle.announcements:
-            self._check_evidence(announcement.lineage)
-            self.forks.handle_announcement(connection, announcement)
-
-    def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
-        self._shares.handle_delivery(connection, delivery, self.mixer)
-
-    def _handle_acknowledgment(self, connection: Connection, acknowledgment: messages.Acknowledgment) -> None:
-        self._shares.handle_acknowledgment(connection, acknowledgment, self.mixer)
-
-    def _handle_forwarded(self, connection: Connection, message: messages.ForwardedDelivery) -> None:
-        owner = self.connections.get_by_peer_id(message.peer_id)
-        if not message.is_complete:
-            self.transfers.forwarder.forward(connection, message)
-        elif owner is not None and owner.contact.incarnation == message.delivery.channel.sender:
-            self._dispatch(owner, message.delivery)
-
-    def _handle_estimate_request(self, connection: Connection, request: messages.EstimateRequest) -> None:
-        is_current = self.is_current
-        is_suitable = is_current if request.needs_current else self.mixer is not None
-        self.adoption.handle_request(connection, is_suitable=is_suitable, is_current=is_current)
-
-    def _handle_overlay_events(self) -> None:
+    def handle_overlay_events(self) -> None:
         for event in self.connections.take_events():
             match event:
                 case RouteRequested():
@@ -415,6 +316,6 @@ class ProtocolNode:
                 case AddressFailed():
                     self.membership.remove_failed(event.address, is_incompatible=event.is_incompatible)
                 case RequestsLost():
-                    self.counters["exchanges_broken"] += sum(key in self._state.outboxes for key in event.keys)
+                    self.counters["exchanges_broken"] += sum(key in self.state.outboxes for key in event.keys)
         for prepared in self.membership.take_shuffles():
             self.connections.send(prepared.connection, self._complete_shuffle(prepared.shuffle, prepared.request))

@@ -10,6 +10,10 @@ from pushsum.codec.updates import encode_update
 from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, StaleUpdateError, UpdateConflictError
 from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.records import UpdateSaved
+from pushsum.node.life_cycle import (
+    THROTTLE_STATES,
+    State,
+)
 from pushsum.node.protocol_node import ProtocolNode
 from pushsum.results import Receipt
 
@@ -27,16 +31,16 @@ def save_update(
     step_weight: int | None,
     generation: int | None,
 ) -> Receipt:
-    state, clock, mixer, settings = protocol.writer.state, protocol.clock, protocol.mixer, protocol.settings
+    state, clock, mixer, settings = protocol.state, protocol.clock, protocol.mixer, protocol.settings
     digest = _compute_digest(delta, as_step)
     receipt = get_receipt(state.receipts, update_id)
     if receipt is not None:
         if receipt.digest != digest:
             raise UpdateConflictError(f"update_id {update_id!r} was already used for different data")
         return receipt
-    if protocol.handover.is_throttled:
+    if protocol.life_cycle.state in THROTTLE_STATES:
         raise BudgetError("the peer has spent what its budget allows so far; retry once Status.is_throttled is false")
-    if protocol.handover.phase is not None or state.is_joining:
+    if protocol.life_cycle.state not in (State.FROZEN, State.ACTIVE):
         raise PeerStateError("the peer takes no updates while it is joining or handing over its mass")
     if reason := _describe_staleness(protocol, base_round_index, generation):
         protocol.counters["stale_updates_refused"] += 1
@@ -71,7 +75,7 @@ def _scale_step(protocol: ProtocolNode, step_weight: int) -> float:
 
 def _describe_staleness(protocol: ProtocolNode, base_round_index: int | None, generation: int | None) -> str | None:
     """Return why an update is stale, or None if it is not."""
-    own_generation, limit_rounds = protocol.writer.state.generation_number, protocol.settings.staleness_limit_rounds
+    own_generation, limit_rounds = protocol.state.generation_number, protocol.settings.staleness_limit_rounds
     if generation not in (None, own_generation):
         return f"the update is for generation {generation}, but the peer is in generation {own_generation}"
     if protocol.models.is_outdated:
