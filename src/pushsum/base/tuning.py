@@ -1,4 +1,9 @@
-"""The protocol's tuning constants. None affects conservation; each trades bytes or CPU against time."""
+"""The protocol's tuning constants. None affects conservation; each trades bytes or CPU against time.
+
+A name ends in its unit: `_S` for seconds, `_ROUNDS` for round periods, and `_PHASE` for a point in a round from 0 to 1.
+The intervals that grow with measured round trips are in `overlay/timeouts.py`. Bounds on memory, and constants of one
+encoding, stay beside their code.
+"""
 
 # Timeouts
 
@@ -24,6 +29,10 @@ PROGRESS_INTERVAL_S = MIN_TIMEOUT_S / 4
 # An idle connection costs a descriptor, and a new one 4 kB and 5 ms of CPU.
 IDLE_TIMEOUT_ROUNDS = 4
 MIN_IDLE_TIMEOUT_S = 10.0
+# Each measurement multiplies the slowest round trip so far by this, so that one slow reply is forgotten.
+ROUND_TRIP_DECAY = 0.9
+# Each timeout in which nobody at all has answered grows the next by this, since the peer's own link may be slow.
+TIMEOUT_BACKOFF_FACTOR = 4 / 3
 
 # Shares in doubt
 
@@ -35,6 +44,8 @@ ARCHIVE_ROUNDS = 32
 RETENTION_S = 30 * 86400.0
 # A restarted peer waits this long for a majority of its last group to check it.
 FENCE_ROUNDS = 3
+# The announcement of a restart is checked by its receiver at any age, but not forwarded from this age on.
+MAX_ANNOUNCEMENT_AGE_ROUNDS = 12
 
 # Membership
 
@@ -50,6 +61,11 @@ LOST_RETRY_PROBABILITY = 1 / 16
 # Opening waits for the first number of copies of the join record. Holders keep theirs for good, so copying must end.
 MIN_JOIN_COPY_COUNT = 3
 MAX_JOIN_COPY_COUNT = 8
+# The copies of its estimate that a seed sends. The joining peers that it refuses learn other contacts from it.
+MAX_COPIES_PER_ROUND = 2
+MIN_COPIED_VALUES_PER_ROUND = 2_000_000
+# A peer whose only partners are adopting never mixes and so never becomes current. They must not wait for that.
+CURRENT_ESTIMATE_TIMEOUT_ROUNDS = 4
 
 # NAT traversal
 
@@ -73,6 +89,13 @@ FULL_LOAD = RELAY_LOAD * MAX_RELAY_COUNT
 RELAYS_PER_TIMEOUT = 100
 # Punches and tunnels that a peer starts at one time.
 MAX_TRAVERSAL_COUNT = 32
+# A relay outside the group cannot forward publishes from its own copy, which more than doubles the added bytes.
+NON_MEMBER_RELAY_COST = RELAY_LOAD * BUSY_RELAY_COUNT
+# A tunnel moves only for this gain, since several may move to one relay at the same time.
+MIN_RELAY_COST_RATIO = 1.15
+MIN_RELAY_COST_DIFFERENCE = 4 * RELAY_LOAD
+# The interval until a tunnel's next review, over its age at the last one.
+TUNNEL_REVIEW_AGE_FACTOR = 3
 
 # Generations
 
@@ -103,6 +126,14 @@ HANDOVER_ROUNDS = 2
 MAX_WEIGHT_RATIO = 1.5
 # The wait for missing weight starts again if a group is left with less than this fraction of its weight.
 MIN_REMAINING_WEIGHT_FRACTION = 0.9
+# A peer is slow if its own rounds are further apart than this.
+SLOW_INTERVAL_ROUNDS = 3.0
+# It is also slow if an upload takes longer than this: an owner sends about two uploads' worth of bytes in each round.
+SLOW_UPLOAD_ROUNDS = 0.5
+# How long weight waits for its receiver's estimate to catch up. A slow member then gets the stripes that differ.
+MAX_SYNC_WAIT_ROUNDS = 1.5
+# A group that has not been heard of for this long no longer counts in the estimate of the swarm's size.
+SWARM_SIZE_EXPIRY_ROUNDS = 16
 
 # The phases of a round, which starts with the publish. Uploads after the first would miss that round's gossip.
 UPLOAD_END_PHASE = 0.45
@@ -126,8 +157,16 @@ MAX_UNSPREAD_FRACTION = 1 / 4
 DILUTION_FACTOR = 8
 # How long a publish can wait for an absent peer. The other half of the promised 60 rounds is for convergence.
 MAX_WITHHOLDING_ROUNDS = 30
-# Within this many timeouts, a group stops counting a member that has gone elsewhere.
-DROP_TIMEOUTS = 1.25
+# After a declined offer, an owner pauses for a random time of up to this many round trips.
+GOSSIP_BACKOFF_ROUND_TRIPS = 4
+# A turn outlasts its round, so that it spans a whole upload phase even if it starts late.
+UPLOAD_TURN_ROUNDS = 1.5
+# Until this phase, a leaving owner keeps its stripes for the members that have not acknowledged its publish.
+DRAIN_DELIVERY_PHASE = 0.25
+# Uploads and gossip may use the unspent bytes of this many rounds at once.
+BURST_ROUNDS = 4
+# The interval at which a member repeats a ReleaseRequest.
+RELEASE_REQUEST_ROUNDS = 0.5
 
 # Masks
 

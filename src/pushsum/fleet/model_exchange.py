@@ -96,7 +96,7 @@ class ModelExchange:
             return
         self._request_pieces(download)
         if download.piece_mask and self._clock.is_due(self._inventory_at):
-            self._inventory_at = self._clock.now + 2 * self._clock.retry_s
+            self._inventory_at = self._clock.now + self._clock.poll_s
             for connection in self._connections:
                 if download.piece_mask & ~self._get_piece_mask(connection, download.generation):
                     self._send_inventory(connection, download)

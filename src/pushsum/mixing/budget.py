@@ -2,11 +2,11 @@
 
 import math
 
+from pushsum.base import tuning
 from pushsum.base.limits import TokenBucket
 from pushsum.overlay.clock import Clock
 from pushsum.settings import SwarmSettings
 
-_BURST_ROUNDS = 4
 _FLOAT32_FACTOR = 8
 # Headers and exact tensors dominate the payloads of a small model.
 _MIN_BYTES_PER_ROUND = 65_536
@@ -27,5 +27,5 @@ class ByteBudget:
         return self._clock.is_due(self._available_at)
 
     def spend(self, byte_count: float) -> None:
-        capacity_s = _BURST_ROUNDS * self._clock.period_s
+        capacity_s = tuning.BURST_ROUNDS * self._clock.period_s
         self._available_at = self._bucket.reserve(self._clock.now, byte_count / self._bytes_per_s, capacity_s)

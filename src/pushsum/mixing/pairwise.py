@@ -166,7 +166,7 @@ class PairwiseMixer:
 
     def record_adoption(self, mixed_at: float | None) -> None:
         if mixed_at is not None:
-            self._clock.mixed_at = self._clock.local_time - max(0.0, self._clock.swarm_time - mixed_at)
+            self._clock.record_mix(self._clock.local_time - max(0.0, self._clock.swarm_time - mixed_at))
             self._mixed_update_count = 0
 
     def scale_step(self, step_weight: int) -> float:
@@ -263,7 +263,7 @@ class PairwiseMixer:
 
     def _record_mix(self) -> None:
         if self._state.holding.weight > 0:
-            self._clock.mixed_at = self._clock.local_time
+            self._clock.record_mix(self._clock.local_time)
             # A deferred share may have this peer's own updates.
             is_complete = not self._has_deferred_share
             self._mixed_update_count = self._offered_update_count if is_complete else self.settled_update_index

@@ -60,7 +60,7 @@ class VersionRefused(Disconnected):
     error: IncompatibleProtocolError
 
 
-class Connection:
+class TlsConnection:
     """Handshake, then frames, then a lingering close. Any failure ends only this connection."""
 
     def __init__(
@@ -69,7 +69,7 @@ class Connection:
         link: Link,
         context: ssl.SSLContext,
         handshake_timeout_s: float,
-        on_finished: Callable[["Connection"], None],
+        on_finished: Callable[["TlsConnection"], None],
         *,
         is_client: bool,
     ) -> None:
@@ -123,7 +123,7 @@ class Connection:
         self._is_punched = self._uses_punch_port = True
         self.attach_socket(tcp_socket, remote_host)
 
-    def attach_carrier(self, carrier: "Connection | None", token: int) -> None:
+    def attach_carrier(self, carrier: "TlsConnection | None", token: int) -> None:
         """Become a tunnel over `carrier`, or report why that is impossible."""
         if carrier is None or (channel := carrier.open_channel(token)) is None:
             self.abort(failure=f"the connection to the relay is not open and direct, or already carries token {token}")

@@ -14,7 +14,7 @@ from pushsum.errors import InvalidInputError
 from pushsum.identity.credentials import Credentials
 from pushsum.identity.document_store import DocumentStore
 from pushsum.network.addresses import configure_socket
-from pushsum.network.connection import Connection
+from pushsum.network.connection import TlsConnection
 from pushsum.network.events import Disconnected, NetworkEvent
 from pushsum.network.link import Link
 from pushsum.network.punching import PunchPort
@@ -83,7 +83,7 @@ class Transport:
         self._server_context = credentials.server_context
         self._handshake_timeout_s = handshake_timeout_s
         # In order of creation.
-        self._connections: dict[int, Connection] = {}
+        self._connections: dict[int, TlsConnection] = {}
         self._punch_port = PunchPort(self._link.loop, self._link.delay_s)
         self._relays: dict[int, Relay] = {}
         self._relay_quota = None if relay_bytes_per_s is None else RateLimiter(relay_bytes_per_s)
@@ -224,15 +224,15 @@ class Transport:
             self.close_connection(relay_id)
             self._link.emit_event(Disconnected(relay_id, None))
 
-    def _add_connection(self, connection_id: int, *, is_client: bool) -> Connection:
+    def _add_connection(self, connection_id: int, *, is_client: bool) -> TlsConnection:
         context = self._client_context if is_client else self._server_context
-        connection = Connection(
+        connection = TlsConnection(
             connection_id, self._link, context, self._handshake_timeout_s, self._remove_connection, is_client=is_client
         )
         self._connections[connection_id] = connection
         return connection
 
-    def _remove_connection(self, connection: Connection) -> None:
+    def _remove_connection(self, connection: TlsConnection) -> None:
         del self._connections[connection.connection_id]
         self._punch_port.end_punch(connection.connection_id)
 

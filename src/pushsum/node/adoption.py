@@ -4,6 +4,7 @@ import random
 
 import numpy as np
 
+from pushsum.base import tuning
 from pushsum.base.arrays import Array
 from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import ProtocolError
@@ -15,11 +16,6 @@ from pushsum.overlay.membership import Membership
 from pushsum.overlay.writer import StateWriter
 from pushsum.wire.messages import EstimateReply, EstimateRequest, ExportReply
 
-# Admission control for a seed that many peers join through. Those it refuses learn other contacts from it.
-_MAX_COPIES_PER_ROUND = 2
-_MIN_COPIED_VALUES_PER_ROUND = 2_000_000
-# A peer whose only partners are adopting never mixes and so never becomes current. They must not wait for that.
-_CURRENT_ESTIMATE_TIMEOUT_ROUNDS = 4
 _ESTIMATE = "estimate"
 
 
@@ -35,7 +31,7 @@ class Adoption:
         self._rng = rng
         self._is_requested = writer.state.is_joining
         self._retry_at = self._sample_at = clock.now
-        self._needs_current_until = clock.now + _CURRENT_ESTIMATE_TIMEOUT_ROUNDS * clock.period_s
+        self._needs_current_until = clock.now + tuning.CURRENT_ESTIMATE_TIMEOUT_ROUNDS * clock.period_s
         self._copy_count = 0
         self._values: Array | None = None
         # The swarm time at which the adopted estimate last mixed.
@@ -69,11 +65,11 @@ class Adoption:
                 self._values = self._state.holding.estimate.copy()
         elif not any(_ESTIMATE in each.requests for each in connections):
             if (self._state.is_joining or not connections) and clock.is_due(self._sample_at):
-                self._sample_at = clock.now + 4 * clock.retry_s
+                self._sample_at = clock.now + clock.failure_retry_s
                 clock.schedule(self._sample_at)
                 self._membership.sample(2)
             if connections and clock.is_due(self._retry_at):
-                self._retry_at = clock.now + 2 * clock.retry_s
+                self._retry_at = clock.now + clock.poll_s
                 needs_current = not self._state.is_joining or clock.now < self._needs_current_until
                 self._connections.send_request(self._rng.choice(connections), EstimateRequest(needs_current), _ESTIMATE)
 
@@ -116,7 +112,9 @@ class Adoption:
 
     def _copy_estimate(self) -> tuple[bytes, ...]:
         state = self._state
-        if self._copy_count >= max(_MAX_COPIES_PER_ROUND, _MIN_COPIED_VALUES_PER_ROUND // state.schema.size):
+        if self._copy_count >= max(
+            tuning.MAX_COPIES_PER_ROUND, tuning.MIN_COPIED_VALUES_PER_ROUND // state.schema.size
+        ):
             return ()
         self._copy_count += 1
         return tuple(encode_exact(stripe.select(state.holding.estimate), stripe.bounds) for stripe in state.stripes)

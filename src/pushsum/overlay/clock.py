@@ -46,6 +46,11 @@ class Clock:
     @property
     def round_slack_s(self) -> float:
         """How long a member's round may wait for the publish that usually starts it."""
+        return self.poll_s
+
+    @property
+    def poll_s(self) -> float:
+        """The interval of asking for, or reporting, a state that is changing."""
         return 2 * self.retry_s
 
     @property
@@ -97,6 +102,10 @@ class Clock:
         if self.now <= self._catch_up_until:
             self._catch_up_until = min(self._catch_up_until, self.now + tuning.FENCE_ROUNDS * self.period_s)
             self._count_downtime(self._swarm_offset - self._saved_swarm_offset)
+
+    def record_mix(self, local_time: float) -> None:
+        """Record `local_time` as the time at which the estimate last mixed."""
+        self.mixed_at = local_time
 
     def set_time(self, now: float) -> float:
         """Move to `now`. Return how late that is for the timer, which is positive if the peer has stalled."""

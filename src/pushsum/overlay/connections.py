@@ -285,7 +285,7 @@ class Connections:
             connection.used_at = self._clock.now
 
     def record_progress(self, connection: Connection, *, is_inbound: bool) -> None:
-        """Note that a large message is moving. Socket buffers hide that from its sender, which is therefore told."""
+        """Record that a large message is moving. If it `is_inbound`, tell its sender, from whom buffers hide that."""
         self.record_message(connection)
         connection.progressed_at = now = self._clock.now
         if is_inbound and connection.progress_bucket.try_take(now, tuning.PROGRESS_INTERVAL_S):
@@ -305,14 +305,14 @@ class Connections:
         self.close(connection, str(error))
 
     def close_all(self) -> None:
-        """Make every partner read a new Hello."""
+        """Close every connection and forget past failures, so that every partner reads a new Hello."""
         for connection in list(self._by_id.values()):
             self.close(connection)
         self.dials.clear_outcomes()
         self._events = [each for each in self._events if not isinstance(each, RouteRequested)]
 
     def remove(self, connection: Connection, failure: str | None) -> None:
-        """Forget a connection that the driver has already closed."""
+        """Forget `connection`, which the driver has closed. A `failure` marks its address and peer as failed."""
         del self._by_id[connection.connection_id]
         self.requests.unwatch(connection)
         for carrier_id in self._carrier_ids.pop(connection.connection_id, ()):
@@ -367,7 +367,10 @@ class Connections:
                 self.close(connection)
 
     def _handle_timeout(self, connection: Connection, timeout_s: float) -> None:
-        """A handshake counts as failed but continues, since repeating it would only add to the other end's load."""
+        """Record that `connection` has failed after `timeout_s`, and close it unless it is in its handshake.
+
+        Repeating a handshake would only add to the other end's load.
+        """
         clock, failure = self._clock, f"no answer within {timeout_s:.3g} s"
         may_continue = clock.now < connection.opened_at + tuning.HANDSHAKE_ROUNDS * clock.period_s
         if connection.remote is None and connection.has_reached_host and may_continue:

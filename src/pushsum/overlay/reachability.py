@@ -67,7 +67,7 @@ class Reachability:
                 self._set_rendezvous(connection)
 
     def handle_probe(self, connection: Connection, hello: Hello) -> None:
-        """An inbound probe is a dial-back, or shows a neighbor's IPv6 address."""
+        """Record the inbound probe `connection` as a dial-back, or else as a neighbor's IPv6 address."""
         if self._dial_back is not None and self._dial_back[0] == hello.lineage.peer_id:
             if (asked := self._connections.get_by_peer_id(hello.lineage.peer_id)) is not None:
                 self._connections.complete_request(asked, _DIAL_BACK)

@@ -12,12 +12,6 @@ from pushsum.ledger.state import PeerState
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 
-# A relay outside the group cannot forward publishes from its own copy, which more than doubles the added bytes.
-_NON_MEMBER_COST = tuning.RELAY_LOAD * tuning.BUSY_RELAY_COUNT
-# A tunnel moves only for this gain, since several may move to one relay at the same time.
-_MIN_COST_RATIO, _MIN_COST_DIFFERENCE = 1.15, 4 * tuning.RELAY_LOAD
-_REVIEW_AGE_FACTOR = 3
-
 
 class RelaySelection:
     def __init__(self, state: PeerState, clock: Clock, connections: Connections, rng: random.Random) -> None:
@@ -43,11 +37,11 @@ class RelaySelection:
     def compute_cost(self, relay: Connection, target: Contact) -> int:
         member_ids = self._list_member_ids()
         is_non_member = target.peer_id in member_ids and relay.contact.peer_id not in member_ids
-        return relay.load + tuning.RELAY_LOAD * relay.relay_count + _NON_MEMBER_COST * is_non_member
+        return relay.load + tuning.RELAY_LOAD * relay.relay_count + tuning.NON_MEMBER_RELAY_COST * is_non_member
 
     def is_better(self, relay: Connection, carrier: Connection, target: Contact) -> bool:
         """Return whether the tunnel to `target` should move from `carrier` to `relay`."""
-        cost = _MIN_COST_RATIO * self.compute_cost(relay, target) + _MIN_COST_DIFFERENCE
+        cost = tuning.MIN_RELAY_COST_RATIO * self.compute_cost(relay, target) + tuning.MIN_RELAY_COST_DIFFERENCE
         return relay.load < tuning.FULL_LOAD and cost < self.compute_cost(carrier, target)
 
     def take_due_tunnels(self, max_count: int) -> list[Connection]:
@@ -62,7 +56,9 @@ class RelaySelection:
             max_interval_s = timeouts.full_relay_review_s if is_full else timeouts.max_tunnel_review_s
             is_member = tunnel.contact.peer_id in member_ids
             min_interval_s = timeouts.member_tunnel_review_s if is_member else timeouts.other_tunnel_review_s
-            interval_s = min(max(min_interval_s, _REVIEW_AGE_FACTOR * (reviewed_at - tunnel.opened_at)), max_interval_s)
+            interval_s = min(
+                max(min_interval_s, tuning.TUNNEL_REVIEW_AGE_FACTOR * (reviewed_at - tunnel.opened_at)), max_interval_s
+            )
             # What is in transit on a replaced tunnel must be sent again.
             if now >= reviewed_at + interval_s and (is_full or not tunnel.requests):
                 due.append(tunnel)

@@ -16,9 +16,6 @@ from pushsum.overlay.effects import Effects
 from pushsum.overlay.timeouts import Timeouts
 from pushsum.wire.messages import Ping
 
-_ROUND_TRIP_DECAY = 0.9
-_BACKOFF_FACTOR = 4 / 3
-
 
 class Requests:
     def __init__(self, clock: Clock, effects: Effects) -> None:
@@ -103,8 +100,8 @@ class Requests:
 
     def back_off(self, expired_timeout_s: float) -> None:
         """Make the timeout longer than `expired_timeout_s`, until the next measured round trip."""
-        self._backoff_timeout_s = compute_backoff_s(expired_timeout_s, 1, factor=_BACKOFF_FACTOR)
+        self._backoff_timeout_s = compute_backoff_s(expired_timeout_s, 1, factor=tuning.TIMEOUT_BACKOFF_FACTOR)
 
     def _observe_round_trip(self, duration_s: float) -> None:
-        self._slowest_round_trip_s = max(self._slowest_round_trip_s * _ROUND_TRIP_DECAY, duration_s)
+        self._slowest_round_trip_s = max(self._slowest_round_trip_s * tuning.ROUND_TRIP_DECAY, duration_s)
         self._backoff_timeout_s = 0.0

@@ -144,7 +144,7 @@ class Traversal:
                 connections.dial(contact.address)
             return
         if route is None or not introduction.is_initiator:
-            if not (introduction.is_relayed or self.targets.admit_request()) or not self._yield_to(
+            if not (introduction.is_relayed or self.targets.admit_request()) or not self._admit_remote_route(
                 contact, route, own_peer_id
             ):
                 return
@@ -196,7 +196,10 @@ class Traversal:
         return not is_answering and self._clock.is_due(dial.deadline)
 
     def _review_tunnels(self) -> None:
-        """A tunnel may have been opened before one end was public, after a transient failure, or on a poor relay."""
+        """Start a search for a better route for each tunnel that is due.
+
+        It may have been opened before one end was public, after a transient failure, or on a poor relay.
+        """
         clock, connections = self._clock, self._connections
         self._review_at = clock.now + connections.timeouts.route_step_s
         tunnels = [each for each in connections if each.is_relayed]
@@ -215,8 +218,8 @@ class Traversal:
     def _find_replaced_carrier(self, route: Route) -> Connection | None:
         return None if route.replaced is None else self._connections.find_carrier(route.replaced)
 
-    def _yield_to(self, contact: Contact, route: Route | None, own_peer_id: int) -> bool:
-        """Make room for a route that the other end has started. Of two simultaneous ones, the lower id's goes on."""
+    def _admit_remote_route(self, contact: Contact, route: Route | None, own_peer_id: int) -> bool:
+        """Return whether a route that `contact` has started replaces `route`. Of two, the lower id's continues."""
         if route is None:
             return len(self._routes) < 2 * tuning.MAX_TRAVERSAL_COUNT
         if route.token and own_peer_id < contact.peer_id:

@@ -109,14 +109,14 @@ async def _accept_connections(listener: socket.socket, routes: Routes, tasks: se
             logger.debug("cannot accept an HTTP connection: %s", error)
             await asyncio.sleep(_ACCEPT_RETRY_PERIOD_S)
             continue
-        task = asyncio.create_task(_Connection(client_socket, routes, get_body_semaphore).serve_request())
+        task = asyncio.create_task(_HttpConnection(client_socket, routes, get_body_semaphore).serve_request())
         tasks.add(task)
         task.add_done_callback(tasks.discard)
         # `sock_accept` does not yield while connections are queued, which would starve the peer.
         await asyncio.sleep(0)
 
 
-class _Connection:
+class _HttpConnection:
     def __init__(
         self, client_socket: socket.socket, routes: Routes, get_body_semaphore: Callable[[int], ByteSemaphore]
     ) -> None:

@@ -25,8 +25,6 @@ from pushsum.overlay.writer import StateWriter
 from pushsum.wire.messages import Activation, ForkCheckReply, Hello, LineageAnnouncement
 
 _MAX_ANNOUNCEMENT_COUNT = 8
-# An announcement of this age is checked by its receiver, but not forwarded.
-_MAX_ANNOUNCEMENT_AGE_ROUNDS = 12
 _logger = logging.getLogger(__name__)
 
 
@@ -70,7 +68,7 @@ class ForkDetector:
         self._announcements = {
             peer_id: replace(each, age_rounds=each.age_rounds + 1)
             for peer_id, each in self._announcements.items()
-            if each.age_rounds < _MAX_ANNOUNCEMENT_AGE_ROUNDS
+            if each.age_rounds < tuning.MAX_ANNOUNCEMENT_AGE_ROUNDS
         }
 
     def list_local_evidence(self) -> list[Lineage]:
@@ -92,7 +90,7 @@ class ForkDetector:
         sample = [(each.lineage, each.address) for each in self._rng.sample(observations, min(1, len(observations)))]
         if len(chain := self._rng.choice(self._list_chains())[1]) > 1:
             sample.append((build_lineage(chain), None))
-        expired = (LineageAnnouncement(*each, _MAX_ANNOUNCEMENT_AGE_ROUNDS) for each in sample)
+        expired = (LineageAnnouncement(*each, tuning.MAX_ANNOUNCEMENT_AGE_ROUNDS) for each in sample)
         return (*self._announcements.values(), *expired)
 
     def handle_hello(self, connection: Connection, hello: Hello, address: str | None) -> bool:
@@ -138,7 +136,7 @@ class ForkDetector:
             # This peer knows only the old disk, and now has evidence against it.
             self.add_observation(replace(known, lineage=lineage, address=address))
             self._announce(lineage, address)
-        elif announcement.age_rounds < _MAX_ANNOUNCEMENT_AGE_ROUNDS:
+        elif announcement.age_rounds < tuning.MAX_ANNOUNCEMENT_AGE_ROUNDS:
             self._announce(lineage, address, announcement.age_rounds)
 
     def add_observation(self, observation: PeerObservation) -> Lineage | None:
@@ -209,7 +207,7 @@ class ForkDetector:
         if len(self._ledger.chain) == 1 or self._membership.is_alone:
             return True
         # A minority that answers a moment later may be the only one to know of a fork.
-        has_heard_all = self._replied_ids >= self._partner_ids or clock.is_due(started_at + 4 * clock.retry_s)
+        has_heard_all = self._replied_ids >= self._partner_ids or clock.is_due(started_at + clock.failure_retry_s)
         timeout_s = max(tuning.FENCE_ROUNDS * clock.period_s, tuning.MIN_TIMEOUT_S * self._connections.is_dialing)
         return (self._ledger.head.is_confirmed and has_heard_all) or clock.is_due(started_at + timeout_s)
 

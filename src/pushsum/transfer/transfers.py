@@ -304,7 +304,7 @@ class Transfers:
         age_s = clock.now - attempts.failing_since
         remote_interval_s = max(tuning.MAX_REDELIVERY_ROUNDS * clock.period_s, (age_s - self._departure_timeout_s) / 16)
         max_interval_s = clock.period_s if is_local else remote_interval_s
-        attempts.retry_at = clock.now + min(max(4 * clock.retry_s, age_s / 2), max_interval_s)
+        attempts.retry_at = clock.now + min(max(clock.failure_retry_s, age_s / 2), max_interval_s)
         clock.schedule(attempts.retry_at)
 
     def _deliver(self, channel: Channel, outbox: Outbox) -> LocalDelivery | None:

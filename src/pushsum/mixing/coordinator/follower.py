@@ -51,7 +51,7 @@ class Follower:
         The time that the report spent behind a payload extends the deadline for an answer.
         """
         self.answered_at += max(0.0, duration_s - self._connections.timeouts.unqueued_reply_s)
-        self._report_at = self._clock.now + 2 * self._clock.retry_s
+        self._report_at = self._clock.now + self._clock.poll_s
 
     def inherit_deadline(self, previous: "Follower") -> None:
         """Keep the deadline of `previous`, whose coordinator has redirected here, so that a cycle of redirects ends."""
@@ -93,7 +93,7 @@ class Follower:
             return False
         self._reported = own, group.group_id
         # Weight moves soonest if the two digests are compared often.
-        interval_s = self._connections.timeouts.report_interval_s if is_balanced else 2 * clock.retry_s
+        interval_s = self._connections.timeouts.report_interval_s if is_balanced else clock.poll_s
         self._report_at = clock.now + interval_s
         clock.schedule(self._report_at)
         report = MemberReport(

@@ -47,7 +47,7 @@ class MergeSearch:
             return
         summary = replace(summary, coordinator=connection.resolve(summary.coordinator))
         if self.candidate is None:
-            self._merge_at = clock.now + 2 * clock.retry_s
+            self._merge_at = clock.now + clock.poll_s
         best_size = 2 * self._max_size / 3 - own_size
         self.candidate = min(
             summary, self.candidate or summary, key=lambda each: (not each.capability, abs(each.size - best_size))
@@ -59,7 +59,7 @@ class MergeSearch:
             return None
         clock, candidate = self._clock, self.candidate
         if candidate is not None:
-            if self._connections.has_failed(candidate.coordinator, self._merge_at - 2 * clock.retry_s):
+            if self._connections.has_failed(candidate.coordinator, self._merge_at - clock.poll_s):
                 self.candidate = None
             elif self._is_merge_due(group, candidate.coordinator):
                 self.candidate = None
@@ -96,7 +96,7 @@ class MergeSearch:
         is_small = len(group.members) < max(2, get_min_size(self._max_size))
         # The interval doubles, and regular shuffles take over: a small swarm has only one small group.
         if (is_small or group.has_insufficient_weight) and clock.is_due(self._sample_at):
-            self._sample_interval_s = max(2 * self._sample_interval_s, 2 * clock.retry_s)
+            self._sample_interval_s = max(2 * self._sample_interval_s, clock.poll_s)
             if len(group.members) == 1 and not self._connections:
                 self._sample_interval_s = min(self._sample_interval_s, clock.period_s)
             self._sample_at = clock.now + self._sample_interval_s

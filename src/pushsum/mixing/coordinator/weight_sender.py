@@ -2,15 +2,13 @@
 
 import xxhash
 
+from pushsum.base import tuning
 from pushsum.ledger.shares import WeightShare
 from pushsum.ledger.state import PeerState
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connections
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.configuration import Member
-
-# A slow member may be behind at every moment. It then gets the stripes that differ.
-_MAX_WAIT_ROUNDS = 1.5
 
 
 class WeightSender:
@@ -42,7 +40,7 @@ class WeightSender:
             self._waits = {key: wait for key, wait in self._waits.items() if wait[1] > clock.now - clock.period_s}
             started_at, _ = self._waits.get(contact.peer_id, (clock.now, clock.now))
             self._waits[contact.peer_id] = started_at, clock.now
-            if not receiver.is_synced or not clock.is_due(started_at + _MAX_WAIT_ROUNDS * clock.period_s):
+            if not receiver.is_synced or not clock.is_due(started_at + tuning.MAX_SYNC_WAIT_ROUNDS * clock.period_s):
                 return False
         if not self._connections.confirm_alive(connection):
             return False

@@ -11,9 +11,6 @@ from pushsum.overlay.connections import Connections
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.configuration import GroupConfiguration, Member
 
-# Until this phase of a round, an owner keeps its stripes for the members that have not acknowledged its publish.
-_DELIVERY_PHASE = 0.25
-
 
 class _Stage(enum.Enum):
     IDLE = enum.auto()
@@ -91,4 +88,6 @@ class Drain:
         clock = self._clock
         if clock.now >= clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE):
             return False
-        return not self._transfers.is_delivering or clock.is_due(clock.get_time(clock.swarm_round + _DELIVERY_PHASE))
+        return not self._transfers.is_delivering or clock.is_due(
+            clock.get_time(clock.swarm_round + tuning.DRAIN_DELIVERY_PHASE)
+        )

@@ -88,7 +88,8 @@ class Replica(MixingComponent):
         times = [time for time in self._mixed_at if time is not None]
         self._has_mixed = len(times) == len(self._mixed_at)
         if self._has_mixed:
-            is_first_mix, clock.mixed_at = clock.mixed_at is None, min(times)
+            is_first_mix = clock.mixed_at is None
+            clock.record_mix(min(times))
             if is_first_mix:
                 # A disk without it would return as a new peer, whose difference enters at no limited rate.
                 self._writer.write(clock.build_record(), sync=True)

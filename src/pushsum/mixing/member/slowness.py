@@ -2,11 +2,8 @@
 
 from collections import deque
 
+from pushsum.base import tuning
 from pushsum.overlay.clock import Clock
-
-_SLOW_INTERVAL_ROUNDS = 3.0
-# An owner must send about two uploads' worth of bytes in each round.
-_SLOW_UPLOAD_ROUNDS = 0.5
 
 
 class SlownessDetector:
@@ -22,15 +19,15 @@ class SlownessDetector:
         period_s = self._clock.period_s
         interval_s = min(self._intervals_s or (), default=self._clock.now - self._round_started_at)
         return (
-            interval_s > _SLOW_INTERVAL_ROUNDS * period_s
-            or min(self._upload_durations_s) > _SLOW_UPLOAD_ROUNDS * period_s
+            interval_s > tuning.SLOW_INTERVAL_ROUNDS * period_s
+            or min(self._upload_durations_s) > tuning.SLOW_UPLOAD_ROUNDS * period_s
         )
 
     def start_round(self) -> None:
         interval_s, self._round_started_at = self._clock.now - self._round_started_at, self._clock.now
         is_first = self._intervals_s is None
         self._intervals_s = self._intervals_s or deque(maxlen=2)
-        if not is_first or interval_s > _SLOW_INTERVAL_ROUNDS * self._clock.period_s:
+        if not is_first or interval_s > tuning.SLOW_INTERVAL_ROUNDS * self._clock.period_s:
             self._intervals_s.append(interval_s)
 
     def observe_upload(self, duration_s: float) -> None:

@@ -6,14 +6,13 @@
 Nobody dials for this. The two ends meet anyway, because each has a share for the other (`Publisher.reconfigure`).
 """
 
+from pushsum.base import tuning
 from pushsum.ledger.shares import MassShare, ShareKind
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.events import Released
 from pushsum.mixing.member.publication import PublicationTracker
 from pushsum.overlay.connections import Connection
 from pushsum.wire.messages import ReleaseReply, ReleaseRequest
-
-_REQUEST_INTERVAL_ROUNDS = 0.5
 
 
 class SumRelease(MixingComponent):
@@ -48,7 +47,7 @@ class SumRelease(MixingComponent):
                 self._connections.send(connection, ReleaseReply(owner_id, request.epoch))
         if self._clock.now < self._request_at:
             return []
-        self._request_at = self._clock.now + _REQUEST_INTERVAL_ROUNDS * self._clock.period_s
+        self._request_at = self._clock.now + tuning.RELEASE_REQUEST_ROUNDS * self._clock.period_s
         return self._send_requests()
 
     def _send_requests(self) -> list[Released]:

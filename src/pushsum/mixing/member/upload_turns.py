@@ -6,9 +6,6 @@ from collections import deque
 from pushsum.base import tuning
 from pushsum.overlay.clock import Clock
 
-# A turn outlasts its round, so that it spans a whole upload phase even if it starts late.
-_TURN_ROUNDS = 1.5
-
 
 class UploadTurns:
     def __init__(self, clock: Clock, stripe_count: int) -> None:
@@ -16,7 +13,7 @@ class UploadTurns:
         self._stripe_count = stripe_count
         # The stripes that have not been uploaded in this turn.
         self._remaining = set(range(stripe_count))
-        self._ends_at = clock.now + _TURN_ROUNDS * clock.period_s
+        self._ends_at = clock.now + tuning.UPLOAD_TURN_ROUNDS * clock.period_s
         self._turn_index = 0
         # The last two turns in which an update was saved.
         self._update_turns = deque([-math.inf, -math.inf], maxlen=2)
@@ -42,7 +39,7 @@ class UploadTurns:
     def renew_turn(self, *indexes: int) -> None:
         """Restart the turn's timeout, and let the stripes `indexes` use it again."""
         self._remaining.update(indexes)
-        self._ends_at = self._clock.now + _TURN_ROUNDS * self._clock.period_s
+        self._ends_at = self._clock.now + tuning.UPLOAD_TURN_ROUNDS * self._clock.period_s
 
     def use_turn(self, index: int) -> None:
         self._remaining.discard(index)

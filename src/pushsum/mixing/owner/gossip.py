@@ -29,7 +29,6 @@ from pushsum.tensors.arithmetic import add_scaled, compute_rms
 from pushsum.tensors.stripes import Stripe
 from pushsum.wire.messages import GossipDecline, GossipMean, GossipOffer, GossipRefinement, MeanSummary
 
-_BACKOFF_ROUND_TRIPS = 4
 _EMPTY = np.zeros(0)
 
 
@@ -166,7 +165,9 @@ class Gossip(MixingComponent):
             return
         # Where a round trip takes longer than the usual pause, all owners would be occupied with their own offers.
         duration_s = min(self._clock.now - owned.offered_at, self._connections.timeouts.base_s)
-        owned.start_at = max(owned.start_at, self._clock.now + _BACKOFF_ROUND_TRIPS * duration_s * self._rng.random())
+        owned.start_at = max(
+            owned.start_at, self._clock.now + tuning.GOSSIP_BACKOFF_ROUND_TRIPS * duration_s * self._rng.random()
+        )
         owned.exchange = None
         owned.started_count -= 1
         if decline.owner is None or decline.owner.peer_id != connection.contact.peer_id:

@@ -8,6 +8,7 @@ import statistics
 
 import numpy as np
 
+from pushsum.base import tuning
 from pushsum.base.arrays import Float64Array
 from pushsum.errors import ProtocolError
 from pushsum.ledger.weights import MAX_UNITS, to_float
@@ -15,7 +16,6 @@ from pushsum.overlay.clock import Clock
 from pushsum.wire.configuration import GROUP_ID_BIT_COUNT, GroupConfiguration
 
 _ENTRY_COUNT = 40
-_EXPIRY_ROUNDS = 16
 # Covers 1.5 standard errors of a sample's count.
 _SAMPLE_DISCOUNT = 0.75
 
@@ -55,6 +55,6 @@ class SwarmSizeEstimator:
     def _refresh(self, own: GroupConfiguration) -> dict[float, tuple[float, float, float]]:
         now = max(0.0, self._clock.swarm_time)
         self._entries[own.group_id] = (now, len(own.members), to_float(max(0, own.weight)))
-        cutoff = now - _EXPIRY_ROUNDS * self._clock.period_s
+        cutoff = now - tuning.SWARM_SIZE_EXPIRY_ROUNDS * self._clock.period_s
         self._entries = dict(sorted(item for item in self._entries.items() if item[1][0] > cutoff)[:_ENTRY_COUNT])
         return self._entries
