@@ -4,6 +4,7 @@ import math
 from dataclasses import replace
 
 from pushsum.base import tuning
+from pushsum.base.limits import compute_backoff_s
 from pushsum.ledger.shares import Contact
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
@@ -96,9 +97,8 @@ class MergeSearch:
         is_small = len(group.members) < max(2, get_min_size(self._max_size))
         # The interval doubles, and regular shuffles take over: a small swarm has only one small group.
         if (is_small or group.has_insufficient_weight) and clock.is_due(self._sample_at):
-            self._sample_interval_s = max(2 * self._sample_interval_s, clock.poll_s)
-            if len(group.members) == 1 and not self._connections:
-                self._sample_interval_s = min(self._sample_interval_s, clock.period_s)
+            max_s = clock.period_s if len(group.members) == 1 and not self._connections else math.inf
+            self._sample_interval_s = max(clock.poll_s, compute_backoff_s(self._sample_interval_s, 1, max_s))
             self._sample_at = clock.now + self._sample_interval_s
             clock.schedule(self._sample_at)
             self._membership.sample(tuning.SAMPLE_COUNT, group.by_peer_id)

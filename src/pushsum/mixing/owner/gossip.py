@@ -15,6 +15,7 @@ import numpy as np
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Bounds, Float64Array
+from pushsum.base.limits import put_bounded
 from pushsum.codec import lattice, sketch
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, ShareKind
@@ -124,10 +125,13 @@ class Gossip(MixingComponent):
         owned = self._owned.get(index)
         if owned is None or contact.peer_id in self._group.configuration.by_peer_id:
             return
-        if may_replace or len(owned.partners) < tuning.GOSSIP_PARTNER_COUNT:
+        if not may_replace and len(owned.partners) >= tuning.GOSSIP_PARTNER_COUNT:
+            return
+        # A known partner keeps its age, so that a frequent one is replaced as soon as any other.
+        if contact.peer_id in owned.partners:
             owned.partners[contact.peer_id] = contact
-        if len(owned.partners) > tuning.GOSSIP_PARTNER_COUNT:
-            del owned.partners[next(iter(owned.partners))]
+        else:
+            put_bounded(owned.partners, contact.peer_id, contact, tuning.GOSSIP_PARTNER_COUNT)
 
     def advance(self) -> None:
         if self._group.configuration.weight > 0:
