@@ -59,6 +59,7 @@ class EstimateChecker:
         is_silent = silence_s > self._max_age_s
         self._has_stale_weight |= is_silent and silence_s < math.inf and state.clock.mixed_at is not None
         self._has_stale_weight &= not is_current and state.holding.weight > 0
+        self._oracle.record_estimate(self._history, state.holding.estimate)
         if is_current:
             self._oracle.check_markers(self._history.name, state.holding.estimate)
             self._oracle.check_stability(self._history.name, state.holding.estimate)
@@ -77,7 +78,7 @@ class EstimateChecker:
         for update_id, receipt in self._history.current.receipts.items():
             if update_id not in self._published_update_ids and node.core.has_mixed(receipt.update_index, node.now):
                 self._published_update_ids.add(update_id)
-                self._oracle.check_publication(self._history, receipt, node.core.state.holding.estimate)
+                self._oracle.check_publication(self._history, receipt)
 
     def _check_limit_is_visible(self, node: Node, promise: str, details: str) -> None:
         status = node.core.get_status(node.now)

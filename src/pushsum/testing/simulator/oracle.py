@@ -66,6 +66,8 @@ class Oracle:
         self._size, self._has_disks = size, has_disks
         self._marker_indexes, self._marker_limits = marker_indexes, np.zeros(len(marker_indexes))
         self._marker_minimums = np.zeros(len(marker_indexes))
+        # For each disk and marker, whether the marker has ever been in the disk's estimate.
+        self._seen_markers: dict[History, Array] = {}
 
     def report_violation(self, violation: PromiseViolationError) -> None:
         if self.violations is None:
@@ -184,8 +186,12 @@ class Oracle:
             if sizes[index] > (limit := self._marker_limits[index]):
                 self._report_marker("same model", name, estimate, index, limit)
 
-    def check_publication(self, history: History, receipt: Receipt, estimate: Array) -> None:
-        """Check that `estimate` has the markers of `receipt`'s update, which its peer reports as published."""
+    def record_estimate(self, history: History, estimate: Array) -> None:
+        """Note which markers are in `estimate`, which the disk of `history` holds."""
+        self._seen_markers[history] = (estimate[self._marker_indexes] != 0) | self._seen_markers.get(history, False)
+
+    def check_publication(self, history: History, receipt: Receipt) -> None:
+        """Check that the markers of `receipt`'s update, which is reported as published, have been in the estimate."""
         client, indexes = history.client, self._marker_indexes
         # A generation discards earlier updates, and a copied disk writes off those that it shares with its original.
         if client.started_copy_count or receipt.generation != history.current.held.generation_number:
@@ -194,7 +200,7 @@ class Oracle:
         if self.scheduler.now >= RETENTION_S and self.record_counts["OutboxExpired"]:
             return
         delta = client.updates.get(receipt.update_id)
-        if delta is not None and not estimate[indexes[delta[indexes] != 0]].all():
+        if delta is not None and not self._seen_markers[history][delta[indexes] != 0].all():
             details = f"{history.name} reports {receipt.update_id} as published, but its marker is 0"
             self.report_violation(PromiseViolationError("published update", details))
 
