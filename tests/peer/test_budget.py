@@ -47,8 +47,13 @@ def has_converged(peer, expected):
 
 
 @pytest.fixture
-def swarm(swarm_factory):
-    return swarm_factory(group_size=10)
+def mixing():
+    return "groups"
+
+
+@pytest.fixture
+def swarm(swarm_factory, mixing):
+    return swarm_factory(group_size=10, mixing=mixing)
 
 
 @pytest.fixture
@@ -108,12 +113,16 @@ def test_the_schedule_spreads_bursts_over_a_night_and_keeps_the_reserve(limit_by
     assert limit_bytes - 31e6 <= sent_bytes <= limit_bytes - 13e6
 
 
+@pytest.mark.parametrize("mixing", ["groups", "pairs"])
 @pytest.mark.parametrize("trainer_name", ["host", "phone"])
 @pytest.mark.parametrize(
     ("name", "counter_name", "limit_bytes"),
     [("network_bytes", "bytes_sent", MIN_NETWORK_BYTES), ("disk_bytes", "disk_bytes_written", MIN_DISK_BYTES)],
 )
-def test_a_peer_hands_over_within_its_budget_whoever_trains(open_pair, trainer_name, name, counter_name, limit_bytes):
+def test_a_peer_hands_over_within_its_budget_whoever_trains(
+    open_pair, mixing, trainer_name, name, counter_name, limit_bytes
+):
+    limit_bytes *= 2 if mixing == "pairs" else 1
     host, phone = open_pair(duration_s=NIGHT_S, **{name: limit_bytes})
     trainer = host if trainer_name == "host" else phone
     total = submit_updates_until(trainer, lambda: phone.get_status().phase == "dormant")

@@ -8,7 +8,7 @@ from pushsum.wire.messages import GossipOffer, Ping
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_protocol, submit_update, wait_until
 
 
-@pytest.mark.parametrize(("mixing", "group_size"), [("groups", 48), ("groups", 6), ("pairs", 48)])
+@pytest.mark.parametrize(("mixing", "group_size"), [("groups", 48), ("groups", 6), ("groups", 1), ("pairs", 48)])
 def test_a_swarm_of_mostly_dial_only_peers_converges(mixing, group_size):
     swarm = create_swarm("", size=3000, mixing=mixing, group_size=group_size)
     for index in range(21):

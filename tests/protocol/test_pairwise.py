@@ -8,6 +8,7 @@ import pytest
 from pushsum.ledger.shares import WeightShare
 from pushsum.ledger.weights import to_float
 from pushsum.settings import SwarmSettings
+from pushsum.testing.simulator.marked_workload import MarkedWorkload
 from pushsum.testing.simulator.network import format_address
 from pushsum.testing.simulator.swarm_checks import complete_handover, start_stability_check, wait_for_convergence
 from pushsum.wire.messages import Delivery, PairOffer
@@ -64,14 +65,15 @@ def test_a_share_costs_under_six_bits_a_value():
 
 
 def test_residues_that_decode_to_other_values_are_replaced_by_a_copy():
-    swarm = create_pairs("ab", size=3000)
+    swarm = create_pairs("ab", workload=MarkedWorkload({"w": 3000}, "float64", 1, 0))
+    initial_value = swarm.devices["b"].get_estimate().tensors["w"][7]
     update = {name: np.zeros_like(values) for name, values in swarm.workload.get_model(0).items()}
-    update["w"] += 0.1 * np.random.default_rng(0).standard_normal(3000)
-    update["w"][7] = 10
+    update["w"] += 0.01 * np.random.default_rng(0).standard_normal(3000)
+    update["w"][7] = 1
     swarm.submit_update("a", update)
     wait_for_convergence(swarm)
     assert sum_counter(swarm, "handover_bytes_sent") > 0
-    assert swarm.devices["b"].get_estimate().tensors["w"][7] == pytest.approx(6, rel=0.01)
+    assert swarm.devices["b"].get_estimate().tensors["w"][7] == pytest.approx(initial_value + 0.5, abs=0.02)
 
 
 @pytest.mark.parametrize("is_suspended", [False, True])
@@ -83,6 +85,7 @@ def test_survivors_keep_the_average_when_99_percent_of_the_weight_is_killed(is_s
     assert start_stability_check(swarm)
     if is_suspended:
         complete_handover(swarm, "c", is_permanent=False)
+    # Push-sum evens out weight, so the test moves it to the victim.
     for name in "ab":
         state, node = swarm.devices[name].state, get_protocol(swarm, name)
         digests = tuple(map(state.holding.get_digest, state.stripes))
@@ -90,7 +93,10 @@ def test_survivors_keep_the_average_when_99_percent_of_the_weight_is_killed(is_s
         node.transfers.commit(swarm.devices["d"].state.own_contact, share)
     expected = swarm.devices["a"].get_estimate().tensors["w"]
     swarm.devices["d"].stop(is_power_lost=True)
-    swarm.devices["c"].start() if is_suspended else swarm.devices["c"].stop(is_power_lost=True)
+    if is_suspended:
+        swarm.devices["c"].start()
+    else:
+        swarm.devices["c"].stop(is_power_lost=True)
     swarm.run_rounds(80)
     for name in "abc" if is_suspended else "ab":
         estimate = swarm.devices[name].get_estimate()
@@ -116,6 +122,41 @@ def test_a_stale_peer_takes_the_current_estimate_before_its_own_mass_counts():
     assert [read_mean(swarm, name) for name in "abc"] == pytest.approx([7.0] * 3, rel=1e-3)
     assert swarm.devices["c"].get_status().counters["stale_shares_limited"]
     assert_converges_to(swarm, 5.0)
+
+
+def test_a_stale_share_enters_by_halves():
+    swarm, weights = create_pairs("ab", staleness_limit_rounds=6), []
+
+    def drop_share(sender, receiver, message):
+        if sender == "a" and isinstance(message, Delivery):
+            weights.append(message.shares[0].weight)
+            return None
+        return message
+
+    swarm.network.intercept = drop_share
+    submit_update(swarm, "a", 4.0)
+    wait_until(swarm, lambda: weights)
+    swarm.run_rounds(0.02)
+    swarm.network.set_partition("a")
+    # Without offers, only the stale share moves weight.
+    swarm.network.intercept = lambda sender, receiver, message: None if isinstance(message, PairOffer) else message
+    swarm.run_rounds(15)
+    holding = swarm.devices["b"].state.holding
+    initial_weight = holding.weight
+    swarm.network.set_partition(())
+    wait_until(swarm, lambda: holding.weight != initial_weight)
+    assert holding.weight - initial_weight == weights[0] - weights[0] // 2
+    assert swarm.devices["b"].get_status().counters["stale_shares_limited"] == 1
+    swarm.network.intercept = None
+    assert_converges_to(swarm, 3.0)
+
+
+def test_the_steps_of_all_peers_move_the_average_by_their_mean():
+    swarm = create_pairs("abcd")
+    for name, value in zip("abcd", (1.0, 2.0, 3.0, 6.0), strict=True):
+        submit_update(swarm, name, value, as_step=True)
+    assert_converges_to(swarm, 4.0)
+    assert sum_counter(swarm, "exposed_uploads") == 4 * swarm.config.stripe_count
 
 
 def test_an_update_is_mixed_only_after_an_exchange():

@@ -13,7 +13,7 @@ from pushsum.ledger.shares import WeightShare
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.precision import Precision
 from pushsum.settings import SwarmSettings
-from pushsum.tensors.arithmetic import round_to_float32
+from pushsum.tensors.arithmetic import compute_rms, round_to_float32
 from pushsum.tensors.stripes import Stripe
 
 # The largest rounding step, over the distance between two peers. The step is the next lower power of two.
@@ -22,7 +22,9 @@ _STEP_RATIO = 1.0
 _SMALL_TENSOR_STEP_RATIO = 1 / 16
 # Standard deviations beyond the expected largest difference, which residues still cover.
 _RADIUS_MARGIN = 1.5
-# Up to this size they also cover a segment whose whole difference is in one value.
+# They also cover this multiple of the amount by which the last received share exceeded that. Training's tails are long.
+_TAIL_FACTOR = 3.0
+# Up to this size they cover a segment whose whole difference is in one value.
 _MAX_SPARSE_SIZE = 64
 
 
@@ -33,6 +35,8 @@ class PairCodec:
         self._state = state
         self._precision = Precision(state, settings)
         self._is_float32 = settings.share_encoding == "float32"
+        # By stripe index, each segment's largest difference over its RMS, for the last share received.
+        self._peak_ratios: dict[int, Float64Array] = {}
 
     def compute_sketch(self, seed: int) -> Float32Array:
         return sketch.compute_sketch(self._state.holding.estimate, self._state.schema.bounds, seed)
@@ -55,6 +59,13 @@ class PairCodec:
             for stripe in self._state.stripes
         )
 
+    def measure_tails(self) -> None:
+        """Record the shape of the pending mass, which after a credit is the difference from a partner."""
+        for index, mass in self._state.holding.pending.items():
+            bounds = self._state.stripes[index].bounds
+            peaks, magnitudes = np.maximum.reduceat(np.abs(mass), bounds[:-1]), compute_rms(mass, bounds)
+            self._peak_ratios[index] = np.divide(peaks, magnitudes, out=np.zeros_like(peaks), where=magnitudes > 0)
+
     def build_exact_share(self, weight: int) -> WeightShare:
         return WeightShare(weight, tuple(map(self._state.holding.get_digest, self._state.stripes)), {})
 
@@ -74,11 +85,17 @@ class PairCodec:
             values = self._round_stripe(stripe, spreads * min(1.0, 2 * returned_weight / weight))
             digests.append(compute_digest(values))
             copies[stripe.index] = encode_exact(values, stripe.bounds)
-            sizes = np.diff(stripe.bounds)
-            peak_ratios = np.sqrt(np.where(sizes <= _MAX_SPARSE_SIZE, sizes, 2 * np.log(sizes)))
-            radii = spreads * (peak_ratios + _RADIUS_MARGIN)
-            residues[stripe.index] = encode_residues(values, stripe.bounds, radii.tolist())
+            data = encode_residues(values, stripe.bounds, (spreads * self._choose_radius_ratios(stripe)).tolist())
+            residues[stripe.index] = min(data, copies[stripe.index], key=len)
         return WeightShare(weight, tuple(digests), copies), residues
+
+    def _choose_radius_ratios(self, stripe: Stripe) -> Float64Array:
+        """Return, for each segment of `stripe`, the largest difference that residues cover, over the RMS difference."""
+        sizes = np.diff(stripe.bounds)
+        expected = np.sqrt(np.where(sizes <= _MAX_SPARSE_SIZE, sizes, 2 * np.log(sizes)))
+        excess = np.maximum(0, self._peak_ratios.get(stripe.index, expected) - expected)
+        ratios: Float64Array = expected + _RADIUS_MARGIN + _TAIL_FACTOR * excess
+        return ratios
 
     def _round_stripe(self, stripe: Stripe, distances: Float64Array) -> Array:
         holding, tolerances = self._state.holding, self._precision.compute_tolerances(stripe)

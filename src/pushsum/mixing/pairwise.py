@@ -90,7 +90,7 @@ class PairwiseMixer:
     ) -> None:
         self._writer, self._state, self._clock = writer, writer.state, clock
         self._connections, self._membership, self._transfers = connections, membership, transfers
-        self._counters, self._rng = counters, rng
+        self._settings, self._counters, self._rng = settings, counters, rng
         self._codec = PairCodec(writer.state, settings)
         self._budget = ByteBudget(clock, settings, writer.state.schema.size)
         self._exchange: _Exchange | None = None
@@ -101,7 +101,7 @@ class PairwiseMixer:
         # The last peer that has accepted an offer of this peer's handover.
         self._successor: Contact | None = None
         # The update count at the start of the last exchange, and of the last one that mixed, if any has.
-        self._offered_update_count = 0
+        self._offered_update_count = writer.state.receipts.count
         self._mixed_update_count: int | None = None
 
     @property
@@ -111,7 +111,7 @@ class PairwiseMixer:
 
     @property
     def settled_update_index(self) -> int:
-        return self._mixed_update_count or 0
+        return self._state.receipts.count if self._is_drained else self._mixed_update_count or 0
 
     @property
     def has_group(self) -> bool:
@@ -156,6 +156,7 @@ class PairwiseMixer:
         if origin.is_stale and not self._is_leaving:
             self._defer_half(share, own_weight if own_weight > 0 else self._state.joined_weight)
         if isinstance(share, WeightShare) and not origin.is_stale:
+            self._codec.measure_tails()
             self._record_mix()
         if exchange is not None and exchange.partner.incarnation == origin.channel.sender:
             exchange.expects_share = False
@@ -231,7 +232,10 @@ class PairwiseMixer:
 
     def _exchange_shares(self, contact: Contact, partner: PairSummary, distances: Float64Array) -> None:
         """Commit this peer's share to `contact`, whose tensors differ from its own by an RMS of `distances`."""
-        own, self._offered_update_count = self._summarize(), self._state.receipts.count
+        own, update_count = self._summarize(), self._state.receipts.count
+        if self._settings.upload_mode == "masked" and update_count > self._offered_update_count:
+            self._counters["exposed_uploads"] += self._state.stripe_count
+        self._offered_update_count = update_count
         lighter, heavier = sorted((own.weight, partner.weight))
         is_handover = own.is_leaving or partner.is_leaving
         if not is_handover and heavier < _MAX_WEIGHT_RATIO * lighter and self._codec.is_within_tolerance(distances):

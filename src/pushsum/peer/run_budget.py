@@ -24,6 +24,8 @@ from pushsum.tensors.schema import TensorSchema
 # For each member of a group. Handshakes, control messages and the publish of one stripe do not shrink with the model.
 _OVERHEAD_PARAMETER_COUNT = 10_000
 _FLOAT32_ENCODING_FACTOR = 4
+# In pairs, a handover sends and saves the whole estimate without rounding.
+_PAIRS_FACTOR = 2
 # Everything is released by this fraction of the duration, so that the last burst ends in time.
 _RELEASE_FRACTION = 0.9
 # With less than this fraction of a burst, catching up and handing over would leave little for updates.
@@ -201,4 +203,5 @@ def _compute_cost_scale(schema: TensorSchema, settings: SwarmSettings) -> int:
     """Return the factor that converts `_Costs` to bytes."""
     is_uncompressed = settings.share_encoding == "float32"
     factor = _FLOAT32_ENCODING_FACTOR if is_uncompressed else np.dtype(schema.estimate_dtype).itemsize // 4
+    factor *= _PAIRS_FACTOR if settings.mixing == "pairs" else 1
     return factor * (schema.size + settings.group_size * _OVERHEAD_PARAMETER_COUNT)
