@@ -94,7 +94,7 @@ def test_late_weight_from_gossip_survives_a_crash_in_the_same_round():
     swarm, owner, _ = create_single_stripe_group("ab")
     device, late_mass = swarm.devices[owner], get_protocol(swarm, owner).mixer._late_mass
     assert not device.state.has_late_mass
-    heaviest = HeaviestPeer(1000.0, late_mass.find_heaviest().seen_at)
+    heaviest = HeaviestPeer(1000.0, late_mass.get_heaviest().seen_at)
     late_mass.observe_heaviest(heaviest)
     summaries = late_mass.summarize_mean(0), MeanSummary(2.0, 2.0, 0.0, heaviest)
     device.call(lambda core, now: late_mass.record_average(0, *summaries, was_equal=False))
@@ -198,3 +198,23 @@ def test_refused_upload_of_a_cloned_disk_is_settled_after_a_generation_switch():
     swarm.add_host("copy", [owner])
     swarm.restore_backup(backup, "copy")
     assert not backup.version.obligations.outbox.intersection(swarm.oracle.list_in_flight(swarm.oracle.list_live()))
+
+
+@pytest.mark.parametrize("round_count", [6, 7, 8])
+def test_restart_does_not_age_the_heaviest_peer_although_most_rounds_do_not_save_it(round_count):
+    swarm, saved_times = create_swarm("a"), set()
+    heavy, device = add_peer(swarm, "heavy", weight=9.0), swarm.devices["a"]
+    swarm.run_rounds(5)
+    for _ in range(round_count):
+        swarm.run_rounds(1)
+        saved_times.add(device.state.heaviest_peer.seen_at)
+    assert len(saved_times) <= 3
+    heavy.stop()
+    device.stop()
+    device.start()
+    protocol = get_protocol(swarm, "a")
+    restart_time = protocol.clock.swarm_time
+    wait_until(swarm, lambda: protocol.mixer is not None)
+    heaviest = protocol.mixer._late_mass.get_heaviest()
+    assert heaviest.weight == 9.0
+    assert heaviest.seen_at >= restart_time

@@ -45,7 +45,7 @@ class HeavyShares(MixingComponent):
         return self._rng.choices(summaries, [to_float(each.weight) for each in summaries])[0] if summaries else None
 
     def divide_share(self, weight: float) -> dict[Contact, float]:
-        """Return the fraction for each other group's coordinator, or nothing if their weight is not enough."""
+        """Return the fractions of a share for `weight` that go to other coordinators, or {} if they lack weight."""
         own = self._group.configuration
         others = [
             each.summary for each in self._list_recent() if each.summary.coordinator.peer_id not in own.by_peer_id

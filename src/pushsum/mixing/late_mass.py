@@ -9,7 +9,7 @@ come by both paths, and count twice. Late mass is credited and gossiped like any
   heaviest peer is taken to be gone.
 - Any group waits while much of its mean is stale mass that gossip has yet to spread.
 
-Every wait ends after `MAX_WITHHOLDING_ROUNDS`, since connected peers must keep averaging.
+Every wait ends after `MAX_WITHHOLDING_ROUNDS`, since connected peers must keep averaging. `gate.py` applies them.
 """
 
 import math
@@ -25,6 +25,9 @@ from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
 from pushsum.wire.messages import MeanSummary
+
+# The saved `HeaviestPeer.seen_at` may lag by this much, so that most rounds log nothing. A restart assumes the worst.
+_MAX_SAVED_LAG_ROUNDS = 4
 
 
 @dataclass(slots=True)
@@ -68,29 +71,32 @@ class LateMass(MixingComponent):
         ]
         # By incarnation, since when each member has been counted with at least its present weight.
         self._counted_at = {state.ledger.head.incarnation: self._clock.now}
-        self._heaviest = state.heaviest_peer
+        saved = state.heaviest_peer
+        latest_seen_at = min(saved.seen_at + _MAX_SAVED_LAG_ROUNDS * self._clock.period_s, self._clock.swarm_time)
+        # Of the peers that others have reported, and of the members of previous configurations.
+        self._heaviest = HeaviestPeer(saved.weight, max(saved.seen_at, latest_seen_at))
+        self._max_member_weight = 0.0
         # In a large swarm few exchanges reach the heaviest peer, but its updates are a small part of the average.
         self._is_diluting = False
         self.is_estimate_unverified = state.has_late_mass
 
-    def find_heaviest(self) -> HeaviestPeer:
-        """A peer counts for at most its group's weight, so that some group is heavy enough while it is connected."""
-        group = self._group.configuration
-        weight = min(group.weight, max(each.joined_weight for each in group.members))
-        self.observe_heaviest(HeaviestPeer(to_float(max(0, weight)), self._clock.swarm_time))
-        return self._heaviest
+    def get_heaviest(self) -> HeaviestPeer:
+        """Return the heaviest peer that was seen within `MAX_WITHHOLDING_ROUNDS`, present members included."""
+        return self._choose_heaviest(HeaviestPeer(self._max_member_weight, self._clock.swarm_time))
 
     @property
     def has_dominant_peer(self) -> bool:
         """Whether one peer's update can be over half of the group's mean, so that counting it twice magnifies it."""
-        return 2 * self.find_heaviest().weight > to_float(self._group.configuration.weight)
+        return 2 * self.get_heaviest().weight > to_float(self._group.configuration.weight)
 
     def observe_heaviest(self, peer: HeaviestPeer) -> None:
-        cutoff = self._clock.swarm_time - self._max_wait_s
-        self._heaviest = max(peer, self._heaviest, key=lambda each: (each.seen_at > cutoff, each.weight, each.seen_at))
+        self._heaviest = self._choose_heaviest(peer)
 
     def reconfigure(self, change: GroupChange) -> None:
         old, new, moved_stripes = change
+        self._heaviest = self.get_heaviest()
+        # A peer counts for at most its group's weight, so that some group is heavy enough while it is connected.
+        self._max_member_weight = to_float(max(0, min(new.weight, max(each.joined_weight for each in new.members))))
         old_weights = {each.contact.incarnation: each.weight for each in old.members}
         self._counted_at = {
             key: self._counted_at[key] if each.weight <= old_weights.get(key, -math.inf) else self._clock.now
@@ -103,15 +109,20 @@ class LateMass(MixingComponent):
             self._accounts[index].sum_weight = abs(to_float(new.weight))
 
     def start_round(self) -> None:
+        """Drop the accounts of sums that are gone, and save what a restart must know of the others."""
         for index in range(len(self._accounts)) - self._state.holding.sums.keys():
             self.clear_sum(index)
         is_held = any(
             each.late_weight + each.pending.late_weight + each.pending.weight * each.is_corrected
             for each in self._accounts
         )
-        self._writer.write(LateMassNoted(is_held, self.find_heaviest()))
+        heaviest, saved = self.get_heaviest(), self._state.heaviest_peer
+        is_lagging = heaviest.seen_at - saved.seen_at > _MAX_SAVED_LAG_ROUNDS * self._clock.period_s
+        if is_held != self._state.has_late_mass or heaviest.weight != saved.weight or is_lagging:
+            self._writer.write(LateMassNoted(is_held, heaviest))
 
     def add_pending(self, index: int, correction: Correction) -> None:
+        """Account for `correction` in the pending mass of the stripe `index`."""
         account = self._accounts[index]
         account.pending += correction
         account.is_corrected |= correction.weight + correction.late_weight > 0
@@ -128,7 +139,7 @@ class LateMass(MixingComponent):
         """Return whether the stripe `index` has a pending late share that no group is heavy enough to dilute."""
         if not (self._accounts[index].has_late_share and self.has_heavy_correction(index)):
             return False
-        weight = max(to_float(self._group.configuration.weight), self.find_heaviest().weight)
+        weight = max(to_float(self._group.configuration.weight), self.get_heaviest().weight)
         return 2 * to_float(self._state.joined_weight) > weight
 
     def has_heavy_correction(self, index: int) -> bool:
@@ -145,13 +156,20 @@ class LateMass(MixingComponent):
         return correction if fraction == 1 else correction.mark_late(is_stale=True)
 
     def record_install(self, index: int, counted_weight: int) -> None:
-        """A correction that is still pending no longer starts from the estimate."""
+        """Account for a publish of the stripe `index` that counted `counted_weight` for this peer.
+
+        A correction that is still pending becomes late, since it no longer starts from the estimate.
+        """
         account = self._accounts[index]
         account.pending += Correction(abs(to_float(counted_weight - self._state.holding.weight)))
         account.pending, account.is_corrected = account.pending.mark_late(), False
         self._save_flag(account.pending.late_weight)
 
     def add_to_sum(self, index: int, correction: Correction, sender_incarnation: int | None) -> None:
+        """Account for `correction` in the sum of the stripe `index`.
+
+        It is late unless `sender_incarnation` is a member that was first counted after the sum's last exchange.
+        """
         account = self._accounts[index]
         if not correction.weight + correction.late_weight:
             return
@@ -171,7 +189,7 @@ class LateMass(MixingComponent):
         self._save_flag(account.late_weight)
 
     def take_from_sum(self, index: int, fractions: Sequence[float] = (1.0,)) -> list[Correction]:
-        """Return what each of those fractions of the sum carries."""
+        """Remove `fractions` of the sum of the stripe `index`, and return what each carries."""
         account, remainder = self._accounts[index], abs(1 - sum(fractions))
         whole = Correction(account.sum_weight, account.late_weight, account.unspread_weight)
         account.sum_weight *= remainder
@@ -182,15 +200,15 @@ class LateMass(MixingComponent):
 
     def summarize_mean(self, index: int) -> MeanSummary:
         account, weight = self._accounts[index], to_float(self._group.configuration.weight)
-        return MeanSummary(weight, account.late_weight, account.unspread_weight, self.find_heaviest())
+        return MeanSummary(weight, account.late_weight, account.unspread_weight, self.get_heaviest())
 
     def start_exchange(self, index: int) -> None:
         self._accounts[index].record_exchange(self._clock.now)
 
     def record_average(self, index: int, own: MeanSummary, partner: MeanSummary, *, was_equal: bool) -> None:
-        """Note that the two means, as they were summarized, have become equal."""
+        """Note that the means `own` and `partner` have become equal. With `was_equal`, no share was needed."""
         account, weight = self._accounts[index], own.weight + partner.weight
-        fraction, heaviest_weight = own.weight / weight, self.find_heaviest().weight
+        fraction, heaviest_weight = own.weight / weight, self.get_heaviest().weight
         # Different groups' deviations from the swarm's average are independent, so they add in squares.
         deviation = 0.0 if was_equal else fraction
         unspread_weight = deviation * math.hypot(own.unspread_weight, partner.unspread_weight)
@@ -210,7 +228,7 @@ class LateMass(MixingComponent):
         It also forgets late mass that can no longer magnify. `MixingGate.request_stripe_publish` has the parameters.
         """
         account, weight = self._accounts[index], to_float(self._group.configuration.weight)
-        heaviest_weight = self.find_heaviest().weight
+        heaviest_weight = self.get_heaviest().weight
         self._is_diluting = has_partners and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
         if account.withheld_count >= tuning.MAX_WITHHOLDING_ROUNDS:
             account.late_weight = account.unspread_weight = 0.0
@@ -227,9 +245,13 @@ class LateMass(MixingComponent):
         if not self.is_estimate_unverified:
             self._accounts[index].late_weight = self._accounts[index].unspread_weight = 0.0
 
+    def _choose_heaviest(self, peer: HeaviestPeer) -> HeaviestPeer:
+        cutoff = self._clock.swarm_time - self._max_wait_s
+        return max(peer, self._heaviest, key=lambda each: (each.seen_at > cutoff, each.weight, each.seen_at))
+
     def _get_digest(self, index: int) -> int:
         return self._state.holding.get_digest(self._state.stripes[index])
 
     def _save_flag(self, late_weight: float) -> None:
         if late_weight and not self._state.has_late_mass:
-            self._writer.write(LateMassNoted(True, self._heaviest))
+            self._writer.write(LateMassNoted(True, self.get_heaviest()))

@@ -1,5 +1,16 @@
-"""Wires formation, upload, gossip and publish together."""
+"""Runs the components of group mixing, writes their view of the group, and routes the events that they return.
 
+An update takes this path, and `gate.py` decides at each step whether it must wait:
+
+    pending mass -- member/upload.py --> the owner's sum -- owner/publish.py --> each member's estimate
+                                           ^         |
+                                           |         v
+                             owner/gossip.py, with the owners of other groups
+
+An owner receives a masked upload in `owner/masked_batches.py`. Every other share arrives in `share_router.py`.
+"""
+
+import enum
 import math
 import random
 from collections import Counter
@@ -58,6 +69,16 @@ from pushsum.wire.messages import (
 )
 
 
+class _MergeStage(enum.Enum):
+    """How far this peer has merged into its group. Entering another group restarts the sequence."""
+
+    # Fetching the group's estimate.
+    SYNCING = enum.auto()
+    # Uploading the difference from its previous estimate.
+    UPLOADING = enum.auto()
+    MERGED = enum.auto()
+
+
 class GroupMixer:
     """Mixes in groups. `interface.Mixer` states the contracts of the methods that the node calls."""
 
@@ -92,14 +113,12 @@ class GroupMixer:
         self._is_busy_relay = False
         self.slowness = SlownessDetector(clock)
         self._drain = Drain(state, clock, connections, transfers)
-        self._is_synced = self._is_merged = True
+        self._merge_stage = _MergeStage.MERGED
         # Disk format 1 had no publishes, so its late mass is in the estimate itself.
         self._is_estimate_unverified = state.has_late_mass
         self._unreported_stripes = set(range(state.stripe_count))
-        weight_sender, own = (
-            WeightSender(state, clock, connections, transfers),
-            self._describe_self(state.joined_weight),
-        )
+        weight_sender = WeightSender(state, clock, connections, transfers)
+        own = self._describe_self(state.joined_weight)
         self.formation = Formation(writer, clock, connections, membership, weight_sender, rng, settings.group_size, own)
         self._group = group = GroupState(state.ledger.peer_id, self.formation.configuration)
         precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
@@ -186,13 +205,9 @@ class GroupMixer:
     def advance(self, *, is_reachable: bool, connectivity: Connectivity) -> None:
         self._is_reachable, self._connectivity = is_reachable, connectivity
         self.gate.detect_pause()
-        self._is_synced |= self.replica.is_synced
         if self._is_estimate_unverified and self.is_current:
             self._is_estimate_unverified = self._late_mass.is_estimate_unverified = False
-        if self._is_synced and not self._is_merged and (self.uploader.has_merged or self.is_waiting_for_weight):
-            self._is_merged = not any(
-                self._transfers.count_unacknowledged(each.contact) for each in self._list_owners()
-            )
+        self._advance_merge_stage()
         self.formation.advance(
             self._describe_self(self.pending_weight.units),
             self.replica.unreachable_owner_ids,
@@ -336,7 +351,7 @@ class GroupMixer:
         self._route_events(self.sum_release.handle_reply(reply))
 
     def handle_invitation(self, connection: Connection | None, invitation: UploadInvitation) -> None:
-        """`connection` is None if this peer is the owner."""
+        """Accept or decline `invitation`. `connection` is None if this peer is the owner."""
         may_upload = self.masking.take_offer(connection, invitation) and self.gate.check_invited_upload() is None
         # Weight that has moved inside the group since the offer is no reason to abort the batch.
         if may_upload and self.replica.is_stripe_synced(invitation.stripe_index):
@@ -408,8 +423,13 @@ class GroupMixer:
         stripes = self.configuration.stripes_by_owner.get(connection.contact.peer_id)
         return connection.backlog_count / len(stripes or self._state.stripes)
 
-    def _list_owners(self) -> list[Member]:
-        return [self.configuration.by_peer_id[owner_id] for owner_id in self.configuration.stripes_by_owner]
+    def _advance_merge_stage(self) -> None:
+        if self._merge_stage is _MergeStage.SYNCING and self.replica.is_synced:
+            self._merge_stage = _MergeStage.UPLOADING
+        if self._merge_stage is _MergeStage.UPLOADING and (self.uploader.has_merged or self.is_waiting_for_weight):
+            owners = map(self._group.get_owner, range(self._state.stripe_count))
+            if not any(map(self._transfers.count_unacknowledged, owners)):
+                self._merge_stage = _MergeStage.MERGED
 
     def _describe_self(self, pending_weight: int) -> Member:
         capability = (
@@ -421,8 +441,8 @@ class GroupMixer:
             self._state.holding.weight,
             0 if self._drain.is_releasing else self._state.joined_weight,
             capability,
-            self._is_synced,
-            self._is_merged,
+            self._merge_stage is not _MergeStage.SYNCING,
+            self._merge_stage is _MergeStage.MERGED,
             is_training=self._steps.is_training,
             step_weight=0 if self._drain.is_leaving else self._steps.step_weight,
             pending_weight=pending_weight,
@@ -434,7 +454,7 @@ class GroupMixer:
         change = self._group.replace_configuration(new)
         old, moved_stripes, own_id = change.old, change.moved_stripes, self._contact.peer_id
         if new.coordinator.peer_id not in old.by_peer_id:
-            self._is_synced = self._is_merged = False
+            self._merge_stage = _MergeStage.SYNCING
             self._counters["groups_joined"] += 1
         self.pending_weight.reconfigure(change)
         self.publication.record_owner_changes(moved_stripes)

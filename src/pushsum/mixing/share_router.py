@@ -42,6 +42,10 @@ class ShareRouter(MixingComponent):
     def handle_share(
         self, origin: Origin, share: MassShare | PublishShare, *, is_leaving: bool, is_releasing: bool
     ) -> None:
+        """Credit `share`, and pass on any part that this group may not take.
+
+        With `is_leaving`, a stale share enters whole. With `is_releasing`, the joined weight no longer counts.
+        """
         received, sender, (block,) = share, origin.deliverer, self._state.list_share_blocks(share)
         own_weight = max(abs(self._state.holding.weight), 0 if is_releasing else self._state.joined_weight)
         # `PendingWeight` guards pending mass only up to this peer's own weight.

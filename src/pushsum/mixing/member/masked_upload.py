@@ -71,7 +71,10 @@ class MaskedSender(MixingComponent):
         return [index for index in self._state.holding.pending if self.is_private(index)]
 
     def needs_invitation(self, index: int, member_count: int) -> bool:
-        """Masks need two members other than the owner, so a smaller group can only wait to grow."""
+        """Return whether the stripe `index` must be offered first, in a group of `member_count`.
+
+        Masks need two members other than the owner, so a smaller group can only wait to grow.
+        """
         return self.is_private(index) and (member_count > 2 or can_fill_batch(self._state, self._settings))
 
     def is_in_doubt(self, index: int, owner: Contact) -> bool:

@@ -98,7 +98,10 @@ class Replica(MixingComponent):
         self._heard_at = max(self._heard_at, self._clock.now - (self._clock.swarm_time - swarm_time))
 
     def record_own_publish(self, index: int) -> None:
-        """An owner that resumes after a pause publishes what it gathered before, which is not a new mix."""
+        """Note that the stripe `index` mixed no later than a timeout after the last message from a partner.
+
+        An owner that resumes after a pause publishes what it gathered before, which is not a new mix.
+        """
         age_s = max(0.0, self._clock.now - self._heard_at - self._connections.timeouts.base_s)
         self.record_mix([index], self._clock.swarm_time - age_s)
 

@@ -90,13 +90,16 @@ class Gossip(MixingComponent):
         return self._swarm
 
     def record_upload(self, kind: ShareKind) -> None:
-        """After an update the next publish is coarse, and after a coarse one so are those until its remainder is in."""
+        """Extend `is_busy` if `kind` has an update, so that the next publish is coarse.
+
+        After a coarse update, so are all publishes until its remainder is due.
+        """
         if kind.has_update:
             last_round = self._clock.swarm_round + 1 + tuning.STREAMING_ROUNDS * (kind is ShareKind.COARSE_UPDATE)
             self._busy_until = max(self._busy_until, (last_round + tuning.UPLOAD_END_PHASE) * self._clock.period_s)
 
     def resume_stripe(self, index: int) -> None:
-        """The stripe's mean has changed, so this round's agreements no longer hold."""
+        """Restart this round's gossip of the stripe `index`, whose mean has changed since its agreements."""
         if (owned := self._owned.get(index)) is not None:
             owned.started_count, owned.unconfirmed_count = 0, max(1, owned.unconfirmed_count)
 
@@ -247,7 +250,10 @@ class Gossip(MixingComponent):
             self._send_offer(connection, stripe, owned)
 
     def _drop_relayed_partners(self, owned: _OwnedStripe) -> None:
-        """A relay doubles an exchange's bytes, and between groups it is usually one of the few public peers."""
+        """Drop the relayed partners of `owned` while it has enough others.
+
+        A relay doubles an exchange's bytes, and between groups it is usually one of the few public peers.
+        """
         for peer_id in list(owned.partners):
             connection = self._connections.get_by_peer_id(peer_id)
             if connection is not None and connection.is_relayed and len(owned.partners) >= tuning.SAMPLE_COUNT:
@@ -261,7 +267,7 @@ class Gossip(MixingComponent):
         return partner
 
     def _draw_pause(self) -> float:
-        """Owners that all started exchanges back to back would find each other occupied."""
+        """Return a random pause in seconds. Without one, owners would find each other occupied."""
         window_s = (tuning.GOSSIP_END_PHASE - tuning.GOSSIP_START_PHASE) * self._clock.period_s
         return self._rng.random() * window_s / (1.5 * tuning.GOSSIP_EXCHANGE_COUNT)
 
@@ -404,6 +410,6 @@ class Gossip(MixingComponent):
         self._spend_budget(byte_count)
 
     def _spend_budget(self, byte_count: int) -> None:
-        """An owner of more than its part of the stripes gossips on the whole group's budget."""
+        """Charge `byte_count`, or less if this peer owns more than its part of the stripes and so serves others."""
         fair_count = self._state.stripe_count / len(self._group.configuration.members)
         self._budget.spend(byte_count * min(1.0, fair_count / len(self._owned)))

@@ -89,7 +89,7 @@ class BatchCollector(MixingComponent):
         return channel in self._open_channels
 
     def handle_offer(self, connection: Connection | None, offer: UploadOffer) -> None:
-        """`connection` is None for this peer's own offer."""
+        """Queue `offer` for the next batch. `connection` is None for this peer's own offer."""
         index = offer.stripe_index
         if connection is not None:
             check_declarations(offer.declarations, self._state.stripes[index].bounds)
@@ -215,7 +215,7 @@ class BatchCollector(MixingComponent):
         return index in self._deferred_since
 
     def _meets_min_aggregation_count(self, offers: list[UploadOffer]) -> bool:
-        """Remainders hide each other, but not a new update."""
+        """Return whether `offers` has at least `min_aggregation_count` updates. If it has none, count all offers."""
         return (sum(each.kind.has_update for each in offers) or len(offers)) >= self._min_count
 
     def _has_waited(self, index: int, queue: _OfferQueue) -> bool:
@@ -229,7 +229,7 @@ class BatchCollector(MixingComponent):
         return has_timed_out or self._has_overdue_offer(queue) or not can_fill_batch(self._state, self._settings)
 
     def _separate_slow_members(self, offers: _Offers) -> list[_Offers]:
-        """A batch takes as long as its slowest member, so as few others as possible share one with slow members."""
+        """Split `offers` into batches in which as few fast members as possible wait for slow ones."""
         slow = {connection: offer for connection, offer in offers.items() if offer.is_slow}
         fast = {connection: offer for connection, offer in offers.items() if not offer.is_slow}
         for connection in list(fast) if slow else ():

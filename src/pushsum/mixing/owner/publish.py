@@ -52,7 +52,10 @@ class Publisher(MixingComponent):
         self.unpublished_upload_count = 0
 
     def accepts_upload(self, sender: Contact, stripe_index: int) -> bool:
-        """The group may have lost weight since `sender` last heard of it."""
+        """Return whether this peer owns `stripe_index`, counts `sender`, and has the weight for its pending mass.
+
+        The group may have lost weight since `sender` last heard of it.
+        """
         if stripe_index not in self._group.owned_stripes or not self._is_counted(sender):
             return False
         return self._group.configuration.weight >= self._group.configuration.by_peer_id[sender.peer_id].pending_weight
@@ -62,16 +65,23 @@ class Publisher(MixingComponent):
         self._gossip.record_upload(kind)
 
     def record_rebase(self, index: int) -> None:
-        """Returning a sum costs a copy for each member, so it is forwarded wherever that cannot magnify an update."""
+        """Return the sum of the rebased stripe `index` to its members, if forwarding it could magnify an update.
+
+        Otherwise it is forwarded, since returning it costs a copy for each member.
+        """
         if index in self._state.holding.sums and self._late_mass.has_dominant_peer:
             self._return_sum_to_members(self._state.stripes[index])
 
     def record_masked_upload(self, sender: Contact, kind: ShareKind) -> None:
-        """`sender` takes the next report to include its upload, so it must not get one of an earlier publish."""
+        """Count an upload of `kind`, and cancel the report of an earlier publish to `sender`.
+
+        `sender` takes the next report to include its upload.
+        """
         self._unreported = {key: each for key, each in self._unreported.items() if key.peer_id != sender.peer_id}
         self.record_upload(kind)
 
     def reconfigure(self, change: GroupChange) -> None:
+        """Count the members of `change.new`, after returning their parts of the sums to those that it omits."""
         state, own_id, configuration = self._state, self._state.ledger.peer_id, change.new
         sender_ids = {configuration.coordinator.peer_id, *configuration.owner_ids}
         counted = tuple(
@@ -101,6 +111,7 @@ class Publisher(MixingComponent):
         self._writer.write(MembersCounted(counted))
 
     def advance(self) -> list[Reported]:
+        """Publish if a round has started and the gate allows it, and forward the sums of stripes that have moved."""
         clock, configuration, events = self._clock, self._group.configuration, []
         slack_s = 0.0 if self._group.owned_stripes else clock.round_slack_s
         if clock.is_due(clock.get_time(self._published_round + 1), slack_s):
@@ -232,7 +243,7 @@ class Publisher(MixingComponent):
                 self._transfers.commit(member.contact, share, Location.SUM)
 
     def _return_sum_to_members(self, stripe: Stripe) -> None:
-        """Return a sum whose members must rebase. In one pending vector, their parts and their rebases cancel."""
+        """Send each member its part of the sum of `stripe`. In its pending mass, that part and its rebase cancel."""
         state = self._state
         others = [each for each in state.counted if each.weight and each.contact.peer_id != state.ledger.peer_id]
         self._return_parts(stripe, others)
@@ -280,7 +291,7 @@ class Publisher(MixingComponent):
             counted_weight,
             included_number,
             *self._gossip.measure_swarm(),
-            self._late_mass.find_heaviest(),
+            self._late_mass.get_heaviest(),
             self._clock.swarm_time,
         )
 
