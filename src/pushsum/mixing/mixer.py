@@ -15,7 +15,6 @@ import math
 import random
 from collections import Counter
 from collections.abc import Callable, Iterable
-from dataclasses import replace
 from functools import lru_cache, partial
 from typing import Any
 
@@ -28,6 +27,7 @@ from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.context import MixingContext
 from pushsum.mixing.coordinator.formation import Formation
 from pushsum.mixing.coordinator.weight_sender import WeightSender
+from pushsum.mixing.discovery import GroupDiscovery
 from pushsum.mixing.events import MixingEvent, Rebased, Released, Reported, UploadedToSelf
 from pushsum.mixing.gate import MixingGate, Wait
 from pushsum.mixing.group_view import GroupState
@@ -142,6 +142,7 @@ class GroupMixer:
         self.gossip = gossip = Gossip(context, late_mass)
         self.publisher = publisher = Publisher(context, gate, late_mass, replica, gossip)
         self.batches = BatchCollector(context, publisher, gossip, late_mass)
+        self._discovery = GroupDiscovery(context, self.formation, gate, self.heavy_shares, gossip)
         self._shares = ShareRouter(context, gate, late_mass, pending_weight, replica, self.uploader, gossip, publisher)
 
     @property
@@ -306,35 +307,10 @@ class GroupMixer:
             self.replica.record_mix(range(self._state.stripe_count), self._clock.swarm_time)
 
     def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
-        group = self.configuration
-        if self.formation.is_withdrawn:
-            return shuffle
-        may_gossip = self.gate.check_gossip() is None
-        indexes = request.owned_stripes if request is not None and may_gossip else ()
-        return replace(
-            shuffle,
-            group=group.summary,
-            other_group=self.heavy_shares.sample_group() if request is not None else None,
-            owned_stripes=tuple(self._group.owned_stripes) if may_gossip else (),
-            owners=tuple((index, self._group.get_owner(index)) for index in indexes),
-        )
+        return self._discovery.complete_shuffle(shuffle, request)
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
-        if shuffle.group is not None:
-            self.formation.observe_group(connection, shuffle.group, is_direct=True)
-        for summary in filter(None, (shuffle.other_group, shuffle.group)):
-            resolved = replace(summary, coordinator=connection.resolve(summary.coordinator))
-            self.heavy_shares.observe_group(resolved, is_direct=summary is shuffle.group)
-        may_replace = shuffle.is_reconnect or self._rng.random() < tuning.PARTNER_REPLACEMENT_PROBABILITY
-        for index in shuffle.owned_stripes:
-            self.gossip.add_partner(index, connection.contact, may_replace=False)
-        for index, contact in shuffle.owners:
-            self.gossip.add_partner(index, connection.resolve(contact), may_replace=may_replace)
-        # No sample finds a group with no public member. Its coordinator declines an offer by naming the owner.
-        if (other := shuffle.other_group) is not None and other.coordinator.address is None:
-            self.formation.observe_group(connection, other)
-            for index in self._group.owned_stripes if may_replace else ():
-                self.gossip.add_partner(index, other.coordinator, may_replace=False)
+        self._discovery.handle_shuffle(connection, shuffle)
 
     def handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
         self.gate.detect_pause()
