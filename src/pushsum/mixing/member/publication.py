@@ -127,7 +127,9 @@ class PublicationTracker(MixingComponent):
     def discard_uploads(self, index: int) -> None:
         """Note that the stripe's unpublished updates may be pending mass again."""
         progress = self._stripes[index]
-        progress.uploads, progress.uploaded_count = deque(), self._get_saved(index).published_count
+        progress.uploads.clear()
+        # After a restart, only another upload can settle the updates that were published before.
+        progress.uploaded_count = min(progress.settled_count, self._get_saved(index).published_count)
 
     def record_report(self, index: int, included_number: float, *, is_published: bool) -> None:
         """Note that the owner's sum had the shares up to `included_number`, and was published or else withheld."""
