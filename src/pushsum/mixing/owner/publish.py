@@ -181,6 +181,7 @@ class Publisher(MixingComponent):
             if not data:
                 self._late_mass.clear_sum(index)
             if self._gate.request_stripe_publish(index, swarm_weight, has_partners=has_partners) is not None:
+                events.append(Reported(index, swarm_size, math.inf, is_published=False))
                 continue
             if data:
                 self._late_mass.record_install(index, configuration.by_peer_id[state.ledger.peer_id].weight)
