@@ -3,13 +3,16 @@
 import numpy as np
 import pytest
 
+from pushsum.mixing.late_mass import LateMass
 from pushsum.testing.simulator.fault_search import run_seed
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from pushsum.wire.messages import UploadInvitation
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
     create_swarm,
     find_non_owner,
+    get_protocol,
     list_owners,
     restart_peer,
     submit_update,
@@ -107,6 +110,54 @@ def test_a_heavy_member_that_waits_for_a_former_owner_does_not_block_its_group()
     wait_until(swarm, lambda: is_published(first, receipt), max_rounds=3)
     submit_update(swarm, second.name, 1.0)
     complete_handover(swarm, second.name, is_permanent=True)
+
+
+def test_a_returned_share_after_a_restart_does_not_keep_an_old_update_unpublished():
+    swarm = create_swarm("abcde", size=400)
+    member = swarm.devices[find_non_owner(swarm)]
+    receipt = submit_update(swarm, member.name, 5.0)
+    wait_for_convergence(swarm)
+    restart_peer(swarm, member.name)
+
+    def has_uploaded():
+        mixer = get_protocol(swarm, member.name).mixer
+        return mixer is not None and not mixer.publication.has_new_update(0)
+
+    wait_until(swarm, has_uploaded)
+    mixer = get_protocol(swarm, member.name).mixer
+    assert mixer.settled_update_index == 0
+    mixer.uploader.record_return(0, mixer.configuration.by_peer_id[mixer.configuration.owner_ids[0]].contact)
+    wait_until(swarm, lambda: is_published(member, receipt), max_rounds=3)
+
+
+def test_an_owner_that_withholds_its_publish_can_suspend(monkeypatch):
+    swarm = create_swarm("abcde", size=400)
+    monkeypatch.setattr(LateMass, "assess_publish", lambda *arguments, **options: 30)
+    owner_name = list_owners(swarm)[0]
+    submit_update(swarm, owner_name, 5.0)
+    complete_handover(swarm, owner_name, is_permanent=False)
+
+
+def test_an_update_that_a_coarse_masked_upload_clips_is_not_published():
+    swarm = create_swarm("abcde", size=4000, min_aggregation_count=3)
+    member, rng, invitations = swarm.devices[find_non_owner(swarm)], np.random.default_rng(0), []
+    zeros = {name: np.zeros_like(values) for name, values in swarm.workload.get_model(0).items()}
+
+    def record_invitation(sender, receiver, message):
+        if receiver == member.name and isinstance(message, UploadInvitation) and message.stripe_index == 0:
+            invitations.append(message)
+        return message
+
+    for _ in range(4):
+        swarm.run_rounds(1)
+        for name in swarm.devices:
+            swarm.submit_update(name, zeros | {"w": rng.standard_normal(4000)})
+    swarm.network.intercept = record_invitation
+    wait_until(swarm, lambda: invitations)
+    assert invitations[0].limits[0] == 0
+    receipt = submit_update(swarm, member.name, 0.0)
+    wait_until(swarm, lambda: is_published(member, receipt))
+    assert member.get_estimate().tensors["a_markers"][0] == pytest.approx(1 / 5)
 
 
 @pytest.mark.parametrize("seed", [810188, 810298], ids=["rebase after the publish", "request before the upload"])

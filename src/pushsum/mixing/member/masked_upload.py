@@ -34,6 +34,8 @@ from pushsum.wire.messages import Acknowledgment, MaskedUpload, UploadInvitation
 
 # A coarse upload is clipped at about this multiple of its RMS, which minimizes the error of five levels.
 _COARSE_PEAK_RATIO = 2.2
+# The RMS of what that clips stays far below this fraction of the limit.
+_MAX_CLIPPED_RATIO = 0.25
 # The step over the peak, by the coding that an upload without masks would use.
 _UNROTATED_STEP_RATIOS = {STEP_EXACT: 2.0**-56, STEP_FLOAT32: 2.0**-24}
 
@@ -165,6 +167,16 @@ class MaskedSender(MixingComponent):
         if is_complete and fraction == 1:
             self.clear_private_bit(stripe.index)
         return is_complete
+
+    def has_coarse_remainder(self, invitation: UploadInvitation) -> bool:
+        """Return whether the stripe's pending mass is no more than a coarse upload for `invitation` leaves.
+
+        It is more if mass that became pending after the offer has exceeded the limits.
+        """
+        stripe, limits = self._state.stripes[invitation.stripe_index], np.array(invitation.limits, np.float64)
+        step_counts = np.maximum(limits > 0, _MAX_CLIPPED_RATIO * limits)
+        remainders = compute_rms(self._state.holding.pending[stripe.index], stripe.bounds)
+        return bool((remainders <= step_counts * [each.step for each in invitation.formats]).all())
 
     def count_upload(self, invitation: UploadInvitation) -> None:
         if self.is_private(invitation.stripe_index):

@@ -315,6 +315,7 @@ class Uploader(MixingComponent):
             is_unclipped = self._masking.send_upload(connection, invitation, fraction, self.scale, correction)
             self._late_mass.add_pending(stripe.index, correction.mark_late() * (not is_unclipped))
             is_whole &= is_unclipped or kind is ShareKind.COARSE_UPDATE
+            is_whole &= not self._masking.is_private(stripe.index) or self._masking.has_coarse_remainder(invitation)
             uploads.steps = np.maximum(self._compute_fine_steps(stripe), [each.step for each in invitation.formats])
         elif stripe.index in state.holding.pending:
             self._commit_rounded(stripe, owner, kind, fraction, correction)
