@@ -48,7 +48,8 @@ def test_members_join_and_then_fail_over_to_one_of_them(role_paths):
 
 def test_member_with_a_backlog_stays_alone_until_none_is_left():
     swarm, (*_, (name, formation)) = create_group()
-    own, states = get_protocol(swarm, name).mixer._describe_self(), []
+    mixer = get_protocol(swarm, name).mixer
+    own, states = mixer._describe_self(mixer.pending_weight.units), []
     for round_count in (tuning.MAX_BACKLOG_ROUNDS, tuning.MAX_BACKLOG_ROUNDS + 1, 0.5, 0):
         formation.observe_backlog(round_count, own)
         states.append((formation.role, len(formation.configuration.members)))
