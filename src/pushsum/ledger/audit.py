@@ -161,7 +161,10 @@ class _Pass:
         return terms
 
     def find_inherited(self, incarnations: set[int]) -> dict[object, int]:
-        """The accounts place a share from or to a leaver outside, although a successor answers for that end."""
+        """Return the deliverable weight of each channel that has an end outside `incarnations`.
+
+        The accounts count a share from or to a leaver as outside, although a successor answers for that end.
+        """
         return {edge: weight for edge, weight in self.deliverable.items() if not incarnations.issuperset(edge)}
 
 

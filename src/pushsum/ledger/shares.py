@@ -86,7 +86,7 @@ class Correction:
     base_digest: int | None = None
 
     def __add__(self, other: "Correction") -> "Correction":
-        """Corrections that are in time continue each other."""
+        """Add the late weights of `other`. The larger `weight` stays, since timely corrections continue each other."""
         late_weight, stale_weight = self.late_weight + other.late_weight, self.stale_weight + other.stale_weight
         return Correction(max(self.weight, other.weight), late_weight, stale_weight)
 

@@ -138,7 +138,7 @@ class PeerState:
 
     @property
     def own_contact(self) -> Contact:
-        """Whoever is told of it substitutes the address that it knows."""
+        """This incarnation's contact, without an address. Its receiver substitutes the address that it knows."""
         return Contact(self.ledger.peer_id, self.ledger.head.incarnation, None)
 
     @property

@@ -101,7 +101,7 @@ def _convert_times(old: format1.State, state: PeerState) -> None:
 
 
 def _convert_contacts(old: format1.Addresses, state: PeerState) -> None:
-    """A view entry needs a peer id, so an address without one is saved as lost, where it is retried."""
+    """Set the contacts of `state` from `old`. An address with no known peer id is saved as lost, and so is retried."""
     observations = sorted(state.ledger.observations.values(), key=lambda each: each.seen_at)
     latest = {each.address: each for each in observations if each.lineage.peer_id != state.ledger.peer_id}
     live = [each for address, each in latest.items() if address and address not in old.lost and not each.has_left]
@@ -112,7 +112,7 @@ def _convert_contacts(old: format1.Addresses, state: PeerState) -> None:
 
 
 def _convert_outgoing_shares(old: format1.State, state: PeerState) -> None:
-    """An uncommitted share is still part of the holding."""
+    """Give `state` an outbox entry for each committed share of `old`. Any other is still part of the holding."""
     for (sender, number), share in old.outgoing.items():
         if share.is_committed:
             channel = Channel(sender, share.receiver.incarnation)

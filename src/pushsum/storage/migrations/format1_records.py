@@ -256,7 +256,7 @@ class ShareMadeDormant(Record):
     swarm_time: float
 
     def apply_to(self, state: State) -> None:
-        """The share was settled with what may be a clone, so it migrates as an open one."""
+        """Leave `state` unchanged. The share was settled with what may be a clone, so it migrates as an open one."""
 
 
 @dataclass
