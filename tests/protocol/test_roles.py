@@ -1,10 +1,13 @@
 """The table of roles, and the paths that simulated peers take through it."""
 
 import itertools
+from dataclasses import replace
 
 import pytest
 
 from pushsum.base import tuning
+from pushsum.ledger.shares import Contact
+from pushsum.mixing.coordinator.coordinator import OwnStatus
 from pushsum.mixing.coordinator.formation import Formation
 from pushsum.mixing.coordinator.role import ROLE_TRANSITIONS, Role, RoleEvent
 from tests.protocol.support import create_swarm, get_protocol
@@ -54,3 +57,29 @@ def test_member_with_a_backlog_stays_alone_until_none_is_left():
         formation.observe_backlog(round_count, own)
         states.append((formation.role, len(formation.configuration.members)))
     assert states == [(Role.MEMBER, 4), (Role.CATCHING_UP, 1), (Role.CATCHING_UP, 1), (Role.COORDINATOR, 1)]
+
+
+@pytest.mark.parametrize(
+    ("is_estimate_unverified", "is_last_merged", "expected"),
+    [(False, False, True), (True, False, False), (True, True, True)],
+)
+def test_group_on_an_unverified_estimate_is_mixed_only_once_all_have_merged(
+    is_estimate_unverified, is_last_merged, expected
+):
+    _, ((_, formation), *_) = create_group()
+    own, *others, last = formation.configuration.members
+    formation._start_group(OwnStatus(own, is_estimate_unverified), [*others, replace(last, is_merged=is_last_merged)])
+    assert formation.configuration.is_mixed == expected
+
+
+def test_half_whose_members_have_all_merged_is_mixed_after_a_split():
+    _, ((_, formation), *_) = create_group()
+    own = formation.configuration.members[0]
+    others = [replace(own, contact=Contact(index, index, None)) for index in range(1, 40)]
+    formation._max_size, outcomes = 4, set()
+    for unmerged in others:
+        members = [replace(each, is_merged=each is not unmerged) for each in others]
+        formation._start_group(OwnStatus(own, is_estimate_unverified=True), members)
+        group = formation.configuration
+        outcomes.add((unmerged.contact.peer_id in group.by_peer_id, group.is_mixed))
+    assert outcomes == {(True, False), (False, True)}

@@ -25,6 +25,7 @@ from pushsum.ledger.shares import Correction, MassShare, PublishShare, ShareKind
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.context import MixingContext
+from pushsum.mixing.coordinator.coordinator import OwnStatus
 from pushsum.mixing.coordinator.formation import Formation
 from pushsum.mixing.coordinator.weight_sender import WeightSender
 from pushsum.mixing.discovery import GroupDiscovery
@@ -114,7 +115,7 @@ class GroupMixer:
         self.slowness = SlownessDetector(clock)
         self._drain = Drain(state, clock, connections, transfers)
         self._merge_stage = _MergeStage.MERGED
-        # Disk format 1 had no publishes, so its late mass is in the estimate itself.
+        # A disk records only that it has late mass, and not whether the estimate already includes it.
         self._is_estimate_unverified = state.has_late_mass
         self._unreported_stripes = set(range(state.stripe_count))
         weight_sender = WeightSender(state, clock, connections, transfers)
@@ -407,13 +408,13 @@ class GroupMixer:
             if not any(map(self._transfers.count_unacknowledged, owners)):
                 self._merge_stage = _MergeStage.MERGED
 
-    def _describe_self(self, pending_weight: int) -> Member:
+    def _describe_self(self, pending_weight: int) -> OwnStatus:
         capability = (
             Capability.SLOW if self.slowness.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
         )
         if not self._is_reachable or self._drain.is_leaving:
             capability = Capability.LEAVING if self._is_reachable else Capability.UNREACHABLE
-        return self._build_member(
+        member = self._build_member(
             self._state.holding.weight,
             0 if self._drain.is_releasing else self._state.joined_weight,
             capability,
@@ -422,9 +423,9 @@ class GroupMixer:
             is_training=self._steps.is_training,
             step_weight=0 if self._drain.is_leaving else self._steps.step_weight,
             pending_weight=pending_weight,
-            is_estimate_unverified=self._is_estimate_unverified,
             connectivity=self._connectivity,
         )
+        return OwnStatus(member, self._is_estimate_unverified)
 
     def _reconfigure(self, new: GroupConfiguration) -> None:
         change = self._group.replace_configuration(new)

@@ -58,8 +58,6 @@ class Member:
     pending_weight: Annotated[int, Range(1, MAX_PEER_UNITS)]
     # What the member should hold. It sends any excess to the coordinator.
     target_weight: SignedPeerUnits = 0
-    # Whether its estimate may be one of disk format 1, which can magnify an update.
-    is_estimate_unverified: bool = False
     connectivity: Connectivity = Connectivity.PUNCHING
 
     @property
@@ -157,9 +155,6 @@ class GroupConfiguration:
     def is_mixed(self) -> bool:
         """Whether the group's mean reflects most of its weight, and more than one peer."""
         merged = [member.weight for member in self.members if member.is_merged]
-        # A member that has not merged counts at the estimate of the coordinator.
-        if self.members[0].is_estimate_unverified and len(merged) < len(self.members):
-            return False
         return len(merged) > 1 and 0 < self.weight < 2 * sum(merged)
 
     @cached_property

@@ -34,6 +34,15 @@ _CHECKS_PER_TIMEOUT = 6
 _OWNERS_PER_DEMOTION_TIMEOUT = 3
 
 
+@dataclass(frozen=True, slots=True)
+class OwnStatus:
+    """This peer's entry in a configuration, and what only its own coordinator role needs to know."""
+
+    member: Member
+    # Whether it has restarted with late mass, which may be in its estimate, and has not been current since.
+    is_estimate_unverified: bool
+
+
 @dataclass(slots=True)
 class _Entry:
     # Its weight leaves out the shares between the member and the coordinator.
@@ -72,7 +81,7 @@ class Coordinator:
         self._owner_ids = list(owner_ids)
         self._configuration: GroupConfiguration | None = None
         self._sender = ConfigurationSender()
-        self._own: tuple[Member, bool] | None = None
+        self._own: tuple[OwnStatus, bool] | None = None
         self._is_changed = True
         self._rebuild_at = self._check_at = self._shed_at = clock.now
         self._rotate_at = clock.now + tuning.ROTATION_ROUNDS * clock.period_s
@@ -116,7 +125,7 @@ class Coordinator:
                 self._shed_at = now + self._connections.timeouts.failure_s
                 self._connections.send(connection, Redirect(other.coordinator))
 
-    def advance(self, own: Member, *, may_send_weight: bool) -> GroupConfiguration:
+    def advance(self, own: OwnStatus, *, may_send_weight: bool) -> GroupConfiguration:
         """Return the configuration with `own` as this peer's entry. It may name another coordinator.
 
         With `may_send_weight`, also send this peer's surplus to the members that are below their targets.
@@ -130,9 +139,9 @@ class Coordinator:
         if self._configuration is None or (self._is_changed and clock.is_due(self._rebuild_at)):
             self._is_changed = False
             self._configuration = self._rebuild(own, is_current)
-        has_surplus = own.weight > self._configuration.by_peer_id[own.contact.peer_id].target_weight
+        has_surplus = own.member.weight > self._configuration.by_peer_id[own.member.contact.peer_id].target_weight
         if may_send_weight and has_surplus and not self._is_changed:
-            self._give_weight(own, self._configuration)
+            self._give_weight(own.member, self._configuration)
         return self._configuration
 
     def _demote_owners(self, owner_ids: Sequence[int], unreachable_since: float) -> None:
@@ -166,9 +175,9 @@ class Coordinator:
             del self._demoted_until[peer_id]
             self._is_changed = True
 
-    def _rebuild(self, own: Member, is_current: bool) -> GroupConfiguration:
+    def _rebuild(self, own: OwnStatus, is_current: bool) -> GroupConfiguration:
         others = [self._add_outflow(entry.member, 1) for entry in self._entries.values()]
-        members = [replace(own, is_synced=True)] + [
+        members = [replace(own.member, is_synced=True)] + [
             replace(each, capability=Capability.UNREACHABLE) if each.contact.peer_id in self._demoted_until else each
             for each in others
         ]
@@ -182,15 +191,15 @@ class Coordinator:
             self._ineligible_since = None
         elif not self._wait_for_weight(members) and (successor := self._find_successor(eligible)):
             members.sort(key=lambda each: each is not successor)
-            return self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), members, is_current))
+            return self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), members, own, is_current))
         halves = split_members(members) if len(members) > self._max_size else None
         if self._confirm_split(members, halves or ()) and halves is not None:
             members, others = halves
-            self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), others, is_current))
+            self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), others, own, is_current))
             for member in others:
                 del self._entries[member.contact.peer_id]
                 self._sender.remove_member(member.contact.peer_id)
-        configuration = self._build(self._group_id, members, is_current)
+        configuration = self._build(self._group_id, members, own, is_current)
         if self._configuration is not None and configuration.broadcast_fields == self._configuration.broadcast_fields:
             return self._configuration
         self._owner_ids = list(configuration.owner_ids)
@@ -233,7 +242,10 @@ class Coordinator:
         self._split_at = None if lacks_weight or is_due else split_at
         return is_due
 
-    def _build(self, group_id: int, members: list[Member], is_current: bool) -> GroupConfiguration:
+    def _build(self, group_id: int, members: list[Member], own: OwnStatus, is_current: bool) -> GroupConfiguration:
+        # A member that has not merged counts at this peer's estimate, so the group must not count as mixed yet.
+        if own.is_estimate_unverified and not all(each.is_merged for each in members):
+            members = [replace(each, is_merged=False) for each in members]
         version = 1 if self._configuration is None else self._configuration.version + 1
         owner_ids = assign_owners(members, self._owner_ids)
         return GroupConfiguration(group_id, version, assign_target_weights(members), owner_ids, is_current)

@@ -1,6 +1,6 @@
 """Which group this peer is in. It turns messages and timeouts into the events of `role.py`, and acts on each.
 
-A method that can make this peer a coordinator takes `own`, the peer's present description, for the new configuration.
+A method that can make this peer a coordinator takes `own`, the peer's present status, for the new configuration.
 """
 
 import math
@@ -10,7 +10,7 @@ from dataclasses import replace
 
 from pushsum.base import tuning
 from pushsum.ledger.shares import Contact
-from pushsum.mixing.coordinator.coordinator import Coordinator
+from pushsum.mixing.coordinator.coordinator import Coordinator, OwnStatus
 from pushsum.mixing.coordinator.follower import REPORT_REQUEST, Follower
 from pushsum.mixing.coordinator.merge_search import MergeSearch
 from pushsum.mixing.coordinator.role import ROLE_TRANSITIONS, Role, RoleEvent
@@ -35,7 +35,7 @@ class Formation:
         weight_sender: WeightSender,
         rng: random.Random,
         max_size: int,
-        own: Member,
+        own: OwnStatus,
     ) -> None:
         self._writer = writer
         self._clock = clock
@@ -61,12 +61,12 @@ class Formation:
     def is_withdrawn(self) -> bool:
         return self.role is Role.WITHDRAWN
 
-    def withdraw(self, own: Member) -> None:
+    def withdraw(self, own: OwnStatus) -> None:
         """Become a group of one for good."""
         self._apply_event(RoleEvent.WITHDREW)
         self._start_group(own)
 
-    def observe_backlog(self, round_count: float, own: Member) -> None:
+    def observe_backlog(self, round_count: float, own: OwnStatus) -> None:
         """Stay alone from when `round_count` rounds of undelivered publishes exceed the limit until none is left."""
         if self.role is Role.CATCHING_UP:
             if round_count == 0:
@@ -86,13 +86,13 @@ class Formation:
         if isinstance(self._role_state, Coordinator):
             self._role_state.remove_member(peer_id)
 
-    def advance(self, own: Member, unreachable_owner_ids: tuple[int, ...], *, may_send_weight: bool) -> None:
+    def advance(self, own: OwnStatus, unreachable_owner_ids: tuple[int, ...], *, may_send_weight: bool) -> None:
         """Take the role's due steps. `may_send_weight` says that the mass of the peer's weight is in its estimate."""
         if isinstance(self._role_state, Follower):
             self._advance_follower(self._role_state, own, unreachable_owner_ids, may_send_weight)
         if isinstance(self._role_state, Coordinator):
             self.configuration = self._role_state.advance(own, may_send_weight=may_send_weight)
-            if self.configuration.coordinator.peer_id != own.contact.peer_id:
+            if self.configuration.coordinator.peer_id != own.member.contact.peer_id:
                 self._follow(self.configuration.coordinator)
             elif self.role is Role.COORDINATOR and (target := self._search.advance(self.configuration)):
                 self._merge_into(target)
@@ -109,7 +109,7 @@ class Formation:
         coordinator = state.coordinator if isinstance(state, Follower) and not may_be_early else None
         self._connections.send(connection, Redirect(coordinator))
 
-    def handle_coordinator_report(self, connection: Connection, report: CoordinatorReport, own: Member) -> None:
+    def handle_coordinator_report(self, connection: Connection, report: CoordinatorReport, own: OwnStatus) -> None:
         self._connections.complete_request(connection, REPORT_REQUEST)
         if (follower := self._find_follower(connection)) is None:
             return
@@ -119,18 +119,18 @@ class Formation:
         new = report.configuration if report.delta is None else report.delta.apply_to(old)
         if new is None or (new.group_id == old.group_id and new.version <= old.version):
             return
-        counted = new.by_peer_id.get(own.contact.peer_id)
-        if counted is None or counted.contact.incarnation != own.contact.incarnation:
+        counted = new.by_peer_id.get(own.member.contact.peer_id)
+        if counted is None or counted.contact.incarnation != own.member.contact.incarnation:
             return
         members = [replace(each, contact=connection.resolve(each.contact)) for each in new.members]
         self.configuration = replace(new, members=tuple(members))
-        if new.coordinator.peer_id == own.contact.peer_id:
+        if new.coordinator.peer_id == own.member.contact.peer_id:
             self._apply_event(RoleEvent.PROMOTED)
             self._start_group(own, members[1:], new.owner_ids)
         elif new.coordinator.peer_id != connection.contact.peer_id:
             self._follow(new.coordinator)
 
-    def handle_redirect(self, connection: Connection, redirect: Redirect, own: Member) -> None:
+    def handle_redirect(self, connection: Connection, redirect: Redirect, own: OwnStatus) -> None:
         duration_s = self._connections.complete_request(connection, REPORT_REQUEST)
         if (follower := self._find_follower(connection)) is None:
             return
@@ -143,7 +143,7 @@ class Formation:
         )
         if redirect.coordinator is None or is_early:
             return
-        if redirect.coordinator.peer_id == own.contact.peer_id:
+        if redirect.coordinator.peer_id == own.member.contact.peer_id:
             # Two groups have merged into each other. Without a random pause, they could keep doing so.
             self._search.pause_for(self._rng.random() * self._connections.timeouts.base_s)
             self._take_over(own)
@@ -171,7 +171,7 @@ class Formation:
         self._search.discard_candidate()
         return follower
 
-    def _start_group(self, own: Member, others: Sequence[Member] = (), owner_ids: Sequence[int | None] = ()) -> None:
+    def _start_group(self, own: OwnStatus, others: Sequence[Member] = (), owner_ids: Sequence[int | None] = ()) -> None:
         """Coordinate a new group of `own` and `others`, whose stripes stay with `owner_ids` where possible."""
         writer = self._writer
         owner_ids = owner_ids or [None] * writer.state.stripe_count
@@ -182,13 +182,14 @@ class Formation:
         self._search.restart()
         self.configuration = coordinator.advance(own, may_send_weight=False)
 
-    def _take_over(self, own: Member) -> None:
+    def _take_over(self, own: OwnStatus) -> None:
         """Coordinate the members of the last configuration, except those that have failed during the failover."""
         since = self._failover_at if self.role is Role.FAILING_OVER else math.inf
         others = [
             each
             for each in self.configuration.members
-            if each.contact.peer_id != own.contact.peer_id and not self._connections.has_failed(each.contact, since)
+            if each.contact.peer_id != own.member.contact.peer_id
+            and not self._connections.has_failed(each.contact, since)
         ]
         self._apply_event(RoleEvent.PROMOTED)
         self._start_group(own, others, self.configuration.owner_ids)
@@ -200,7 +201,7 @@ class Formation:
         self._follow(coordinator)
 
     def _advance_follower(
-        self, follower: Follower, own: Member, unreachable_owner_ids: tuple[int, ...], may_send_weight: bool
+        self, follower: Follower, own: OwnStatus, unreachable_owner_ids: tuple[int, ...], may_send_weight: bool
     ) -> None:
         if follower.has_coordinator_failed():
             self._fail_over(follower, own)
@@ -213,14 +214,16 @@ class Formation:
             self._start_group(own)
         elif connection is not None:
             if may_send_weight:
-                follower.send_excess_weight(group, own)
+                follower.send_excess_weight(group, own.member)
             candidate = self._search.candidate
-            if not is_request_open and follower.report_if_due(connection, group, own, unreachable_owner_ids, candidate):
+            if not is_request_open and follower.report_if_due(
+                connection, group, own.member, unreachable_owner_ids, candidate
+            ):
                 self._search.discard_candidate()
 
-    def _fail_over(self, follower: Follower, own: Member) -> None:
+    def _fail_over(self, follower: Follower, own: OwnStatus) -> None:
         """Turn to the first candidate that has not failed, now that the coordinator of `follower` has."""
-        connections, own_id = self._connections, own.contact.peer_id
+        connections, own_id = self._connections, own.member.contact.peer_id
         coordinator, *others = self.configuration.members
         others.sort(key=lambda each: (not each.is_synced, -each.capability, each.contact.peer_id))
         candidates = [each.contact for each in (coordinator, *others) if each.capability]
