@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from pushsum.base import tuning
+from pushsum.ledger.channels import Channel
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.member.upload import Uploader
 from pushsum.mixing.mixer import GroupMixer
@@ -170,7 +171,7 @@ def test_only_a_share_to_its_sender_for_over_twice_the_weight_is_exempt(receiver
     for name in "cde":
         swarm.destroy_disk(name)
     oracle, sender = swarm.oracle, swarm.devices["a"]
-    share_id = (sender.history.current.peer_id, swarm.devices[receiver].history.current.peer_id), 1000
+    share_id = Channel(sender.history.current.peer_id, swarm.devices[receiver].history.current.peer_id), 1000
     oracle.shares[share_id] = CommittedShare(Amount(0, np.ones(swarm.schema.size), 0, share_weight), 0.0, None)
     sender.history.current.obligations.outbox.add(share_id)
     total, estimate = oracle.compute_total(oracle.list_live()), sender.state.holding.estimate
