@@ -10,6 +10,7 @@ from pushsum.ledger.shares import Contact
 from pushsum.mixing.coordinator.coordinator import OwnStatus
 from pushsum.mixing.coordinator.formation import Formation
 from pushsum.mixing.coordinator.role import ROLE_TRANSITIONS, Role, RoleEvent
+from pushsum.wire.configuration import get_max_unsplit_size
 from tests.protocol.support import create_swarm, get_protocol
 
 
@@ -75,7 +76,7 @@ def test_group_on_an_unverified_estimate_is_mixed_only_once_all_have_merged(
 def test_half_whose_members_have_all_merged_is_mixed_after_a_split():
     _, ((_, formation), *_) = create_group()
     own = formation.configuration.members[0]
-    others = [replace(own, contact=Contact(index, index, None)) for index in range(1, 40)]
+    others = [replace(own, contact=Contact(index, index, None)) for index in range(1, get_max_unsplit_size(4) + 1)]
     formation._max_size, outcomes = 4, set()
     for unmerged in others:
         members = [replace(each, is_merged=each is not unmerged) for each in others]
