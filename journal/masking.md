@@ -116,3 +116,8 @@ With 1,000 real peers and 5M parameters, the reference workload took 17.8 MB and
 At 32 peers, masks raise the CPU to 1e-3 from 1.0 to 1.4 s to 1.9 to 2.1 s; the target is 0.8 s. Alone on a core, a fine upload of 5M
 values spends about 35 ms on the rotation for its offer, 65 ms on rotating and rounding, 60 ms on its logged form and 55 ms on masks,
 against 40 ms for coding and decoding a plain one. The rest of the difference has not been profiled.
+
+## Too few updates
+
+A sum hides an update only among others. `small_batch_policy="hold"` never uploads into a smaller sum, but a lone update then never
+mixes, and its peer cannot suspend or leave. The default therefore uploads after a bounded wait, and counts `exposed_uploads`.
