@@ -186,7 +186,8 @@ def test_remainder_that_a_successor_gets_does_not_reveal_the_update_modulo_the_s
     shares = [each for each in list_mass_shares(sent) if each.kind is ShareKind.RETURN]
     (values,) = (each.block.values for each in shares if isinstance(each.block, RawBlock))
     phases = 2 * np.pi * rotate_segment(swarm.schema.split(values)["w"] - updates[members[0]]) / step
-    print(np.cos(phases).mean())
+    # Without the noise of one step, the remainder is 0.4 steps.
+    assert swarm.schema.split(values)["w"].std() > 0.9 * step
     assert abs(np.cos(phases).mean()) < 0.07
 
 
