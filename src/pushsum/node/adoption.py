@@ -38,6 +38,7 @@ class Adoption:
         self.adopted_mixed_at: float | None = None
 
     def request(self) -> None:
+        """Start to fetch a current partner's estimate, which `take_values` then returns once."""
         self._is_requested, self._values, self._retry_at = True, None, self._clock.now
         self._clock.schedule(self._clock.now)
 
@@ -74,6 +75,7 @@ class Adoption:
                 self._connections.send_request(self._rng.choice(connections), EstimateRequest(needs_current), _ESTIMATE)
 
     def handle_request(self, connection: Connection, *, is_suitable: bool, is_current: bool) -> None:
+        """Send a copy of the estimate if `is_suitable` and the round's limit allow it, or else an empty reply."""
         clock, stripes = self._clock, self._copy_estimate() if is_suitable else ()
         mixed_at = clock.to_swarm_time(clock.mixed_at) if is_current and clock.mixed_at is not None else None
         self._connections.send(connection, EstimateReply(stripes, mixed_at))
@@ -89,11 +91,8 @@ class Adoption:
 
     def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:
         state = self._state
-        if (
-            self._connections.complete_request(connection, _ESTIMATE) is None
-            or not self._is_requested
-            or not reply.stripes
-        ):
+        is_expected = self._connections.complete_request(connection, _ESTIMATE) is not None
+        if not (is_expected and self._is_requested and reply.stripes):
             return
         if len(reply.stripes) != state.stripe_count:
             raise ProtocolError(f"expected an estimate of {state.stripe_count} stripes, got {len(reply.stripes)}")

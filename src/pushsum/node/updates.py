@@ -31,6 +31,7 @@ def save_update(
     step_weight: int | None,
     generation: int | None,
 ) -> Receipt:
+    """Save `delta` and return its receipt, or return the earlier receipt of `update_id`. An error saves nothing."""
     state, clock, mixer, settings = protocol.state, protocol.clock, protocol.mixer, protocol.settings
     digest = _compute_digest(delta, as_step)
     receipt = get_receipt(state.receipts, update_id)
