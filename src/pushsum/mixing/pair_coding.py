@@ -18,8 +18,8 @@ from pushsum.tensors.stripes import Stripe
 
 # The largest rounding step, over the distance between two peers. The step is the next lower power of two.
 _STEP_RATIO = 1.0
-# Small tensors and variances get this fraction of that step.
-_SMALL_TENSOR_STEP_RATIO = 1 / 16
+# A small tensor with only positive values may hold variances, which should not round to 0. It gets this ratio.
+_VARIANCE_STEP_RATIO = 1 / 16
 # Standard deviations beyond the expected largest difference, which residues still cover.
 _RADIUS_MARGIN = 1.5
 # They also cover this multiple of the amount by which the last received share exceeded that. Training's tails are long.
@@ -84,9 +84,12 @@ class PairCodec:
             spreads = np.maximum(distances[stripe.tensor_range], self._precision.compute_tolerances(stripe) / 2)
             values = self._round_stripe(stripe, spreads * min(1.0, 2 * returned_weight / weight))
             digests.append(compute_digest(values))
-            copies[stripe.index] = encode_exact(values, stripe.bounds)
-            data = encode_residues(values, stripe.bounds, (spreads * self._choose_radius_ratios(stripe)).tolist())
-            residues[stripe.index] = min(data, copies[stripe.index], key=len)
+            segments, radii = np.split(values, stripe.bounds[1:-1]), spreads * self._choose_radius_ratios(stripe)
+            whole = [encode_exact(each, (0, len(each))) for each in segments]
+            reduced = [encode_residues(each, (0, len(each)), [radii[index]]) for index, each in enumerate(segments)]
+            copies[stripe.index] = b"".join(whole)
+            # A sparse segment can be smaller than its residues.
+            residues[stripe.index] = b"".join(min(each, key=len) for each in zip(whole, reduced, strict=True))
         return WeightShare(weight, tuple(digests), copies), residues
 
     def _choose_radius_ratios(self, stripe: Stripe) -> Float64Array:
@@ -104,7 +107,8 @@ class PairCodec:
             rounded = round_to_float32(values)
             is_accurate = np.abs(rounded - values) <= np.repeat(tolerances, np.diff(stripe.bounds))
             return holding.cast_values(np.where(is_accurate, rounded, values))
-        ratios = _STEP_RATIO * np.where(self._precision.find_exact_segments(stripe), _SMALL_TENSOR_STEP_RATIO, 1.0)
+        is_positive = np.minimum.reduceat(values, stripe.bounds[:-1]) > 0
+        ratios = np.where(is_positive & self._precision.find_exact_segments(stripe), _VARIANCE_STEP_RATIO, _STEP_RATIO)
         steps = np.exp2(np.floor(np.log2(ratios * np.maximum(distances, tolerances / 2))))
         for (start, end), step in zip(pairwise(stripe.bounds), steps.tolist(), strict=True):
             values[start:end] = np.rint(values[start:end] / step) * step

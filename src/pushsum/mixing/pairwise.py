@@ -12,6 +12,7 @@ Conservation rests on `transfer/`, which credits each share exactly once.
 """
 
 import enum
+import math
 import random
 from collections import Counter, deque
 from dataclasses import dataclass, replace
@@ -40,14 +41,19 @@ from pushsum.wire.messages import Message, PairOffer, PairReply, PairSummary, Sh
 _MAX_WEIGHT_RATIO = 4
 # Above this ratio of a share's weight to its receiver's, a credit against the old estimate could lose precision.
 _REBASE_WEIGHT_RATIO = 64
+# Answers reduce a peer's weight by about this factor in a round at most. Otherwise many peers without weight would get
+# shares so light that dividing by them magnifies even the rounding error of float32.
+_MAX_WEIGHT_LOSS_FACTOR = 8
 _MAX_REFERRAL_COUNT = 8
 # After this long without a connection, the peer chooses another partner. The dial goes on.
 _CONNECT_TIMEOUT_ROUNDS = 0.5
+# How long it repeats its offer to a busy partner. Choosing again at once would let idle peers mix only with each other.
+_BUSY_TIMEOUT_ROUNDS = 2
 _OFFER_KEY = "pair offer"
 
 
 class _Stage(enum.Enum):
-    """The stages of an exchange, in their order. A responder starts at the last. Each can also end the exchange."""
+    """The stages of an exchange, in their order. A responder starts at the last. A decline returns to the first."""
 
     CONNECTING = enum.auto()
     OFFERED = enum.auto()
@@ -60,6 +66,7 @@ class _Exchange:
     stage: _Stage
     started_at: float
     expects_share: bool = False
+    retry_at: float = -math.inf
 
 
 def compute_share_weight(sender: PairSummary, receiver: PairSummary) -> int:
@@ -97,6 +104,8 @@ class PairwiseMixer:
         self._offer_at = clock.now + rng.random() * clock.retry_s
         # Recent partners of this peer's partners. Peers behind NAT are in no view, and find each other in this way.
         self._referrals: deque[Contact] = deque(maxlen=_MAX_REFERRAL_COUNT)
+        # A swarm round, and this peer's weight at its first offer received in that round.
+        self._round_weight = (-1, 0)
         self._is_leaving = False
         # The last peer that has accepted an offer of this peer's handover.
         self._successor: Contact | None = None
@@ -304,15 +313,14 @@ class PairwiseMixer:
 
     def _start_exchange(self) -> None:
         clock, connections, rng = self._clock, self._connections, self._rng
-        # This applies if the attempt fails. It is random, so that two peers' offers do not keep crossing.
-        self._offer_at = clock.now + rng.uniform(1, 3) * clock.retry_s
+        # An accepted offer moves this to the next round.
+        self._offer_at = self._draw_retry_time()
         clock.schedule(self._offer_at)
-        contacts = [] if self._is_leaving and connections else [*self._referrals, *self._membership.list_contacts()]
-        candidates = {contact.peer_id: contact for contact in contacts}
+        contacts = [*self._referrals, *self._membership.list_contacts()]
+        candidates = {} if self._is_leaving else {contact.peer_id: contact for contact in contacts}
         for connection in connections:
             candidates.pop(connection.contact.peer_id, None)
-            # A handover must not wait for the timeout of a paused peer.
-            if connection.can_mix and (not self._is_leaving or connections.confirm_alive(connection)):
+            if self._is_suitable(connection):
                 candidates[connection.contact.peer_id] = connection.contact
         if candidates:
             partner = rng.choice(list(candidates.values()))
@@ -320,14 +328,31 @@ class PairwiseMixer:
                 self._referrals.remove(partner)
             self._exchange = _Exchange(partner, _Stage.CONNECTING, clock.now)
             clock.schedule(clock.now)
+        elif contacts:
+            connections.connect(rng.choice(contacts))
+
+    def _draw_retry_time(self) -> float:
+        """Return a time shortly after now. It is random, so that two peers' offers do not keep crossing."""
+        return self._clock.now + self._rng.uniform(1, 3) * self._clock.retry_s
+
+    def _is_suitable(self, connection: Connection) -> bool:
+        if self._is_leaving:
+            # A handover must not wait for the timeout of a paused peer.
+            return connection.can_mix and self._connections.confirm_alive(connection)
+        # An exchange through a relay costs the relay twice as much as one of its own, and the relays of NATs are few.
+        return connection.can_mix and not (connection.is_relayed and connection.contact.address is None)
 
     def _advance_exchange(self, exchange: _Exchange) -> bool:
         """Send the offer of `exchange` once its partner is connected. Return whether the exchange is still open."""
         clock, connections, partner = self._clock, self._connections, exchange.partner
         if exchange.stage is _Stage.CONNECTING:
-            if (connection := connections.connect(partner)) is not None:
-                self._send_offer(connection)
+            if not clock.is_due(exchange.retry_at):
                 return True
+            if (connection := connections.connect(partner)) is not None:
+                if is_suitable := self._is_suitable(connection):
+                    self._send_offer(connection)
+                    exchange.stage = _Stage.OFFERED
+                return is_suitable
             has_failed = connections.has_failed(partner, exchange.started_at)
             return not (has_failed or clock.is_due(exchange.started_at + _CONNECT_TIMEOUT_ROUNDS * clock.period_s))
         if (connection := connections.get_by_peer_id(partner.peer_id)) is None:
@@ -343,21 +368,28 @@ class PairwiseMixer:
         seed = self._rng.getrandbits(32)
         offer = PairOffer(self._summarize(), seed, self._codec.compute_sketch(seed), self._clock.swarm_time)
         self._connections.send_request(connection, offer, _OFFER_KEY)
-        self._exchange = _Exchange(connection.contact, _Stage.OFFERED, self._clock.now)
 
     def _handle_offer(self, connection: Connection, offer: PairOffer) -> None:
         own = self._summarize()
         others = [each.contact for each in self._connections if each is not connection and each.can_mix]
         reply = PairReply(own, None, self._rng.choice(others) if others else None, self._clock.swarm_time)
-        is_idle = self._exchange is None or self._exchange.stage is _Stage.CONNECTING
-        is_ready = is_idle and self._budget.has_room and not self._transfers.count_unacknowledged(connection.contact)
-        if self._is_leaving or not (is_ready or offer.summary.is_leaving):
+        if self._round_weight[0] != self._clock.swarm_round:
+            self._round_weight = self._clock.swarm_round, own.weight
+        if self._is_leaving or not (offer.summary.is_leaving or self._can_answer(connection.contact, offer.summary)):
             self._connections.send(connection, reply)
             return
         self._update_estimate()
         distances = self._codec.estimate_distances(offer.sketch, offer.sketch_seed)
         self._connections.send(connection, replace(reply, distances=distances))
         self._exchange_shares(connection.contact, offer.summary, distances)
+
+    def _can_answer(self, contact: Contact, partner: PairSummary) -> bool:
+        """Return whether this peer can commit a share to `contact`, whose offer has the summary `partner`."""
+        own, is_idle = self._summarize(), self._exchange is None or self._exchange.stage is _Stage.CONNECTING
+        has_weight = _MAX_WEIGHT_LOSS_FACTOR * own.weight > self._round_weight[1]
+        loses_weight = compute_share_weight(own, partner) > compute_share_weight(partner, own)
+        is_ready = is_idle and self._budget.has_room and not self._transfers.count_unacknowledged(contact)
+        return is_ready and (has_weight or not loses_weight)
 
     def _handle_reply(self, connection: Connection, reply: PairReply) -> None:
         clock = self._clock
@@ -366,6 +398,9 @@ class PairwiseMixer:
         if reply.referral is not None and reply.referral not in self._referrals:
             self._referrals.append(connection.resolve(reply.referral))
         if reply.distances is None:
+            exchange, is_handover = self._exchange, self._is_leaving or reply.summary.is_leaving
+            if exchange and not is_handover and clock.now < exchange.started_at + _BUSY_TIMEOUT_ROUNDS * clock.period_s:
+                exchange.stage, exchange.retry_at = _Stage.CONNECTING, self._draw_retry_time()
             return
         self._codec.check_distances(reply.distances)
         if not self._is_leaving:
