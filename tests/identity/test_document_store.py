@@ -1,4 +1,4 @@
-"""The gossip of signed documents, between two stores and for every kind."""
+"""Verification and storage of received documents of every kind."""
 
 import errno
 import os
@@ -8,7 +8,7 @@ import pytest
 
 from pushsum import sign_generation, sign_settings
 from pushsum.base.documents import DocumentKind, parse_document
-from pushsum.errors import CredentialsError, ProtocolError, StorageError
+from pushsum.errors import CredentialsError, StorageError
 from pushsum.identity.authority import open_authority
 from pushsum.identity.credentials import load_credentials
 from pushsum.identity.document_store import DocumentStore
@@ -49,35 +49,29 @@ def read_document(swarm, kind):
     return parse_document(kind, (swarm.directory / kind.file_name).read_bytes())
 
 
-def deliver_frames(store, *frames):
-    return [reply for parts in frames for reply in store.handle_frame(memoryview(b"".join(parts)))]
-
-
 def raise_disk_full(*_):
     raise OSError(errno.ENOSPC, "No space left on device")
 
 
-def test_only_the_newer_document_is_requested_and_it_survives_a_restart(credentials, sender, tmp_path):
+def test_received_document_survives_a_restart(credentials, sender, kind, tmp_path):
     receiver = DocumentStore(credentials, tmp_path)
-    assert deliver_frames(sender, *receiver.create_announcement()) == []
-    (request,) = deliver_frames(receiver, *sender.create_announcement())
-    deliver_frames(receiver, *deliver_frames(sender, request))
+    receiver.install_received(kind, sender.newest[kind].data)
     assert receiver.newest == DocumentStore(credentials, tmp_path).newest == sender.newest
 
 
 def test_replayed_document_has_no_effect(swarm, credentials, sender, kind):
     receiver = create_sender(swarm, credentials, kind)
     expected = dict(receiver.newest)
-    deliver_frames(receiver, sender.create_document_frame(kind))
+    receiver.install_received(kind, sender.newest[kind].data)
     receiver.install_document(sender.newest[kind])
     assert receiver.newest == expected
 
 
-def test_document_of_another_authority_closes_the_connection(swarm_factory, credentials, kind, tmp_path):
+def test_document_of_another_authority_is_refused(swarm_factory, credentials, kind, tmp_path):
     other_swarm = swarm_factory()
     forger = create_sender(other_swarm, load_credentials(other_swarm.enroll_device()), kind)
-    with pytest.raises(ProtocolError, match="not signed by the authority"):
-        deliver_frames(DocumentStore(credentials, tmp_path), forger.create_document_frame(kind))
+    with pytest.raises(CredentialsError, match="not signed by the authority"):
+        DocumentStore(credentials, tmp_path).install_received(kind, forger.newest[kind].data)
     assert not list(tmp_path.iterdir())
 
 
@@ -96,7 +90,7 @@ def test_largest_malformed_document_is_refused_in_little_memory(data):
 
 
 def test_saved_document_that_cannot_be_verified_is_not_ignored(credentials, sender, kind, tmp_path, monkeypatch):
-    deliver_frames(DocumentStore(credentials, tmp_path), sender.create_document_frame(kind))
+    DocumentStore(credentials, tmp_path).install_received(kind, sender.newest[kind].data)
     with monkeypatch.context() as patch, pytest.raises(StorageError, match="No space left"):
         patch.setattr(os, "open", raise_disk_full)
         DocumentStore(credentials, tmp_path)
@@ -104,27 +98,25 @@ def test_saved_document_that_cannot_be_verified_is_not_ignored(credentials, send
 
 def test_document_applies_after_a_failed_save_and_is_saved_later(credentials, sender, kind, tmp_path, monkeypatch):
     store = DocumentStore(credentials, tmp_path)
-    with monkeypatch.context() as patch, pytest.raises(ProtocolError, match="not yet saved"):
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match="not yet saved"):
         patch.setattr(os, "replace", raise_disk_full)
-        deliver_frames(store, sender.create_document_frame(kind))
+        store.install_received(kind, sender.newest[kind].data)
     assert store.newest == sender.newest
-    deliver_frames(store, *sender.create_announcement())
+    store.save_documents()
     assert DocumentStore(credentials, tmp_path).newest == sender.newest
 
 
 def test_document_is_installed_after_the_credentials_file_is_gone(credentials, sender, kind, tmp_path):
     credentials.path.unlink()
-    deliver_frames(DocumentStore(credentials, tmp_path), sender.create_document_frame(kind))
+    DocumentStore(credentials, tmp_path).install_received(kind, sender.newest[kind].data)
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {kind.file_name: sender.newest[kind].data}
 
 
-def test_fuzzed_frames_never_install_another_document(credentials, sender, kind, tmp_path):
+def test_fuzzed_data_never_installs_another_document(credentials, sender, kind, tmp_path):
     store = DocumentStore(credentials, tmp_path)
 
     def parse(data):
-        deliver_frames(store, [data])
+        store.install_received(kind, bytes(data))
         assert store.newest == sender.newest
 
-    requests = deliver_frames(store, *sender.create_announcement())
-    frames = sender.create_document_frame(kind), *sender.create_announcement(), *requests
-    fuzz_parser(parse, [b"".join(parts) for parts in frames], ProtocolError)
+    fuzz_parser(parse, [sender.newest[kind].data], CredentialsError)

@@ -71,4 +71,5 @@ async def test_revocation_cuts_an_open_connection(open_endpoint, swarm, tmp_path
     remote.transport.send_frames([(CONNECTION_ID, [b"late"])])
     with open_authority(swarm.directory) as authority:
         local.documents.install_document(authority.revoke_devices(["remote"]))
+    local.transport.cut_revoked_connections()
     await assert_refused(local, "is revoked")

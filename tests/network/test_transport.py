@@ -7,7 +7,6 @@ import time
 import pytest
 
 from pushsum.identity.authority import open_authority
-from pushsum.identity.document_store import DocumentStore
 from pushsum.network import framing, transport
 from pushsum.network.addresses import format_address, open_listener, parse_address
 from pushsum.network.dialing import connect_socket
@@ -159,8 +158,7 @@ async def test_another_version_is_refused_by_name_and_told_ours(open_endpoint):
         writer.write(MAGIC + bytes([framing.PROTOCOL_VERSION + 1]) + FRAME_HEADER.pack(1) + b"x")
         refusal = (await server.take_event(Disconnected)).refusal
         assert f"version {framing.PROTOCOL_VERSION + 1}, this peer uses {framing.PROTOCOL_VERSION}" in refusal
-        announcement = b"".join(*DocumentStore(server.credentials).create_announcement())
-        assert await reader.read() == PREAMBLE + FRAME_HEADER.pack(len(announcement)) + announcement
+        assert await reader.read() == PREAMBLE
     assert not any(isinstance(event, FrameReceived) for event in server.events)
 
 

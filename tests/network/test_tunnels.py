@@ -148,5 +148,6 @@ async def test_revocation_cuts_an_open_tunnel(open_endpoint, swarm):
     await first.take_event(Connected)
     with open_authority(swarm.directory) as authority:
         documents.install_document(authority.revoke_devices([first.credentials.name]))
+    second.transport.cut_revoked_connections()
     event = await second.take_event(Disconnected)
     assert event.connection_id == 11 and "is revoked" in event.refusal

@@ -5,10 +5,12 @@ from dataclasses import replace
 import pytest
 
 from pushsum.base import tuning
+from pushsum.base.documents import DocumentKind
 from pushsum.errors import StaleUpdateError
-from pushsum.ledger.generations import decode_generation, encode_model
+from pushsum.ledger.generations import encode_model
 from pushsum.ledger.shares import RecordsShare, WeightShare
 from pushsum.testing.simulator.convergence import ConvergenceConfig, simulate_convergence
+from pushsum.testing.simulator.documents import sign_document
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from pushsum.wire.messages import Delivery, PieceReply
 from tests.protocol.support import (
@@ -180,8 +182,8 @@ def test_download_resumes_after_a_restart_and_refuses_a_wrong_piece():
 
 def test_generation_whose_model_nobody_has_stops_nothing():
     swarm = create_swarm("abc")
-    generation = decode_generation(1, encode_model(swarm.workload.get_model(0))[0])
-    swarm.devices["a"].call(lambda core, now: core.announce_generation(generation, now))
+    content, _ = encode_model(swarm.workload.get_model(0))
+    swarm.devices["a"].install_document(sign_document(DocumentKind.GENERATION, 1, content))
     wait_until(swarm, lambda: all(device.state.download for device in swarm.devices.values()))
     submit_update(swarm, "b", 3.0)
     assert_converges_to(swarm, 2.0)

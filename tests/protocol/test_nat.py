@@ -38,13 +38,13 @@ def create_nat_swarm(nat_kind, phone_count, public_names=("public",), **options)
 @pytest.fixture
 def openings(monkeypatch):
     """(host name, opening) of every dial, punch, tunnel and relay."""
-    recorded, perform_effects = [], Node._perform_effects
+    recorded, perform_output = [], Node._perform_output
 
-    def record_openings(node, effects):
-        recorded.extend((node._host.name, opening) for opening in effects.openings)
-        perform_effects(node, effects)
+    def record_openings(node, output):
+        recorded.extend((node._host.name, opening) for opening in output.openings)
+        perform_output(node, output)
 
-    monkeypatch.setattr(Node, "_perform_effects", record_openings)
+    monkeypatch.setattr(Node, "_perform_output", record_openings)
     return recorded
 
 

@@ -16,6 +16,7 @@ from pushsum.mixing.owner.publish import Publisher
 from pushsum.node import updates
 from pushsum.overlay import handshake
 from pushsum.overlay.writer import StateWriter
+from pushsum.peer.batch import BatchProcessor
 from pushsum.storage.store import Store
 from pushsum.testing.simulator import swarm_checks
 from pushsum.testing.simulator.fault_search import run_seed
@@ -37,6 +38,18 @@ def wrap_function(owner, name, wrapper):
 
 def skip_function(owner, name, result=None):
     return owner, name, lambda *arguments: result
+
+
+def send_before_sync(record_type):
+    """Return a bug with which the processor syncs a record of `record_type` one batch after it has sent."""
+
+    def save_effects(original, processor, effects):
+        was_postponed = vars(processor).get("is_sync_postponed", False)
+        processor.is_sync_postponed = any(isinstance(record, record_type) for record in effects.records)
+        must_sync = (effects.must_sync or was_postponed) and not processor.is_sync_postponed
+        original(processor, dataclasses.replace(effects, must_sync=must_sync))
+
+    return wrap_function(BatchProcessor, "_save_effects", save_effects)
 
 
 def skip_sync(record_type):
@@ -100,6 +113,9 @@ BUGS = {
     "credit acknowledged before sync": (skip_sync(records.ShareCredited), CRASHES, "saved"),
     "share sent before sync": (skip_sync(records.ShareCommitted), CRASHES, "saved"),
     "receipt returned before sync": (skip_sync(records.UpdateSaved), CRASHES, "saved"),
+    "processor acknowledges, then syncs": (send_before_sync(records.ShareCredited), CRASHES, "saved"),
+    "processor sends, then syncs": (send_before_sync(records.ShareCommitted), CRASHES, "saved"),
+    "processor returns a receipt, then syncs": (send_before_sync(records.UpdateSaved), CRASHES, "saved"),
     "outbox ignored after restart": (
         wrap_function(Transfers, "_deliver", skip_earlier_outboxes),
         CRASHES,

@@ -5,6 +5,7 @@ import random
 from pushsum.node.core import FINAL_PHASES, PeerCore
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import Store
+from pushsum.testing.simulator.documents import SimulatedDocuments
 from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.testing.simulator.network import Host, LinkModel, Network
 from pushsum.testing.simulator.node import Node, NodeConfig, World
@@ -35,6 +36,7 @@ class SimulatedPeer:
     def __init__(self, world, config, disk):
         self._store = Store(disk)
         self.state = self._store.recover()
+        self.documents = SimulatedDocuments()
         self.node = Node(world, config, self, self.state, self._store, WALL_TIME_S + world.scheduler.now)
         self.node.run_batch()
 
@@ -51,10 +53,8 @@ class SimulatedPeer:
             self.stop()
         return result
 
-    def save_batch(self, node):
-        effects = node.core.take_effects()
-        self._store.save(effects, self.state)
-        return effects
+    def save(self, effects, state):
+        self._store.save(effects, state)
 
     def observe_arrival(self, message):
         pass

@@ -1,100 +1,83 @@
-"""Spreads signed documents from peer to peer, below the averaging protocol, so also between peers that cannot mix.
+"""Spreads signed documents from peer to peer, on every connection, so also between peers that cannot mix.
 
-A peer announces the numbers of its documents on every new connection, and on all open ones when one changes. The other
-end requests each document whose number is higher than its own, and installs it only if the authority signed it.
+    holder <- DocumentInventory -- receiver     on a new connection, and in reply to the holder's inventory
+    holder -- DocumentDelivery --> receiver     each document whose number is higher than the receiver's
+    holder <- DocumentInventory -- receiver     to all partners, once the document is installed
+
+The core neither verifies nor stores a document. The driver takes each delivery, and reports those that it installs.
 """
 
-import abc
-import contextlib
-import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
-from pushsum.base.arrays import Buffer
-from pushsum.base.documents import DOCUMENT_ID, MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument, parse_document
-from pushsum.errors import InvalidInputError, ProtocolError, StorageError
+from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument
+from pushsum.errors import ProtocolError
+from pushsum.overlay.connection import Connection
+from pushsum.overlay.connections import Connections
+from pushsum.wire.messages import DocumentDelivery, DocumentInventory
 
-# No protocol message starts with these bytes: they would declare a header of 4 GiB.
-_PREFIX = b"\xff\xff\xff\xffDOC"
-_ANNOUNCEMENT, _REQUEST, _DOCUMENT = (_PREFIX + frame_type for frame_type in (b"A", b"R", b"D"))
-MAX_DOCUMENT_FRAME_SIZE_BYTES = len(_DOCUMENT) + 1 + MAX_DOCUMENT_SIZE_BYTES
-_MAX_ANNOUNCEMENT_SIZE_BYTES = 16 * DOCUMENT_ID.size
-Frame = list[Buffer]
-
-logger = logging.getLogger(__name__)
+# Room for the kinds of later releases.
+_MAX_KIND_COUNT = 16
+_NO_NUMBERS = (0,) * len(DocumentKind)
 
 
-def is_document_frame(frame: memoryview) -> bool:
-    return frame[: len(_PREFIX)] == _PREFIX
+class DocumentGossip:
+    def __init__(self, connections: Connections) -> None:
+        self._connections = connections
+        self._installed: dict[DocumentKind, SignedDocument] = {}
+        # By connection id, the numbers in the last inventory.
+        self._remote_numbers: dict[int, tuple[int, ...]] = {}
+        self._unverified: list[tuple[int, DocumentDelivery]] = []
 
+    def take_unverified(self) -> list[tuple[int, DocumentDelivery]]:
+        """Return the deliveries since the last call, each with its connection id."""
+        deliveries, self._unverified = self._unverified, []
+        return deliveries
 
-class DocumentGossip(abc.ABC):
-    """The newest document of each kind that one peer knows. A subclass performs the I/O."""
+    def record_installed(self, documents: Iterable[SignedDocument]) -> list[SignedDocument]:
+        """Return those of the verified `documents` that are new, and announce them to all partners."""
+        if new_documents := [each for each in documents if each.number > self._get_number(each.kind)]:
+            self._installed |= {each.kind: each for each in new_documents}
+            for connection in self._connections:
+                self._send_inventory(connection, needs_reply=self._has_other_numbers(connection))
+        return new_documents
 
-    def __init__(self, documents: Iterable[SignedDocument]) -> None:
-        self.newest = {each.kind: each for each in sorted(documents, key=lambda each: each.number)}
-        # Each is called after `newest` has changed.
-        self.listeners: list[Callable[[], object]] = []
-        self._unsaved_kinds: set[DocumentKind] = set()
+    def handle_connected(self, connection: Connection) -> None:
+        """Send the inventory on the new `connection`, unless it is empty."""
+        if self._installed and not connection.is_probe:
+            self._send_inventory(connection, needs_reply=False)
 
-    @abc.abstractmethod
-    def verify_document(self, document: SignedDocument) -> None:
-        """Raise CredentialsError unless the authority signed `document`, or StorageError if that cannot be checked."""
+    def start_round(self) -> None:
+        """Forget closed connections, and repeat the inventory to partners that differ, in case a message was lost."""
+        self._remote_numbers = {key: each for key, each in self._remote_numbers.items() if self._connections.get(key)}
+        for connection in filter(self._has_other_numbers, self._connections):
+            self._send_inventory(connection, needs_reply=True)
 
-    @abc.abstractmethod
-    def save_document(self, document: SignedDocument) -> None:
-        """Save `document` durably, or raise StorageError."""
+    def handle_inventory(self, connection: Connection, inventory: DocumentInventory) -> None:
+        """Deliver the documents that `inventory` lacks. At most one of each kind is in transit on `connection`."""
+        if len(inventory.numbers) > _MAX_KIND_COUNT:
+            raise ProtocolError(f"an inventory has at most {_MAX_KIND_COUNT} numbers, got {len(inventory.numbers)}")
+        self._remote_numbers[connection.connection_id] = inventory.numbers
+        for kind, number in zip(DocumentKind, inventory.numbers, strict=False):
+            if (document := self._installed.get(kind)) is None or number >= document.number:
+                self._connections.complete_request(connection, kind.label)
+            elif kind.label not in connection.requests:
+                self._connections.send_request(connection, DocumentDelivery(kind, document.data), kind.label)
+        if inventory.needs_reply or (any(inventory.numbers) and not self._installed):
+            self._send_inventory(connection, needs_reply=False)
 
-    def get_number(self, kind: DocumentKind) -> int:
-        return self.newest[kind].number if kind in self.newest else 0
+    def handle_delivery(self, connection: Connection, delivery: DocumentDelivery) -> None:
+        """Queue `delivery` for the driver, or raise ProtocolError if it is too large."""
+        if len(delivery.data) > MAX_DOCUMENT_SIZE_BYTES:
+            raise ProtocolError(f"a document has at most {MAX_DOCUMENT_SIZE_BYTES} bytes, got {len(delivery.data)}")
+        self._unverified.append((connection.connection_id, delivery))
 
-    def install_document(self, document: SignedDocument) -> None:
-        """Use `document` if it is signed and newer, and save it. It applies even if the save fails."""
-        self.verify_document(document)
-        kind, number = document.kind, document.number
-        if number == self.get_number(kind) and document != self.newest.get(kind):
-            raise InvalidInputError(
-                f"the peer already has another {kind.label} {number}, so the swarm directory is an old copy"
-            )
-        self._unsaved_kinds.add(kind)
-        if number > self.get_number(kind):
-            self.newest[kind] = document
-            logger.info("installed %s %d", kind.label, number, extra={f"{kind.name.lower()}_number": number})
-            for listener in self.listeners:
-                listener()
-        self._save_documents()
+    def _get_number(self, kind: DocumentKind) -> int:
+        return self._installed[kind].number if kind in self._installed else 0
 
-    def create_announcement(self) -> list[Frame]:
-        """Return one frame, or none if there is nothing to announce."""
-        ids = b"".join(DOCUMENT_ID.pack(each.kind, each.number) for each in self.newest.values() if each.number)
-        return [[_ANNOUNCEMENT, ids]] if ids else []
+    def _has_other_numbers(self, connection: Connection) -> bool:
+        numbers = self._remote_numbers.get(connection.connection_id, _NO_NUMBERS)
+        return any(number != self._get_number(kind) for kind, number in zip(DocumentKind, numbers, strict=False))
 
-    def create_document_frame(self, kind: DocumentKind) -> Frame:
-        return [_DOCUMENT, bytes([kind]), self.newest[kind].data]
-
-    def handle_frame(self, frame: memoryview) -> list[Frame]:
-        """Return the replies to a frame for which `is_document_frame` holds.
-
-        A storage failure closes the connection, so that the announcement on the next one causes another attempt.
-        """
-        frame_type, body = frame[: len(_DOCUMENT)], frame[len(_DOCUMENT) :]
-        if frame_type == _ANNOUNCEMENT and len(body) in range(0, _MAX_ANNOUNCEMENT_SIZE_BYTES + 1, DOCUMENT_ID.size):
-            with contextlib.suppress(StorageError):
-                self._save_documents()
-            numbers = dict(DOCUMENT_ID.iter_unpack(body))
-            return [[_REQUEST, bytes([kind])] for kind in DocumentKind if numbers.get(kind, 0) > self.get_number(kind)]
-        if frame_type == _REQUEST and len(body) == 1 and body[0] in self.newest:
-            return [self.create_document_frame(DocumentKind(body[0]))]
-        if frame_type != _DOCUMENT or not body or body[0] >= len(DocumentKind):
-            raise ProtocolError(f"malformed document frame of {len(frame)} bytes")
-        try:
-            document = parse_document(DocumentKind(body[0]), bytes(body[1:]))
-            if document.number > self.get_number(document.kind):
-                self.install_document(document)
-        except (InvalidInputError, StorageError) as error:
-            raise ProtocolError(str(error)) from error
-        return []
-
-    def _save_documents(self) -> None:
-        for kind in sorted(self._unsaved_kinds):
-            self.save_document(self.newest[kind])
-            self._unsaved_kinds.remove(kind)
+    def _send_inventory(self, connection: Connection, *, needs_reply: bool) -> None:
+        inventory = DocumentInventory(tuple(map(self._get_number, DocumentKind)), needs_reply)
+        self._connections.send(connection, inventory, resets_idle_time=False)

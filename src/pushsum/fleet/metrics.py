@@ -9,7 +9,6 @@ Groups play no part, so metrics also cover the peers that fail to mix the model.
 import math
 import random
 from collections import Counter
-from collections.abc import Callable
 
 from pushsum.errors import ProtocolError
 from pushsum.fleet.metrics_history import MetricsHistory, list_metrics_neighbors
@@ -44,8 +43,6 @@ class MetricsAggregator:
         counters: Counter[str],
         rng: random.Random,
         window_s: float,
-        is_current: Callable[[], bool],
-        get_bytes_sent: Callable[[], int],
     ) -> None:
         self._clock = clock
         self._connections = connections
@@ -53,8 +50,6 @@ class MetricsAggregator:
         self._counters = counters
         self._rng = rng
         self.window_s = window_s
-        self._is_current = is_current
-        self._get_bytes_sent = get_bytes_sent
         self.recorder = MetricRecorder()
         self._history = MetricsHistory(clock, connections, rng)
         # By `end_round_index`.
@@ -62,15 +57,20 @@ class MetricsAggregator:
         self._names: dict[int, str] = {}
         # The start of the present recording is a monotonic time, so that it moves with a jump of the swarm time.
         self._opened_at = clock.now
-        self._closed_round = self._opening_byte_count = 0
+        self._closed_round = self._opening_byte_count = self._byte_count = 0
         self._push_at = clock.now
         # When each connection last carried a share of this peer.
         self._pushed_at: dict[Connection, float] = {}
 
-    def advance(self) -> None:
+    def record_bytes_sent(self, byte_count: int) -> None:
+        """Record that the peer has sent `byte_count` bytes since it started."""
+        self._byte_count = byte_count
+
+    def advance(self, *, is_current: bool) -> None:
+        """Close, mix and finish the windows that are due. A window that closes records `is_current`."""
         clock, mixing_rounds = self._clock, MIXING_WINDOW_COUNT * self._window_rounds
         if clock.is_due(clock.get_time(self._get_open_end_round())):
-            self._close_window()
+            self._close_window(is_current)
         for mass in list(self._masses.values()):
             if clock.is_due(clock.get_time(mass.end_round_index + mixing_rounds)):
                 self._finish_window(mass)
@@ -136,11 +136,11 @@ class MetricsAggregator:
             self._names[key], mass.values[key] = name, value
         return mass
 
-    def _close_window(self) -> None:
-        clock, mass, byte_count = self._clock, self._take_recorded_mass(), self._get_bytes_sent()
+    def _close_window(self, is_current: bool) -> None:
+        clock, mass, byte_count = self._clock, self._take_recorded_mass(), self._byte_count
         # A peer that slept through the end of the window was not live, and its mass would have no time to mix.
         if clock.swarm_round < mass.end_round_index + mass.round_count / 2:
-            mass.is_current = MetricValue(float(self._is_current()), 1.0)
+            mass.is_current = MetricValue(float(is_current), 1.0)
             mass.bytes_sent_per_round = MetricValue((byte_count - self._opening_byte_count) / mass.round_count, 1.0)
             mass.is_split = MetricValue(float(self._connections.incompatible.get_recent_version() is not None), 1.0)
             mass.markers[self._draw_marker_id()] = 1.0

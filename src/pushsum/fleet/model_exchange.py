@@ -11,7 +11,6 @@ late. It goes on mixing in its old generation until it has every piece, so a mod
 import logging
 import random
 from collections import Counter, defaultdict
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from pushsum.base import tuning
@@ -50,7 +49,6 @@ class ModelExchange:
         membership: Membership,
         counters: Counter[str],
         rng: random.Random,
-        on_switched: Callable[[], None],
     ) -> None:
         self._writer = writer
         self._state = writer.state
@@ -59,7 +57,6 @@ class ModelExchange:
         self._membership = membership
         self._counters = counters
         self._rng = rng
-        self._on_switched = on_switched
         self._partners: defaultdict[Connection, _Partner] = defaultdict(_Partner)
         self._inventory_at = self._active_at = clock.now
 
@@ -86,10 +83,13 @@ class ModelExchange:
                 self._save_piece(state.download, index, data)
         self._clock.schedule(self._clock.now)
 
-    def switch_if_complete(self) -> None:
+    def switch_if_complete(self) -> bool:
+        """Switch to the downloaded generation if every piece is saved, and return whether the peer has switched."""
         download = self._state.download
-        if download is not None and download.piece_mask.bit_count() == download.generation.piece_count:
-            self._switch_generation(download.generation)
+        if download is None or download.piece_mask.bit_count() < download.generation.piece_count:
+            return False
+        self._switch_generation(download.generation)
+        return True
 
     def advance(self) -> None:
         if (download := self._state.download) is None:
@@ -199,4 +199,3 @@ class ModelExchange:
                 writer.write(records.OutboxRestored(channel, [convert_share(state, each, pieces) for each in shares]))
         writer.archive.retain_blobs(state.list_blob_names())
         _logger.info("switched to generation %d", generation.number, extra={"generation_number": generation.number})
-        self._on_switched()

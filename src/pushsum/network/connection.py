@@ -12,21 +12,20 @@ import socket
 import ssl
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 
 from pushsum.base.arrays import Buffer
 from pushsum.base.documents import DocumentKind
 from pushsum.errors import ProtocolError
-from pushsum.fleet.document_gossip import MAX_DOCUMENT_FRAME_SIZE_BYTES, is_document_frame
 from pushsum.identity.credentials import Identity, get_remote_identity
 from pushsum.network.addresses import format_address, may_resolve_to, normalize_host
 from pushsum.network.dialing import DialError, connect_socket
-from pushsum.network.events import Connected, Disconnected, FrameProgressed
+from pushsum.network.events import Connected, Disconnected, FrameProgressed, VersionRefused
 from pushsum.network.framing import FRAME_HEADER, PREAMBLE, FrameReader, FrameWriter
 from pushsum.network.link import Link
 from pushsum.network.multiplexer import Multiplexer, TunnelChannel, is_tunnel_frame
 from pushsum.network.pipe import Pipe
 from pushsum.network.tunnel import TunnelPipe
+from pushsum.wire.messages import MESSAGE_SERIALIZER, DocumentDelivery, DocumentInventory
 from pushsum.wire.versions import IncompatibleProtocolError
 
 _RECORD_SIZE_BYTES = 16 * 1024
@@ -51,13 +50,6 @@ _CERTIFICATE_ALERTS = {
 _OTHER_AUTHORITY_VERIFY_CODES = (2, 7, 18, 19, 20, 21)
 
 _logger = logging.getLogger(__name__)
-
-
-@dataclass(frozen=True, slots=True, kw_only=True)
-class VersionRefused(Disconnected):
-    """The connection ended because the remote preamble names another protocol version."""
-
-    error: IncompatibleProtocolError
 
 
 class TlsConnection:
@@ -85,8 +77,7 @@ class TlsConnection:
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=not is_client)
-        # A signed document may precede the first message.
-        self._reader = FrameReader(max(link.max_first_frame_size_bytes, MAX_DOCUMENT_FRAME_SIZE_BYTES))
+        self._reader = FrameReader(link.max_first_frame_size_bytes)
         self._has_first_message = False
         # The Unix time at which the first of the two certificates expires.
         self._expiry_time = math.inf
@@ -202,14 +193,10 @@ class TlsConnection:
             self._timer.cancel()
             self._timer = self._link.loop.call_at(end_time, self._end_lingering)
 
-    def apply_documents(self) -> None:
-        """Cut the connection if either end is now revoked, and otherwise announce the peer's documents."""
-        if self._remote_identity is None:
-            return
-        if reason := self._link.documents.describe_revocation(self._remote_identity):
+    def cut_if_revoked(self) -> None:
+        """Cut the connection if either end is revoked."""
+        if self._remote_identity and (reason := self._link.documents.describe_revocation(self._remote_identity)):
             self.abort(reason)
-        else:
-            self._send_document_frames(self._link.documents.create_announcement())
 
     def has_output(self) -> bool:
         return bool(self._outgoing.pending) or self._has_plaintext()
@@ -346,10 +333,12 @@ class TlsConnection:
         elif reason := documents.describe_revocation(self._remote_identity):
             # A revoked device gets none of the queued frames, only the list that tells it why.
             self._writer = FrameWriter()
-            self._writer.add_frame(documents.create_document_frame(DocumentKind.REVOCATION_LIST))
+            document = documents.newest[DocumentKind.REVOCATION_LIST]
+            # The list may exceed the limit of a first frame.
+            for message in (DocumentInventory((document.number,)), DocumentDelivery(document.kind, document.data)):
+                self._writer.add_frame(MESSAGE_SERIALIZER.encode(message))
             self._refuse(reason)
         elif not self._is_closing:
-            self._send_document_frames(documents.create_announcement())
             self._is_reported = True
             self._link.emit_event(
                 Connected(self.connection_id, self._remote_host, self._remote_port, self._local_address)
@@ -374,29 +363,15 @@ class TlsConnection:
                 self._reserve_frame()
 
     def _handle_frame(self, frame: memoryview) -> None:
-        link = self._link
         self._reserved_size_bytes = 0
-        if is_document_frame(frame):
-            self._budget.release_frame(len(frame))
-            self._send_document_frames(link.documents.handle_frame(frame))
-        elif is_tunnel_frame(frame):
+        if is_tunnel_frame(frame):
             self._budget.release_frame(len(frame))
             if isinstance(self._pipe, TunnelPipe):
                 raise ProtocolError("a tunnel frame is not allowed inside a tunnel")
             self._multiplexer.handle_frame(frame)
-        elif self._has_first_message or len(frame) <= link.max_first_frame_size_bytes:
-            self._has_first_message = True
-            link.emit_frame(self.connection_id, frame, self._budget)
         else:
-            self._budget.release_frame(len(frame))
-            raise ProtocolError(
-                f"the first frame length must be at most {link.max_first_frame_size_bytes} bytes, got {len(frame)}"
-            )
-
-    def _send_document_frames(self, frames: list[list[Buffer]]) -> None:
-        for parts in frames:
-            self.send_frame(parts)
-            self._link.loop.call_soon(self.flush)
+            self._has_first_message = True
+            self._link.emit_frame(self.connection_id, frame, self._budget)
 
     def _reserve_frame(self) -> None:
         size_bytes = self._reader.pending_size_bytes

@@ -2,6 +2,9 @@
 
 from dataclasses import dataclass
 
+from pushsum.wire.messages import Message
+from pushsum.wire.versions import IncompatibleProtocolError
+
 
 @dataclass(frozen=True, slots=True)
 class Connected:
@@ -19,6 +22,14 @@ class Connected:
 class FrameReceived:
     connection_id: int
     frame: memoryview
+
+
+@dataclass(frozen=True, slots=True)
+class MessageReceived:
+    """A frame that is already decoded, as the simulated network delivers it."""
+
+    connection_id: int
+    message: Message
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,4 +53,11 @@ class Disconnected:
     failure: str | None = None
 
 
-NetworkEvent = Connected | FrameReceived | FrameProgressed | Disconnected
+@dataclass(frozen=True, slots=True, kw_only=True)
+class VersionRefused(Disconnected):
+    """The connection ended because the remote preamble names another protocol version."""
+
+    error: IncompatibleProtocolError
+
+
+NetworkEvent = Connected | FrameReceived | MessageReceived | FrameProgressed | Disconnected

@@ -7,12 +7,21 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from pushsum.base import tuning
-from pushsum.errors import PeerUnavailableError
+from pushsum.base.documents import DocumentKind
+from pushsum.errors import InvalidInputError, PeerUnavailableError, StorageError
 from pushsum.identity.credentials import Credentials
+from pushsum.identity.document_store import DocumentStore
 from pushsum.network.events import Disconnected, FrameProgressed, FrameReceived, NetworkEvent
 from pushsum.network.transport import Transport
 from pushsum.serialization import DecodeError
-from pushsum.wire.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, MESSAGE_SERIALIZER, Message, Progress
+from pushsum.wire.messages import (
+    MAX_SCALAR_MESSAGE_SIZE_BYTES,
+    MESSAGE_SERIALIZER,
+    DocumentDelivery,
+    DocumentInventory,
+    Message,
+    Progress,
+)
 
 T = TypeVar("T")
 DEFAULT_REQUEST_TIMEOUT_S = 10.0
@@ -23,8 +32,10 @@ class RequestClient:
 
     def __init__(self, credentials: Credentials, timeout_s: float, max_reply_size_bytes: int) -> None:
         self._timeout_s = timeout_s
+        self._documents = DocumentStore(credentials)
         self._transport = Transport(
             credentials,
+            documents=self._documents,
             max_frame_size_bytes=max_reply_size_bytes,
             max_first_frame_size_bytes=max_reply_size_bytes,
             on_event=self._dispatch_events,
@@ -38,6 +49,10 @@ class RequestClient:
         connection_id = next(self._connection_ids)
         events = self._events[connection_id] = asyncio.Queue()
         self._transport.dial(connection_id, address)
+        # A client needs no other kind of document.
+        self._send_message(
+            connection_id, DocumentInventory((self._documents.get_number(DocumentKind.REVOCATION_LIST),))
+        )
         self._send_message(connection_id, request)
         try:
             while not isinstance(event := await asyncio.wait_for(events.get(), self._timeout_s), Disconnected):
@@ -47,9 +62,11 @@ class RequestClient:
                     message = MESSAGE_SERIALIZER.decode(event.frame)
                     if isinstance(message, reply_type):
                         return message
+                    if isinstance(message, DocumentDelivery):
+                        self._install_document(message)
         except TimeoutError:
             raise PeerUnavailableError(f"no answer within {self._timeout_s:g} s") from None
-        except DecodeError as error:
+        except (DecodeError, InvalidInputError, StorageError) as error:
             raise PeerUnavailableError(str(error)) from None
         finally:
             del self._events[connection_id]
@@ -58,6 +75,12 @@ class RequestClient:
 
     async def close(self) -> None:
         await self._transport.close()
+
+    def _install_document(self, delivery: DocumentDelivery) -> None:
+        self._documents.install_received(delivery.kind, bytes(delivery.data))
+        self._transport.cut_revoked_connections()
+        if reason := self._documents.describe_credentials_error():
+            raise PeerUnavailableError(reason)
 
     def _send_message(self, connection_id: int, message: Message) -> None:
         self._transport.send_frames([(connection_id, MESSAGE_SERIALIZER.encode(message))])

@@ -66,7 +66,6 @@ class Transport:
         if relay_bytes_per_s is not None and not 0 < relay_bytes_per_s < math.inf:
             raise InvalidInputError(f"relay_bytes_per_s must be a positive finite number, got {relay_bytes_per_s!r}")
         documents = documents or DocumentStore(credentials)
-        documents.listeners.append(self._apply_documents)
         self._link = Link(
             credentials.identity,
             max_first_frame_size_bytes,
@@ -181,6 +180,11 @@ class Transport:
             if connection.remote_name is not None and connection.remote_name in names:
                 connection.abort()
 
+    def cut_revoked_connections(self) -> None:
+        """Cut each connection of which either end is on the newest revocation list of `documents`."""
+        for connection in list(self._connections.values()):
+            connection.cut_if_revoked()
+
     async def close(self) -> None:
         """Release every socket, after a short wait for queued frames."""
         loop = self._link.loop
@@ -210,10 +214,6 @@ class Transport:
         # A cancelled dial cancels its attempts in the next iteration of the loop, and they close in the one after.
         for _ in range(2):
             await asyncio.sleep(0)
-
-    def _apply_documents(self) -> None:
-        for connection in list(self._connections.values()):
-            connection.apply_documents()
 
     def _release_punch_port(self, addresses: Sequence[str]) -> None:
         for connection in self._connections.values():

@@ -5,16 +5,18 @@ driver takes the effects, performs them in order, and only then reveals the call
 """
 
 import random
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Array, Buffer
+from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.errors import PeerStateError
 from pushsum.fleet.metrics_results import FleetMetrics
+from pushsum.fleet.signed_settings import decode_settings
 from pushsum.ledger import audit
-from pushsum.ledger.generations import Generation
+from pushsum.ledger.generations import Generation, decode_generation
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState
 from pushsum.ledger.weights import to_float, to_units
 from pushsum.mixing.member.step_scale import StepScaler
@@ -31,7 +33,7 @@ from pushsum.overlay.clock import Clock
 from pushsum.overlay.effects import Archive, Effects
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
-from pushsum.wire.messages import Message
+from pushsum.wire.messages import DocumentDelivery, Message
 from pushsum.wire.versions import IncompatibleProtocolError
 
 FINAL_PHASES = ("suspended", "left")
@@ -52,7 +54,6 @@ class PeerCore:
         alternate_address: str | None = None,
         constants: Mapping[str, str] | None = None,
         settings_version: int = 0,
-        get_bytes_sent: Callable[[], int] = lambda: 0,
         has_budget: bool = False,
     ) -> None:
         """Start a new incarnation on `state`, which must be durable. `address` is None for a dial-only peer."""
@@ -73,7 +74,6 @@ class PeerCore:
             rng,
             self._clock,
             wall_time,
-            get_bytes_sent,
             StepScaler(state, self._clock, has_budget=has_budget),
         )
         self._dispatcher = Dispatcher(self._protocol)
@@ -98,6 +98,20 @@ class PeerCore:
     def partner_generation_number(self) -> int:
         """The latest generation that a connected peer is in, or 0. Its signed document may not have arrived yet."""
         return self._protocol.models.partner_generation_number
+
+    def take_unverified_documents(self) -> list[tuple[int, DocumentDelivery]]:
+        """Return the received documents with their connection ids, for the driver to verify and save."""
+        return self._protocol.documents.take_unverified()
+
+    def apply_documents(self, documents: Iterable[SignedDocument], now: float) -> bool:
+        """Use and spread those of the verified `documents` that are new, and return whether any is."""
+        new_documents = self._set_time(now).documents.record_installed(documents)
+        for document in new_documents:
+            if document.kind is DocumentKind.SETTINGS:
+                self.apply_settings(decode_settings(document).swarm, document.number, now)
+            elif document.kind is DocumentKind.GENERATION:
+                self.announce_generation(decode_generation(document.number, document.content), now)
+        return bool(new_documents)
 
     def apply_settings(self, settings: SwarmSettings, version: int, now: float) -> None:
         """Use signed settings. If their values differ, the peer reconnects and looks for a group again."""
@@ -136,6 +150,7 @@ class PeerCore:
             connections.close(connection)
         elif connection is not None:
             connection.record_handshake(remote_host, remote_port, local_address)
+            self._protocol.documents.handle_connected(connection)
 
     def handle_message(self, connection_id: int, message: Message, now: float) -> None:
         protocol = self._set_time(now)
@@ -243,6 +258,10 @@ class PeerCore:
     def take_partner_estimate(self) -> Estimate | None:
         values = self._protocol.adoption.take_values()
         return None if values is None else self._build_estimate(values, self._clock.round_index, is_current=True)
+
+    def record_bytes_sent(self, byte_count: int) -> None:
+        """Report, for the fleet metrics, that this run has sent `byte_count` bytes."""
+        self._protocol.metrics.record_bytes_sent(byte_count)
 
     def record_metric(self, name: str, value: float, example_count: float) -> None:
         self._protocol.metrics.recorder.record_value(name, value, example_count)

@@ -16,8 +16,9 @@ from pushsum.wire import messages
 from pushsum.wire.metrics_messages import MetricsMessage, MetricsRequest
 from pushsum.wire.validation import check_message
 
+_DOCUMENT_TYPES = (messages.DocumentInventory, messages.DocumentDelivery)
 # These do not keep a connection from being closed as idle.
-_BACKGROUND_TYPES = (messages.Ping, messages.UnknownMessage, *get_args(MetricsMessage))
+_BACKGROUND_TYPES = (messages.Ping, messages.UnknownMessage, *_DOCUMENT_TYPES, *get_args(MetricsMessage))
 _Handlers = dict[type, Callable[[Connection, Any], object]]
 
 
@@ -55,6 +56,8 @@ class Dispatcher:
             messages.RouteReply: protocol.traversal.handle_route_reply,
             messages.IntroductionRequest: protocol.traversal.handle_introduction_request,
             messages.Introduction: self._handle_introduction,
+            messages.DocumentInventory: protocol.documents.handle_inventory,
+            messages.DocumentDelivery: protocol.documents.handle_delivery,
             messages.PieceInventory: protocol.models.handle_inventory,
             messages.PieceRequest: protocol.models.handle_request,
             messages.PieceReply: protocol.models.handle_reply,
@@ -98,7 +101,9 @@ class Dispatcher:
         """Handle `message` on a `connection` that has no accepted Hello."""
         if isinstance(message, messages.Addresses):
             return
-        if connection.lineage is not None:
+        if isinstance(message, _DOCUMENT_TYPES):
+            self._dispatch(connection, message)
+        elif connection.lineage is not None:
             self._refuse_old_copy(connection, message)
         elif isinstance(message, messages.Hello):
             self._handle_hello(connection, message)

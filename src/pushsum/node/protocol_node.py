@@ -6,12 +6,13 @@ become possible, so that no step depends on catching one particular event.
 
 import random
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 from pushsum.base import tuning
 from pushsum.codec.masking import generate_inbox_key
 from pushsum.errors import PeerStateError
+from pushsum.fleet.document_gossip import DocumentGossip
 from pushsum.fleet.metrics import MetricsAggregator
 from pushsum.fleet.model_exchange import ModelExchange
 from pushsum.ledger import records
@@ -66,7 +67,6 @@ class ProtocolNode:
         rng: random.Random,
         clock: Clock,
         wall_time: float,
-        get_bytes_sent: Callable[[], int],
         steps: StepScaler,
     ) -> None:
         self.state = state
@@ -95,17 +95,9 @@ class ProtocolNode:
         )
         self.shares = ShareDispatcher(writer, connections, membership, transfers, forks, self.joins)
         self.adoption = Adoption(writer, clock, connections, membership, rng)
-        self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng, self._handle_switch)
-        self.metrics = MetricsAggregator(
-            clock,
-            connections,
-            membership,
-            self.counters,
-            rng,
-            settings.metrics_window_s,
-            lambda: self.is_current,
-            get_bytes_sent,
-        )
+        self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng)
+        self.documents = DocumentGossip(connections)
+        self.metrics = MetricsAggregator(clock, connections, membership, self.counters, rng, settings.metrics_window_s)
         self.handover = Handover(writer, clock, connections, membership, transfers, rng)
         # None while the peer is joining, frozen or dormant.
         self.mixer: Mixer | None = None
@@ -138,7 +130,8 @@ class ProtocolNode:
         """Let each component take every step that has become possible, and schedule its next deadline."""
         self.clock.clear_timer()
         self.handle_overlay_events()
-        self.models.switch_if_complete()
+        if self.models.switch_if_complete():
+            self._handle_switch()
         if self.life_cycle.state in FINISHED_STATES:
             return
         self.models.advance()
@@ -159,7 +152,7 @@ class ProtocolNode:
             self.mixer.advance(is_reachable=self.is_reachable, connectivity=self._connectivity)
             self.shares.deliver_outboxes(self.mixer)
             self.mixer.send_reports()
-        self.metrics.advance()
+        self.metrics.advance(is_current=self.is_current)
         self._advance_handover()
         self.handle_overlay_events()
 
@@ -172,6 +165,7 @@ class ProtocolNode:
             self.check_evidence(evidence)
         self.adoption.start_round()
         self.models.start_round()
+        self.documents.start_round()
         if self.mixer is None:
             return
         self.mixer.start_round()

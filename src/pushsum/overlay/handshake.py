@@ -41,6 +41,8 @@ _UNRESTRICTED_MESSAGES = (
     | messages.RouteReply
     | messages.IntroductionRequest
     | messages.Introduction
+    | messages.DocumentInventory
+    | messages.DocumentDelivery
     | messages.PieceInventory
     | messages.PieceRequest
     | messages.PieceReply

@@ -1,26 +1,24 @@
 """One batch of a peer's work: inputs go through the core, and its records are saved before any output is returned.
 
-Nothing here touches the event loop, so a batch can run in a worker thread.
+A real peer and the simulator both run this processor, and neither can reach the core's output in another way. It uses
+no event loop, clock or socket.
 """
 
-import asyncio
+import contextlib
 import math
-import random
-import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, Protocol
 
-from pushsum.base.arrays import Buffer
-from pushsum.errors import PushsumError, StorageError
-from pushsum.network.connection import VersionRefused
-from pushsum.network.events import Connected, Disconnected, FrameReceived, NetworkEvent
+from pushsum.base.documents import DocumentKind, SignedDocument
+from pushsum.errors import InvalidInputError, PushsumError, StorageError
+from pushsum.ledger.state import PeerState
+from pushsum.network.events import Connected, Disconnected, FrameReceived, MessageReceived, NetworkEvent, VersionRefused
 from pushsum.node.core import PeerCore
-from pushsum.overlay.effects import Opening
-from pushsum.peer.budget_tracker import BudgetTracker
+from pushsum.node.handover import Throttle
+from pushsum.overlay.effects import Effects, Opening
 from pushsum.serialization import DecodeError
-from pushsum.storage.store import Store
-from pushsum.wire.messages import MESSAGE_SERIALIZER
+from pushsum.wire.messages import MESSAGE_SERIALIZER, Message
 
 # Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
 MAX_INLINE_PARAMETER_COUNT = 100_000
@@ -38,7 +36,6 @@ class Call:
     """An application call. It is polled in every batch until it returns a value or raises a PushsumError."""
 
     poll: Callable[[PeerCore, float], Any]
-    future: asyncio.Future[Any]
     # A batch runs at this time at the latest, so that `poll` can time out.
     deadline: float = math.inf
     result: Any = PENDING
@@ -53,57 +50,86 @@ class Call:
 class BatchOutput:
     """What the driver may do now that the batch is saved, in field order."""
 
-    # Emulated compute time of a slow device.
-    stall_s: float = 0.0
-    openings: list[Opening] = field(default_factory=list)
-    frames: list[tuple[int, list[Buffer]]] = field(default_factory=list)
-    closes: list[int] = field(default_factory=list)
+    # If set, connections with revoked devices must be cut, and the limits that depend on documents updated.
+    has_new_documents: bool
+    openings: list[Opening]
+    sends: list[tuple[int, Message]]
+    closes: list[int]
+
+
+class RecordStore(Protocol):
+    def save(self, effects: Effects, state: PeerState) -> None:
+        """Save `effects.records` atomically, and durably if `effects.must_sync`. `state` includes them."""
+
+
+class VerifiedDocuments(Protocol):
+    """The signed documents of a device."""
+
+    newest: dict[DocumentKind, SignedDocument]
+
+    def install_received(self, kind: DocumentKind, data: bytes) -> None:
+        """Verify, use and save the document of `kind` in `data` if it is newer. Raise InvalidInputError if forged."""
+
+    def save_documents(self) -> None:
+        """Repeat each save that has raised StorageError."""
 
 
 class BatchProcessor:
-    """Owns the core and the store. Not thread-safe: one batch runs at a time."""
+    """Runs `core`, saves its records in `store`, and installs what it receives in `documents`. Not thread-safe.
+
+    With a `slowdown` above 1, rounds start that many periods apart, offset by the fraction `round_phase` of that.
+    """
 
     def __init__(
         self,
         core: PeerCore,
-        store: Store,
+        store: RecordStore,
+        documents: VerifiedDocuments,
         slowdown: float,
+        round_phase: float,
         now: float,
-        budget: BudgetTracker | None = None,
     ) -> None:
         self.core = core
         self._store = store
+        self._documents = documents
         self._slowdown = slowdown
-        self._budget = budget
-        self._earliest_round_time = (
-            now + random.Random().uniform(0, self._slow_round_period_s) if slowdown > 1 else -math.inf
-        )
+        self._earliest_round_time = now + round_phase * self._slow_round_period_s
 
     @property
     def _slow_round_period_s(self) -> float:
-        return self._slowdown * self.core.settings.round_period_s
+        return self._slowdown * self.core.settings.round_period_s if self._slowdown > 1 else 0.0
 
     def get_deadline(self) -> float:
-        resume_time = self._budget.schedule.compute_resume_time() if self._budget else math.inf
-        return min(self.core.get_deadline(), self._get_round_deadline() + self.core.round_slack_s, resume_time)
+        """Return the latest time at which to run the next batch."""
+        return min(self.core.get_deadline(), self._get_round_deadline() + self.core.round_slack_s)
 
-    def process_batch(self, events: list[NetworkEvent], calls: list[Call], now: float) -> BatchOutput:
-        """Run and save one batch, and empty `events`. Any exception means that the peer must stop.
+    def process_batch(
+        self, events: list[NetworkEvent], calls: list[Call], throttle: Throttle, bytes_sent: int, now: float
+    ) -> BatchOutput:
+        """Handle and empty `events`, apply `throttle`, poll `calls`, and save. After an exception the peer must stop.
 
+        `bytes_sent` is the network's count for this run, which the fleet metrics report.
         `now` is when the events were collected. A later time could expire a timeout whose answer has just arrived.
         """
-        start_cpu_s = time.thread_time() if self._slowdown > 1 else 0.0
-        output = BatchOutput()
+        refused_ids: list[int] = []
+        self.core.record_bytes_sent(bytes_sent)
+        has_new_documents = self.core.apply_documents(self._documents.newest.values(), now)
         events.reverse()
         while events:
             # Popping frees each frame as soon as the core is done with it.
-            self._handle_event(events.pop(), output.closes, now)
-        if self._budget:
-            self.core.apply_throttle(self._budget.schedule.update_throttle(now), now)
+            self._handle_event(events.pop(), refused_ids, now)
+            for connection_id, delivery in self.core.take_unverified_documents():
+                try:
+                    self._documents.install_received(delivery.kind, bytes(delivery.data))
+                except (InvalidInputError, StorageError) as error:
+                    self._refuse_connection(connection_id, str(error), refused_ids, now)
+                has_new_documents |= self.core.apply_documents(self._documents.newest.values(), now)
+        self.core.apply_throttle(throttle, now)
         if now >= self._get_round_deadline():
             self.core.start_round(now)
-            if self._slowdown > 1:
-                self._earliest_round_time = now + self._slow_round_period_s
+            self._earliest_round_time = now + self._slow_round_period_s
+            with contextlib.suppress(StorageError):
+                self._documents.save_documents()
         self.core.advance(now)
         for call in calls:
             self._poll_call(call, now)
@@ -115,32 +141,26 @@ class BatchProcessor:
                 if not call.is_finished:
                     self._poll_call(call, now)
         effects = self.core.take_effects()
+        self._save_effects(effects)
+        return BatchOutput(has_new_documents, effects.openings, effects.sends, refused_ids + effects.closes)
+
+    def _save_effects(self, effects: Effects) -> None:
         self._store.save(effects, self.core.state)
-        output.openings = effects.openings
-        # A message that goes to a whole group is encoded once.
-        messages = {id(message): message for _, message in effects.sends}
-        frames = {key: MESSAGE_SERIALIZER.encode(message) for key, message in messages.items()}
-        output.frames = [(connection_id, frames[id(message)]) for connection_id, message in effects.sends]
-        output.closes += effects.closes
-        if self._budget:
-            self._budget.save_usage(sum(len(part) for _, parts in output.frames for part in parts))
-        if self._slowdown > 1:
-            output.stall_s = (self._slowdown - 1) * (time.thread_time() - start_cpu_s)
-        return output
 
     def _get_round_deadline(self) -> float:
         return max(self.core.get_round_deadline(), self._earliest_round_time)
 
-    def _handle_event(self, event: NetworkEvent, malformed_ids: list[int], now: float) -> None:
+    def _handle_event(self, event: NetworkEvent, refused_ids: list[int], now: float) -> None:
         connection_id = event.connection_id
-        if connection_id in malformed_ids:
+        if connection_id in refused_ids:
             return
-        if isinstance(event, FrameReceived):
+        if isinstance(event, MessageReceived):
+            self.core.handle_message(connection_id, event.message, now)
+        elif isinstance(event, FrameReceived):
             try:
                 message = MESSAGE_SERIALIZER.decode(event.frame)
             except DecodeError as error:
-                malformed_ids.append(connection_id)
-                self.core.handle_disconnected(connection_id, now, f"malformed frame: {error}")
+                self._refuse_connection(connection_id, f"malformed frame: {error}", refused_ids, now)
             else:
                 self.core.handle_message(connection_id, message, now)
         elif isinstance(event, Connected):
@@ -154,6 +174,10 @@ class BatchProcessor:
             self.core.handle_disconnected(connection_id, now, event.refusal, event.failure)
         else:
             self.core.handle_progress(connection_id, now)
+
+    def _refuse_connection(self, connection_id: int, reason: str, refused_ids: list[int], now: float) -> None:
+        refused_ids.append(connection_id)
+        self.core.handle_disconnected(connection_id, now, reason)
 
     def _poll_call(self, call: Call, now: float) -> None:
         try:

@@ -1,4 +1,4 @@
-"""The coroutine that runs a peer: it saves before it sends or answers.
+"""The coroutine that runs a peer.
 
 It collects network events, timers and application calls, has them processed and saved as one batch, and only then
 dials, sends and answers. Whatever arrives during a disk sync shares the next one.
@@ -9,21 +9,26 @@ import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from pushsum.errors import PeerUnavailableError, PushsumError, StorageError
 from pushsum.network.transport import Transport
 from pushsum.node.core import FINAL_PHASES, PeerCore
 from pushsum.overlay.effects import Dial, Punch, Relay, Tunnel
-from pushsum.peer.batch import BatchOutput, BatchProcessor, Call, Pending
+from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, Call, Pending
+from pushsum.peer.batch_encoder import BatchEncoder, EncodedBatch
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
+from pushsum.wire.messages import get_max_message_size
 
 T = TypeVar("T")
 _CLOSED_REASON = "the peer is closed"
 # The least time between batches without a new call. It adds latency to each step of a gossip exchange.
 _MIN_INTERVAL_ROUNDS = 0.005
 _MIN_DELAY_S, _MAX_DELAY_S = 0.001, 0.02
+_PROGRESS_PERIOD_ROUNDS = 0.1
+# Handshakes and control messages do not shrink with the model.
+_MIN_RELAY_PARAMETER_COUNT = 500_000
 
 _logger = logging.getLogger(__name__)
 
@@ -36,19 +41,19 @@ class BatchLoop:
 
     def __init__(
         self,
-        processor: BatchProcessor,
+        encoder: BatchEncoder,
         transport: Transport,
         worker: Worker,
         wakeup: asyncio.Event,
         release_resources: Callable[[], Awaitable[None]],
     ) -> None:
         self._loop = asyncio.get_running_loop()
-        self._processor = processor
+        self._encoder = encoder
         self._transport = transport
         self._worker = worker
         self._wakeup = wakeup
         self._release_resources = release_resources
-        self._calls: list[Call] = []
+        self._calls: dict[Call, asyncio.Future[Any]] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._started_at = -math.inf
@@ -57,6 +62,7 @@ class BatchLoop:
         self._stop_reason = _CLOSED_REASON
         self._error_type: type[PushsumError] = PeerUnavailableError
         self._has_failed = False
+        self._update_limits()
         self._task = self._loop.create_task(self._run())
 
     def submit_call(
@@ -65,7 +71,7 @@ class BatchLoop:
         """Return a future for the result of `poll`, which is set once its batch is saved. See `Call`."""
         self.check_running()
         future: asyncio.Future[T] = self._loop.create_future()
-        self._calls.append(Call(poll, future, deadline))
+        self._calls[Call(poll, deadline)] = future
         self._has_new_call = True
         self._wakeup.set()
         return future
@@ -107,33 +113,48 @@ class BatchLoop:
 
     async def _collect_events(self) -> None:
         """Delay a batch that closely follows another, so that a burst of messages shares a few batches and syncs."""
-        interval_s = min(_MIN_INTERVAL_ROUNDS * self._processor.core.settings.round_period_s, _MAX_DELAY_S)
+        interval_s = min(_MIN_INTERVAL_ROUNDS * self._encoder.core.settings.round_period_s, _MAX_DELAY_S)
         if (delay_s := self._started_at + interval_s - read_clock()) > _MIN_DELAY_S and not self._has_new_call:
             await asyncio.sleep(delay_s)
         self._started_at, self._has_new_call = read_clock(), False
 
     async def _run_batch(self) -> None:
         self._wakeup.clear()
-        processor, calls = self._processor, self._calls.copy()
-        output = await self._worker.run(processor.process_batch, self._transport.take_events(), calls, read_clock())
-        if output.stall_s:
+        encoder, calls = self._encoder, list(self._calls)
+        events, bytes_sent = self._transport.take_events(), self._transport.counters["bytes_sent"]
+        batch = await self._worker.run(encoder.run_batch, events, calls, bytes_sent, read_clock())
+        if batch.stall_s:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(output.stall_s):
+                async with asyncio.timeout(batch.stall_s):
                     await self._is_stopping.wait()
-        self._perform_output(output)
+        self._perform_output(batch)
         if calls:
             self._answer_calls(calls)
-        if (phase := processor.core.phase) in FINAL_PHASES:
+        if (phase := encoder.core.phase) in FINAL_PHASES:
             _logger.info("handover finished: %s", phase)
             self._stop_reason = f"{_CLOSED_REASON}, in phase {phase!r}"
             self._stop()
         if self._transport.is_refusing != (phase == "dormant"):
             self._transport.is_refusing = phase == "dormant"
             _logger.info("dormant to stay within the budget" if phase == "dormant" else "no longer dormant")
-        self._schedule_wakeup(min([processor.get_deadline(), *(call.deadline for call in self._calls)]))
+        self._schedule_wakeup(min([encoder.get_deadline(), *(call.deadline for call in self._calls)]))
 
-    def _perform_output(self, output: BatchOutput) -> None:
-        for opening in output.openings:
+    def _update_limits(self) -> None:
+        """Fit the transport and the worker to the core's settings, and to the model of its newest generation."""
+        state, settings = self._encoder.core.state, self._encoder.core.settings
+        schema, period_s = (state.get_newest_generation() or state).schema, settings.round_period_s
+        relay_bytes = settings.relay_bytes_per_parameter * max(schema.size, _MIN_RELAY_PARAMETER_COUNT)
+        self._transport.set_limits(
+            get_max_message_size(schema), _PROGRESS_PERIOD_ROUNDS * period_s, relay_bytes / period_s
+        )
+        if schema.size > MAX_INLINE_PARAMETER_COUNT:
+            self._worker.start_thread()
+
+    def _perform_output(self, batch: EncodedBatch) -> None:
+        if batch.output.has_new_documents:
+            self._transport.cut_revoked_connections()
+            self._update_limits()
+        for opening in batch.output.openings:
             match opening:
                 case Dial(connection_id, address, from_punch_port):
                     self._transport.dial(connection_id, address, from_punch_port=from_punch_port)
@@ -143,18 +164,17 @@ class BatchLoop:
                     self._transport.open_tunnel(connection_id, token, via_connection_id, is_client)
                 case Relay(relay_id, token, first_connection_id, second_connection_id):
                     self._transport.relay(relay_id, token, first_connection_id, second_connection_id)
-        self._transport.send_frames(output.frames)
-        for connection_id in output.closes:
+        self._transport.send_frames(batch.frames)
+        for connection_id in batch.output.closes:
             self._transport.close_connection(connection_id)
 
     def _answer_calls(self, calls: list[Call]) -> None:
         for call in calls:
-            if call.is_finished and not call.future.cancelled():
+            if call.is_finished and not (future := self._calls.pop(call)).cancelled():
                 if call.error:
-                    call.future.set_exception(call.error)
+                    future.set_exception(call.error)
                 else:
-                    call.future.set_result(call.result)
-        self._calls = [call for call in self._calls if not call.is_finished]
+                    future.set_result(call.result)
 
     def _schedule_wakeup(self, deadline: float) -> None:
         """Replace an earlier timer too: that costs less than an empty batch, which starts with cold caches."""
@@ -184,7 +204,7 @@ class BatchLoop:
             self._fail(type(error), f"the peer has stopped, and its last sync failed: {error}")
         finally:
             # Only now, so that a caller who sees the error can open the directory again at once.
-            for call in self._calls:
-                if not call.future.done():
-                    call.future.set_exception(self._error_type(self._stop_reason))
+            for future in self._calls.values():
+                if not future.done():
+                    future.set_exception(self._error_type(self._stop_reason))
             self._calls.clear()

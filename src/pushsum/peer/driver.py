@@ -32,10 +32,11 @@ from pushsum.node.core import FINAL_PHASES, PeerCore
 from pushsum.peer import model_check, startup
 from pushsum.peer.api_formats import Arguments
 from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, PENDING, BatchProcessor, Pending
+from pushsum.peer.batch_encoder import BatchEncoder
 from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.budget_tracker import BudgetTracker
 from pushsum.peer.config import PeerConfig
-from pushsum.peer.document_applier import DocumentApplier
+from pushsum.peer.document_installer import DocumentInstaller
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.operations import Operation
 from pushsum.peer.system_clock import read_clock
@@ -67,7 +68,7 @@ class PeerDriver:
     identity: Identity
     documents: DocumentStore
     _core: PeerCore
-    _applier: DocumentApplier
+    _installer: DocumentInstaller
     _transport: Transport
     _store: Store
     _batches: BatchLoop
@@ -231,13 +232,13 @@ class PeerDriver:
         return self.documents.get_settings()
 
     async def install_revocation_list(self, data: bytes) -> None:
-        await self._applier.install_document(DocumentKind.REVOCATION_LIST, data)
+        await self._installer.install_document(DocumentKind.REVOCATION_LIST, data)
 
     async def install_settings(self, data: bytes) -> int:
-        return await self._applier.install_document(DocumentKind.SETTINGS, data)
+        return await self._installer.install_document(DocumentKind.SETTINGS, data)
 
     async def install_generation(self, data: Buffer, *, allow_schema_change: bool) -> int:
-        return await self._applier.install_generation(data, allow_schema_change)
+        return await self._installer.install_generation(data, allow_schema_change)
 
     async def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
         await self._hand_over(timeout_s, is_permanent=False)
@@ -292,7 +293,6 @@ class PeerDriver:
             wall_time=time.time(),
             constants=config.constants,
             has_budget=config.budget is not None,
-            get_bytes_sent=lambda: self._transport.counters["bytes_sent"],
             alternate_address=startup.get_alternate_address(listener)
             if listener and config.advertise is None
             else None,
@@ -312,15 +312,16 @@ class PeerDriver:
         )
         if self._budget:
             self._budget.start_schedule(self.schema, self.settings, lambda: self._transport.counters["bytes_sent"])
-        processor = BatchProcessor(core, store, shaping.slowdown, now, self._budget)
+        processor = BatchProcessor(core, store, self.documents, shaping.slowdown, random.Random().random(), now)
+        encoder = BatchEncoder(processor, shaping.slowdown, self._budget)
         self._transport.set_blocked_peers(config.blocked_peers)
         if listener:
             startup.save_port(listener, data_directory)
             self._transport.start_accepting(listener)
         if self.schema.size <= MAX_INLINE_PARAMETER_COUNT:
             self._worker.stop_thread()
-        self._batches = BatchLoop(processor, self._transport, self._worker, wakeup, self._release_resources)
-        self._applier = DocumentApplier(self.documents, self._batches, self._transport, self._worker, self.schema)
+        self._batches = BatchLoop(encoder, self._transport, self._worker, wakeup, self._release_resources)
+        self._installer = DocumentInstaller(self.documents, self._batches, self._worker)
         _logger.info("opened %s as %s, address %s", data_directory, credentials.name, self.address or "dial-only")
 
     async def _wait_for_join(self, config: PeerConfig) -> None:

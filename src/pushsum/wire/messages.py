@@ -9,6 +9,7 @@ from typing import Annotated
 from pushsum.base import tuning
 from pushsum.base.arrays import Array, Buffer, Float32Array, Float64Array
 from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmTime, check_range
+from pushsum.base.documents import DocumentKind
 from pushsum.codec.batch_plan import SegmentDeclaration, SegmentFormat
 from pushsum.codec.key_agreement import KEY_SIZE_BYTES, check_public_key
 from pushsum.ledger.channels import Channel
@@ -456,6 +457,23 @@ class PieceInventory:
 
 
 @dataclass(frozen=True, slots=True)
+class DocumentInventory:
+    """The number of the sender's newest signed document of each kind, or 0. It is valid before the Hello too."""
+
+    # Indexed by `DocumentKind`. A kind that only one end lists is ignored.
+    numbers: tuple[int, ...]
+    needs_reply: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class DocumentDelivery:
+    """A signed document that the receiver's inventory lacks. It is valid before the Hello too."""
+
+    kind: DocumentKind
+    data: Buffer
+
+
+@dataclass(frozen=True, slots=True)
 class PieceRequest:
     generation_number: int
     piece_index: int
@@ -655,6 +673,8 @@ Message = (
     | PairReply
     | Keepalive
     | KeepaliveReply
+    | DocumentInventory
+    | DocumentDelivery
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from pushsum.base.arrays import Array, Buffer
+from pushsum.base.documents import SignedDocument
 from pushsum.errors import CorruptDataError, PeerStateError, StaleUpdateError, StorageError
 from pushsum.ledger.state import PeerState
 from pushsum.node.core import FINAL_PHASES, PeerCore
@@ -15,6 +16,7 @@ from pushsum.overlay.effects import Effects
 from pushsum.results import Estimate, Receipt, Status
 from pushsum.storage.store import STATE_NAME, SnapshotPolicy, Store, read_state
 from pushsum.testing.simulator.disk import SimulatedDisk
+from pushsum.testing.simulator.documents import SimulatedDocuments
 from pushsum.testing.simulator.estimate_checks import EstimateChecker, compute_max_age_s
 from pushsum.testing.simulator.history import History, require
 from pushsum.testing.simulator.node import Node, NodeConfig, World
@@ -60,6 +62,7 @@ class Device:
         on_stop: Callable[["Device"], None],
     ) -> None:
         self.name, self.config, self.disk, self.history = config.host.name, config, disk, history
+        self.documents = SimulatedDocuments()
         self.node: Node | None = None
         self.is_handing_over = False
         # The running peer's state, or else what the disk holds.
@@ -105,6 +108,11 @@ class Device:
     def call(self, function: Callable[[PeerCore, float], T]) -> T | None:
         """Return `function(core, now)` once its batch is saved, or None if the peer does not answer."""
         return None if self.node is None else self.node.run_batch(function)
+
+    def install_document(self, document: SignedDocument) -> None:
+        """Give `document` to the peer, if it answers."""
+        self.call(lambda core, now: self.documents.install_received(document.kind, document.data))
+        self.call(lambda core, now: None)
 
     def get_status(self) -> Status | None:
         return self.call(PeerCore.get_status)
@@ -188,21 +196,23 @@ class Device:
             self._oracle.check_handover(self.history, is_permanent=phase == "left")
         return result
 
-    def save_batch(self, node: Node) -> Effects:
+    def save(self, effects: Effects, state: PeerState) -> None:
+        """Save `effects.records` in the store, and show them and `state` to the checkers."""
+        node = self.node
+        assert node is not None
         core = node.core
-        is_current, effects = core.has_mixed(0, node.now), core.take_effects()
+        is_current = core.has_mixed(0, node.now)
         for record in effects.records if self._world.scheduler.trace else ():
             self._log_event("  log and sync" if effects.must_sync else "  log", record)
         # A peer that is handing over takes a stale share whole.
         stale_age_s = compute_max_age_s(self._world.settings) if core.phase == "active" else math.inf
-        share_age_s = self._oracle.check_batch(self.history, effects.records, core.state, stale_age_s)
+        share_age_s = self._oracle.check_batch(self.history, effects.records, state, stale_age_s)
         if self._store is not None and (effects.records or effects.must_sync):
-            self._store.save(effects, core.state)
+            self._store.save(effects, state)
         if effects.must_sync:
             self.config.host.counters["syncs"] += 1
             del self.history.versions[:-1]
         self._estimate_checker.check_batch(node, effects.records, share_age_s, is_current=is_current)
-        return effects
 
     def observe_arrival(self, message: Message) -> None:
         self._estimate_checker.record_arrival(message)

@@ -1,4 +1,4 @@
-"""The simulator's driver: one run of a `PeerCore`, from start to crash, in batches like those of `peer/batch.py`."""
+"""The simulator's driver: connects one run of a `BatchProcessor`, from start to crash, to the simulated network."""
 
 import math
 import random
@@ -6,12 +6,16 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
-from pushsum.ledger.generations import Generation
+from pushsum.base.documents import DocumentKind
+from pushsum.fleet.signed_settings import SignedSettings, decode_settings
 from pushsum.ledger.state import PeerState
+from pushsum.network.events import Connected, Disconnected, FrameProgressed, MessageReceived, NetworkEvent
 from pushsum.node.core import PeerCore
 from pushsum.node.handover import Throttle
-from pushsum.overlay.effects import Archive, Dial, Effects
+from pushsum.overlay.effects import Archive, Dial
+from pushsum.peer.batch import BatchOutput, BatchProcessor, Call, RecordStore
 from pushsum.settings import SwarmSettings
+from pushsum.testing.simulator.documents import SimulatedDocuments
 from pushsum.testing.simulator.history import require
 from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.testing.simulator.network import Host, Network, Socket, format_address
@@ -20,7 +24,7 @@ from pushsum.testing.simulator.traffic import count_bytes_sent
 from pushsum.wire.messages import Message
 
 T = TypeVar("T")
-# More timer batches than this within one round are a busy loop.
+# More timer batches than this within one round period are a busy loop.
 _MAX_WAKE_COUNT = 3000
 
 
@@ -49,12 +53,12 @@ class NodeConfig:
         return not self.is_dial_only and self.host.nat_kind == "none"
 
 
-class Supervisor(Protocol):
+class Supervisor(RecordStore, Protocol):
     """The device that a node runs on."""
 
-    def run_guarded(self, action: Callable[[], T]) -> T | None: ...
+    documents: SimulatedDocuments
 
-    def save_batch(self, node: "Node") -> Effects: ...
+    def run_guarded(self, action: Callable[[], T]) -> T | None: ...
 
     def observe_arrival(self, message: Message) -> None: ...
 
@@ -62,7 +66,7 @@ class Supervisor(Protocol):
 
 
 class Node:
-    """Feeds events to the core and performs its effects, saving before it sends."""
+    """Collects events into batches and performs their output, as `BatchLoop` does for a real peer."""
 
     def __init__(
         self,
@@ -78,22 +82,27 @@ class Node:
         self.throttle = Throttle.NONE
         self._world, self._scheduler, self._host, self._supervisor = world, world.scheduler, config.host, supervisor
         self._monotonic_offset_s = world.rng.uniform(0, 360_000)
-        self._events: list[tuple[Socket, Callable[..., None], tuple[object, ...]]] = []
+        self._events: list[NetworkEvent] = []
         self._inbound_count = self._wake_count = 0
         self._wake_time = math.inf
-        self._slow_period_s = config.slowdown * world.settings.round_period_s if config.slowdown > 1 else 0.0
-        self._earliest_round_time = self.now + world.rng.random() * self._slow_period_s
-        earlier_byte_count = count_bytes_sent(config.host.counters)
+        self._wake_period_index = 0
+        self._earlier_byte_count = count_bytes_sent(config.host.counters)
+        document = supervisor.documents.newest.get(DocumentKind.SETTINGS)
+        settings = decode_settings(document) if document else SignedSettings(0, world.settings)
+        round_phase = world.rng.random()
         self.core = PeerCore(
             state,
-            world.settings,
+            settings.swarm,
             archive,
+            settings_version=settings.version,
             address=None if config.is_dial_only else format_address(config.host.name),
             seeds=config.seeds,
             rng=random.Random(world.rng.getrandbits(64)),
             now=self.now,
             wall_time=wall_time,
-            get_bytes_sent=lambda: count_bytes_sent(config.host.counters) - earlier_byte_count,
+        )
+        self._processor = BatchProcessor(
+            self.core, supervisor, supervisor.documents, config.slowdown, round_phase, self.now
         )
         config.host.is_powered, config.host.listener = True, None if config.is_dial_only else self
 
@@ -135,84 +144,73 @@ class Node:
             self._inbound_count += 1
             socket.connection_id = -self._inbound_count
             self.sockets[socket.connection_id] = socket
-        self._queue_event(socket, self._add_connection, socket.remote_host.external_name, socket.remote_port)
+        remote_host, local_address = socket.remote_host.external_name, format_address(self._host.name)
+        self._queue_event(Connected(socket.connection_id, remote_host, socket.remote_port, local_address))
 
     def handle_message(self, socket: Socket, message: Message) -> None:
         self._supervisor.observe_arrival(message)
-        self._queue_event(socket, self.core.handle_message, message)
-        # Signed documents spread below the protocol, which is not simulated. Here they accompany any message.
-        sender = socket.remote.process if socket.remote else None
-        if isinstance(sender, Node) and (generation := sender.core.state.get_newest_generation()):
-            known = self.core.state.get_newest_generation()
-            if known is None or known.number < generation.number:
-                self._queue_event(socket, self._announce_generation, generation)
+        self._queue_event(MessageReceived(socket.connection_id, message))
 
     def handle_progress(self, socket: Socket) -> None:
-        self._queue_event(socket, self.core.handle_progress)
+        self._queue_event(FrameProgressed(socket.connection_id))
 
     def handle_disconnected(self, socket: Socket) -> None:
-        self._queue_event(socket, self._remove_connection)
+        self._queue_event(Disconnected(socket.connection_id, None))
 
-    def _add_connection(self, connection_id: int, remote_host: str, remote_port: int, now: float) -> None:
-        self.core.handle_connected(connection_id, remote_host, now, remote_port, format_address(self._host.name))
-
-    def _announce_generation(self, _connection_id: int, generation: Generation, now: float) -> None:
-        self.core.announce_generation(generation, now)
-
-    def _remove_connection(self, connection_id: int, now: float) -> None:
-        del self.sockets[connection_id]
-        self.core.handle_disconnected(connection_id, now)
-
-    def _queue_event(self, socket: Socket, handler: Callable[..., None], *details: object) -> None:
+    def _queue_event(self, event: NetworkEvent) -> None:
         if not self._events:
             self._scheduler.call_later(self._world.rng.random() * self._world.max_batch_delay_s, self.run_batch)
-        self._events.append((socket, handler, details))
+        self._events.append(event)
 
-    def _process_batch(self, call: Callable[[PeerCore, float], T] | None) -> T | None:
-        core, now, events, self._events = self.core, self.now, self._events, []
-        for socket, handler, details in events:
-            if socket.connection_id in self.sockets:
-                self._scheduler.log_event(self._host.name, handler.__name__, socket, *details)
-                handler(socket.connection_id, *details, now)
-        core.apply_throttle(self.throttle, now)
-        if now >= self._get_round_time():
-            self._scheduler.log_event(self._host.name, "start_round", core.phase)
-            self._earliest_round_time, self._wake_count = now + self._slow_period_s, 0
-            core.start_round(now)
-        core.advance(now)
-        result = None if call is None else call(core, now)
-        self._perform_effects(self._supervisor.save_batch(self))
-        if (wake_time := min(core.get_deadline(), self._get_round_time() + core.round_slack_s)) < self._wake_time:
+    def _take_events(self) -> list[NetworkEvent]:
+        """Return the queued events of the sockets that are open, and forget the sockets that they end."""
+        events = []
+        for event in self._events:
+            if socket := self.sockets.get(event.connection_id):
+                self._scheduler.log_event(self._host.name, socket, event)
+                events.append(event)
+                if isinstance(event, Disconnected):
+                    del self.sockets[event.connection_id]
+        self._events.clear()
+        return events
+
+    def _process_batch(self, poll: Callable[[PeerCore, float], T] | None) -> T | None:
+        now, call = self.now, None if poll is None else Call(poll)
+        events, bytes_sent = self._take_events(), count_bytes_sent(self._host.counters) - self._earlier_byte_count
+        output = self._processor.process_batch(events, [call] if call else [], self.throttle, bytes_sent, now)
+        self._perform_output(output)
+        if (wake_time := self._processor.get_deadline()) < self._wake_time:
             self._wake_time = wake_time
             # The microsecond covers rounding between the two clocks.
             self._scheduler.call_later(max(wake_time - now, 0.0) + 1e-6, self._wake, wake_time)
-        return result
+        if call and call.error:
+            raise call.error
+        return call.result if call else None
 
-    def _perform_effects(self, effects: Effects) -> None:
+    def _perform_output(self, output: BatchOutput) -> None:
         network = self._world.network
-        for opening in effects.openings:
+        for opening in output.openings:
             self._scheduler.log_event(self._host.name, "  open", opening)
             if isinstance(opening, Dial):
                 self.sockets[opening.connection_id] = network.dial(self, self._host, opening)
             else:
                 end = self.sockets[opening.connection_id] = Socket(self._host, self._host, self, opening.connection_id)
                 self._world.traversal.open(end, opening, self.sockets)
-        for connection_id, message in effects.sends:
+        for connection_id, message in output.sends:
             if socket := self.sockets.get(connection_id):
                 self._supervisor.observe_send(message)
                 self._scheduler.log_event(self._host.name, "  send", socket, type(message).__name__)
                 network.send(socket, message)
-        for connection_id in effects.closes:
+        for connection_id in output.closes:
             if socket := self.sockets.pop(connection_id, None):
                 self._scheduler.log_event(self._host.name, "  close", socket)
                 network.close(socket)
 
-    def _get_round_time(self) -> float:
-        return max(self.core.get_round_deadline(), self._earliest_round_time)
-
     def _wake(self, wake_time: float) -> None:
         if wake_time == self._wake_time:
             self._wake_time = math.inf
-            self._wake_count += 1
+            period_index = int(self.now // self.core.settings.round_period_s)
+            self._wake_count = self._wake_count + 1 if period_index == self._wake_period_index else 0
+            self._wake_period_index = period_index
             require(self._wake_count < _MAX_WAKE_COUNT, "busy loop", self._host.name)
             self.run_batch()

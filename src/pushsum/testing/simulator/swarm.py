@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from pushsum.base.arrays import Buffer, Tensors
+from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.ledger.generations import decode_generation, encode_model
 from pushsum.ledger.state import create_state
 from pushsum.results import Receipt
@@ -15,6 +16,7 @@ from pushsum.storage.store import SnapshotPolicy
 from pushsum.tensors.schema import TensorSchema
 from pushsum.testing.simulator.device import Device
 from pushsum.testing.simulator.disk import SimulatedDisk
+from pushsum.testing.simulator.documents import sign_document
 from pushsum.testing.simulator.history import Client, Generation, History, Version
 from pushsum.testing.simulator.marked_workload import find_marker_indexes
 from pushsum.testing.simulator.nat import NatTraversal
@@ -40,6 +42,7 @@ class Backup:
     source: History
     contents: dict[str, bytes]
     version: Version
+    documents: dict[DocumentKind, SignedDocument]
 
 
 class Swarm:
@@ -124,7 +127,9 @@ class Swarm:
         content, pieces = self._published
         generation = decode_generation(len(self.oracle.generations), content)
         self.scheduler.log_event(name, "install generation", generation.number)
-        self.devices[name].call(lambda core, now: core.announce_generation(generation, now, pieces))
+        device = self.devices[name]
+        device.install_document(sign_document(DocumentKind.GENERATION, generation.number, content))
+        device.call(lambda core, now: core.announce_generation(generation, now, pieces))
 
     def destroy_disk(self, name: str) -> None:
         device = self.devices[name]
@@ -135,7 +140,9 @@ class Swarm:
     def take_backup(self, name: str) -> Backup:
         device = self.devices[name]
         self.scheduler.log_event(device.history.name, "backup")
-        return Backup(device.history, device.disk.get_contents(), device.history.current.copy())
+        return Backup(
+            device.history, device.disk.get_contents(), device.history.current.copy(), dict(device.documents.newest)
+        )
 
     def restore_backup(self, backup: Backup, name: str) -> Device:
         """Return a stopped device with `backup` on the host `name`, whose own disk is destroyed."""
@@ -143,7 +150,9 @@ class Swarm:
             self.destroy_disk(name)
         history = self.oracle.add_copy(f"{name}/disk{len(self.oracle.histories)}", backup.source.client, backup.version)
         self.scheduler.log_event(history.name, "restore", backup.source.name)
-        return self._add_device(name, history, backup.contents)
+        device = self._add_device(name, history, backup.contents)
+        device.documents.newest.update(backup.documents)
+        return device
 
     def run_rounds(self, round_count: float, until: Callable[[], object] | None = None) -> bool:
         """Return True, at once, if `until()` becomes true after an event."""
