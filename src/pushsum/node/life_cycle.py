@@ -67,7 +67,8 @@ TRANSITIONS: dict[Event, dict[State, State]] = {
         State.ACTIVE: State.LEAVING,
         State.THROTTLE_FROZEN: State.LEAVE_FROZEN,
         State.THROTTLING: State.LEAVING,
-        State.THROTTLE_CLOSING: State.LEAVE_CLOSING,
+        # Only the withdrawal of a leave blinds the remainders that a successor gets.
+        State.THROTTLE_CLOSING: State.LEAVE_FROZEN,
         State.DORMANT: State.LEAVE_FROZEN,
     },
     Event.CANCEL: {

@@ -194,7 +194,9 @@ class ProtocolNode:
         if is_permanent and self.membership.is_alone:
             raise PeerStateError("the last peer cannot leave: there is no other peer to take its mass")
         self.life_cycle.apply_event(event)
-        if previous_state is State.DORMANT:
+        if previous_state is State.THROTTLE_CLOSING and is_permanent:
+            self._stop_mixing()
+        elif previous_state is State.DORMANT:
             # With nothing to hand over, it suspends before it dials anyone.
             self._advance_handover()
 
