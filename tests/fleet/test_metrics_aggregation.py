@@ -4,7 +4,7 @@ import pytest
 
 from pushsum.fleet.metrics_recorder import MAX_NAME_COUNT, MAX_NAME_LENGTH
 from pushsum.settings import SwarmSettings
-from pushsum.wire.metrics_messages import MetricShare
+from pushsum.wire.messages.metrics import MetricShare
 from tests.protocol.support import add_peer, create_swarm, get_protocol, restart_peer
 
 

@@ -19,7 +19,7 @@ from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
 from pushsum.wire.messages import MESSAGE_SERIALIZER
-from pushsum.wire.metrics_messages import MetricNames, MetricShare, MetricsMessage, MetricsReply, MetricsRequest
+from pushsum.wire.messages.metrics import MetricNames, MetricShare, MetricsMessage, MetricsReply, MetricsRequest
 
 # A shorter window would cost over 2 kB a round.
 MIN_WINDOW_ROUNDS = 6

@@ -11,7 +11,7 @@ from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.wire.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES
-from pushsum.wire.metrics_messages import MetricsReply, MetricsRequest
+from pushsum.wire.messages.metrics import MetricsReply, MetricsRequest
 from pushsum.wire.versions import Feature
 
 _NEIGHBOR_COUNT = 3

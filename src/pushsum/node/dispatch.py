@@ -13,7 +13,7 @@ from pushsum.overlay.audit_routing import route_audit_message
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.handshake import record_addresses, record_hello, restrict_message
 from pushsum.wire import messages
-from pushsum.wire.metrics_messages import MetricsMessage, MetricsRequest
+from pushsum.wire.messages.metrics import MetricsMessage, MetricsRequest
 from pushsum.wire.validation import check_message
 
 _DOCUMENT_TYPES = (messages.DocumentInventory, messages.DocumentDelivery)

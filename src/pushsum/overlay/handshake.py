@@ -18,7 +18,7 @@ from pushsum.overlay.connection import Connection
 from pushsum.tensors.schema import format_names
 from pushsum.wire import messages
 from pushsum.wire.messages import Addresses, Hello, ModelDescription
-from pushsum.wire.metrics_messages import MetricsMessage
+from pushsum.wire.messages.metrics import MetricsMessage
 from pushsum.wire.versions import REQUIRED_FEATURES, SUPPORTED_FEATURES, IncompatibleProtocolError, negotiate_features
 
 # A refusal that is among this many recent ones is not logged again.

@@ -21,7 +21,7 @@ from pushsum.results import Estimate
 from pushsum.tensors.schema import MAX_PARAMETER_COUNT
 from pushsum.tensors.stripes import MAX_STRIPE_COUNT, split_stripes
 from pushsum.wire.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, ExportReply, ExportRequest
-from pushsum.wire.metrics_messages import MetricsReply, MetricsRequest
+from pushsum.wire.messages.metrics import MetricsReply, MetricsRequest
 
 T = TypeVar("T")
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.05, 1.0
