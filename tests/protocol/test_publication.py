@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 
 from pushsum.mixing.late_mass import LateMass
+from pushsum.mixing.member.sum_release import SumRelease
 from pushsum.testing.simulator.fault_search import run_seed
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
-from pushsum.wire.messages import UploadInvitation
+from pushsum.wire.messages import ReleaseRequest, UploadInvitation
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
@@ -158,6 +159,82 @@ def test_an_update_that_a_coarse_masked_upload_clips_is_not_published():
     receipt = submit_update(swarm, member.name, 0.0)
     wait_until(swarm, lambda: is_published(member, receipt))
     assert member.get_estimate().tensors["a_markers"][0] == pytest.approx(1 / 5)
+
+
+def test_a_doubt_moves_to_the_receiver_of_a_forwarded_sum(monkeypatch):
+    swarm = create_swarm("abcde", size=400, stripe_count=1)
+    owner = swarm.devices[list_owners(swarm)[0]]
+    members = [device for device in swarm.devices.values() if device is not owner]
+    receipts = {device.name: submit_update(swarm, device.name, 1.25) for device in members}
+    with monkeypatch.context() as patch:
+        patch.setattr(LateMass, "assess_publish", lambda *arguments, **options: 30)
+        wait_until(swarm, lambda: owner.get_status().staged_share_count == 4)
+        # The members learn of the forward only after its receiver has stopped.
+        patch.setattr(SumRelease, "advance", lambda self: [])
+        complete_handover(swarm, owner.name, is_permanent=False)
+        (receiver,) = (device for device in members if device.state.holding.sums)
+        for device in members:
+            device.stop()
+    members.remove(receiver)
+    for device in (owner, *members):
+        device.start()
+    swarm.run_rounds(20)
+    assert all(device.get_status().is_current for device in members)
+    assert [device.get_status().in_doubt_update_count for device in members] == [1, 1, 1]
+
+    receiver.start()
+    wait_until(swarm, lambda: all(is_published(device, receipts[device.name]) for device in members), max_rounds=20)
+
+
+def test_a_member_contacts_a_former_owner_that_it_has_no_share_for(monkeypatch):
+    def count_unacknowledged():
+        outboxes = member.state.outboxes.values()
+        return sum(each.last_number - max(each.acknowledged_number, each.first_number - 1) for each in outboxes)
+
+    swarm, member, receipt, owner = stop_owner_before_publish("plain")
+    with monkeypatch.context() as patch:
+        patch.setattr(SumRelease, "advance", lambda self: [])
+        owner.start()
+        wait_for_convergence(swarm)
+        complete_handover(swarm, owner.name, is_permanent=False)
+        swarm.run_rounds(3.5)
+        assert count_unacknowledged() == 0
+    swarm.run_rounds(100)
+    assert count_unacknowledged() == 1
+    owner.start()
+    wait_until(swarm, lambda: is_published(member, receipt))
+
+
+def test_a_second_doubt_with_the_same_owner_leaves_the_updates_between_them_published():
+    swarm, member, _, _ = stop_owner_before_publish("plain")
+    swarm.run_rounds(4)
+    receipt = submit_update(swarm, member.name, 1.0)
+    wait_until(swarm, lambda: is_published(member, receipt))
+    submit_update(swarm, member.name, 1.0)
+    publication = get_protocol(swarm, member.name).mixer.publication
+    ((owner_id, (index,)),) = publication.list_open_doubts().items()
+    publication.record_partial_upload(index, owner_id)
+    publication.record_owner_changes([index])
+    assert member.state.list_updates_in_doubt() == [(0, 1), (2, 3)]
+
+
+def test_a_returned_part_keeps_an_update_in_doubt_with_the_member_itself():
+    swarm, member, _, owner = stop_owner_before_publish("plain")
+    swarm.run_rounds(4)
+    own_id, publications = member.state.ledger.peer_id, member.state.publications
+    owner.start()
+    wait_until(swarm, lambda: any(each.holder_id == own_id for saved in publications.values() for each in saved.doubts))
+
+
+@pytest.mark.parametrize("has_weight", [False, True])
+def test_only_a_member_without_weight_waits_for_the_parts_of_absent_members(has_weight):
+    swarm, member, _, owner = stop_owner_before_publish("plain")
+    next(device for device in reversed(swarm.devices.values()) if device not in (member, owner)).stop()
+    owner.start()
+    swarm.run_rounds(10.5)
+    request = ReleaseRequest(owner.state.ledger.peer_id, 0, {0: 0.0, 1: 0.0}, (), has_weight)
+    sum_release = get_protocol(swarm, owner.name).mixer.sum_release
+    assert sum_release._has_released(member.state.ledger.peer_id, request) == has_weight
 
 
 @pytest.mark.parametrize("seed", [810188, 810298], ids=["rebase after the publish", "request before the upload"])

@@ -167,6 +167,8 @@ DRAIN_DELIVERY_PHASE = 0.25
 BURST_ROUNDS = 4
 # The interval at which a member repeats a ReleaseRequest.
 RELEASE_REQUEST_ROUNDS = 0.5
+# For each stripe, a former owner can name the receivers of this many of its last sums.
+MAX_SUM_FORWARD_COUNT = 4
 
 # Masks
 

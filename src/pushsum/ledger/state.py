@@ -83,16 +83,41 @@ class CountedMember:
 
 
 @dataclass(frozen=True, slots=True)
+class Doubt:
+    """The peer `holder_id` may hold one stripe of the updates whose index is above `start`, and at most `end`."""
+
+    holder_id: int
+    start: int
+    end: int
+    # It has received them after this time.
+    sent_at: SwarmTime
+    # Whether this peer has held weight, which entitles it to a part of the sum.
+    has_weight: bool
+
+
+@dataclass(frozen=True, slots=True)
+class SumForward:
+    """A former owner has sent its sum of a stripe to the next owner, `receiver`."""
+
+    receiver: Contact
+    # The former owner's last publish. The sum has the uploads that arrived later.
+    published_at: SwarmTime
+    sent_at: SwarmTime
+
+
+@dataclass(frozen=True, slots=True)
 class StripePublication:
     """Where one stripe of the peer's updates is. See `mixing/member/publication.py`."""
 
-    # The updates up to this index are published, except those in `in_doubt`.
+    # The updates up to this index are published, except those in `doubts`.
     published_count: int = 0
-    # The later ones up to this index are with `owner_id`.
+    # The later ones up to this index are with `owner_id`, which has received them after `sent_at`.
     sent_count: int = 0
     owner_id: int = 0
-    # By the peer id of a former owner, the updates that it may still hold.
-    in_doubt: dict[int, UpdateRange] = field(default_factory=dict)
+    sent_at: SwarmTime = 0.0
+    doubts: tuple[Doubt, ...] = ()
+    # The last sums that this peer has forwarded as the stripe's owner, for the doubts of its members.
+    forwards: tuple[SumForward, ...] = ()
 
 
 @dataclass(slots=True)
@@ -159,7 +184,8 @@ class PeerState:
     def list_updates_in_doubt(self) -> list[UpdateRange]:
         """Return the updates of which a former owner may hold a stripe, as ascending, disjoint ranges."""
         ranges: list[UpdateRange] = []
-        for start, end in sorted(each for saved in self.publications.values() for each in saved.in_doubt.values()):
+        doubts = (each for saved in self.publications.values() for each in saved.doubts)
+        for start, end in sorted((each.start, each.end) for each in doubts):
             previous = ranges.pop() if ranges and start <= ranges[-1][1] else (start, end)
             ranges.append((previous[0], max(previous[1], end)))
         return ranges

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from pushsum.ledger.shares import ShareKind
+from pushsum.ledger.state import SumForward
 from pushsum.wire.messages import UploadInvitation, UploadOffer
 
 
@@ -36,6 +37,14 @@ class Released:
 
 
 @dataclass(frozen=True, slots=True)
+class SumForwarded:
+    """This peer has committed its sum of the stripe to the next owner."""
+
+    stripe_index: int
+    forward: SumForward
+
+
+@dataclass(frozen=True, slots=True)
 class UploadedToSelf:
     """Pending mass has entered a sum that this peer owns."""
 
@@ -43,4 +52,4 @@ class UploadedToSelf:
 
 
 # An offer or an invitation is an event if this peer is its own receiver.
-MixingEvent = Rebased | Reported | Released | UploadedToSelf | UploadOffer | UploadInvitation
+MixingEvent = Rebased | Reported | Released | SumForwarded | UploadedToSelf | UploadOffer | UploadInvitation

@@ -29,7 +29,7 @@ from pushsum.mixing.coordinator.coordinator import OwnStatus
 from pushsum.mixing.coordinator.formation import Formation
 from pushsum.mixing.coordinator.weight_sender import WeightSender
 from pushsum.mixing.discovery import GroupDiscovery
-from pushsum.mixing.events import MixingEvent, Rebased, Released, Reported, UploadedToSelf
+from pushsum.mixing.events import MixingEvent, Rebased, Released, Reported, SumForwarded, UploadedToSelf
 from pushsum.mixing.gate import MixingGate, Wait
 from pushsum.mixing.group_view import GroupState
 from pushsum.mixing.heavy_shares import HeavyShares
@@ -461,6 +461,8 @@ class GroupMixer:
                 case Released(index, former_owner_id):
                     owner_id, number = self.configuration.owner_ids[index], self.uploader.find_last_number(index)
                     self.publication.record_release(index, former_owner_id, owner_id, number)
+                case SumForwarded(index, forward):
+                    self.publication.record_forward(index, forward)
                 case UploadedToSelf(kind):
                     self.gossip.record_upload(kind)
                 case UploadOffer():

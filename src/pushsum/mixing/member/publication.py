@@ -11,15 +11,18 @@ An update is settled once nothing that this peer or its group can do now would p
 published, in doubt, or deferred by its owner. Trainers and handovers wait only for that.
 """
 
+import itertools
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
+from pushsum.base import tuning
 from pushsum.ledger.receipts import MAX_RECEIPT_COUNT
 from pushsum.ledger.records import PublicationNoted
-from pushsum.ledger.state import StripePublication, UpdateRange
+from pushsum.ledger.shares import Contact
+from pushsum.ledger.state import Doubt, StripePublication, SumForward, UpdateRange
 from pushsum.mixing.context import MixingComponent, MixingContext
 
 # The share number of a masked upload until it is summed. From then on it is 0, since every later report includes it.
@@ -31,6 +34,7 @@ class _Upload(NamedTuple):
     number: float
     # The peer's update count at the time.
     update_count: int
+    sent_at: float
     is_deferral: bool = False
 
 
@@ -76,13 +80,13 @@ class PublicationTracker(MixingComponent):
             update_index = start if start < update_index <= end else update_index
         return update_index
 
-    def list_former_owners(self) -> dict[int, list[int]]:
-        """Return the indexes of the stripes in doubt, by the id of the peer that may hold them."""
-        stripes: dict[int, list[int]] = {}
+    def list_open_doubts(self) -> dict[int, dict[int, list[Doubt]]]:
+        """Return the doubts that their holders have not released, by the holder's id and the stripe index."""
+        doubts: dict[int, dict[int, list[Doubt]]] = {}
         for index, saved in self._state.publications.items():
-            for peer_id in (key for key in saved.in_doubt if key not in self._stripes[index].releases):
-                stripes.setdefault(peer_id, []).append(index)
-        return stripes
+            for doubt in (each for each in saved.doubts if each.holder_id not in self._stripes[index].releases):
+                doubts.setdefault(doubt.holder_id, {}).setdefault(index, []).append(doubt)
+        return doubts
 
     def has_new_update(self, index: int) -> bool:
         return self._stripes[index].uploaded_count < self._state.receipts.count
@@ -94,22 +98,48 @@ class PublicationTracker(MixingComponent):
             release.number = number if release.number is None else release.number
         if has_update or self._get_saved(index).sent_count < update_count:
             progress.uploaded_count = update_count
-            progress.uploads.append(_Upload(number, update_count))
+            progress.uploads.append(_Upload(number, update_count, self._earliest_swarm_time))
             self.record_partial_upload(index, owner_id)
 
     def record_partial_upload(self, index: int, owner_id: int) -> None:
         """Note that `owner_id` holds at least a part of each update so far."""
-        self._save(index, replace(self._get_saved(index), owner_id=owner_id, sent_count=self._state.receipts.count))
+        saved = self._get_saved(index)
+        if saved.published_count >= saved.sent_count:
+            saved = replace(saved, sent_at=self._earliest_swarm_time)
+        self._save(index, replace(self._assign_owner(saved, owner_id), sent_count=self._state.receipts.count))
 
     def record_deferral(self, index: int) -> None:
         progress = self._stripes[index]
         progress.uploaded_count = self._state.receipts.count
-        progress.uploads.append(_Upload(0, progress.uploaded_count, is_deferral=True))
+        progress.uploads.append(_Upload(0, progress.uploaded_count, self._earliest_swarm_time, is_deferral=True))
 
     def record_withholding(self, index: int) -> None:
         """Note that the stripe's pending mass has become a share to this peer itself."""
-        saved, own_id = self._get_saved(index), self._state.ledger.peer_id
-        self._save(index, self._add_doubt(index, saved, own_id, (saved.published_count, self._state.receipts.count)))
+        self._add_own_doubts(index, [(self._get_saved(index).published_count, self._state.receipts.count)])
+        self.record_return(index)
+
+    def record_return(self, index: int) -> None:
+        """Note that mass of the stripe has come back to this disk. It may have any of the updates in doubt."""
+        self._add_own_doubts(index, [(each.start, each.end) for each in self._get_saved(index).doubts])
+
+    def record_forward(self, index: int, forward: SumForward) -> None:
+        """Save `forward`, with which this peer has passed on its sum of the stripe."""
+        saved = self._get_saved(index)
+        self._save(index, replace(saved, forwards=(*saved.forwards, forward)[-tuning.MAX_SUM_FORWARD_COUNT :]))
+
+    def move_doubts(self, index: int, holder_id: int, forwards: Sequence[SumForward]) -> list[Contact]:
+        """Move the stripe's doubts from `holder_id` to the receivers of its `forwards`, and return those receivers."""
+        saved, receivers = self._get_saved(index), []
+        for doubt, forward in itertools.product(saved.doubts, forwards):
+            # An owner returns an upload that arrives later than the staleness limit.
+            is_unpublished = forward.published_at <= doubt.sent_at + self._clock.staleness_limit_s
+            if doubt.holder_id == holder_id and doubt.sent_at < forward.sent_at and is_unpublished:
+                saved = replace(saved, doubts=tuple(each for each in saved.doubts if each != doubt))
+                moved = replace(doubt, holder_id=forward.receiver.peer_id, sent_at=forward.sent_at)
+                saved = self._add_doubt(index, saved, moved)
+                receivers.append(forward.receiver)
+        self._save(index, saved)
+        return receivers
 
     def record_batch_outcome(self, index: int, *, is_summed: bool) -> None:
         """Note the outcome of the last masked upload to the stripe's present owner."""
@@ -139,12 +169,12 @@ class PublicationTracker(MixingComponent):
                 break
             progress.settled_count = upload.update_count
             if is_published and not progress.uploads.popleft().is_deferral:
-                saved = replace(saved, published_count=upload.update_count)
+                saved = replace(saved, published_count=upload.update_count, sent_at=upload.sent_at)
         for peer_id, release in list(progress.releases.items()) if is_published else ():
             is_included = release.number is not None and release.number <= included_number
             if is_included and release.swarm_round < self._clock.swarm_round:
                 del progress.releases[peer_id]
-                saved = replace(saved, in_doubt={key: each for key, each in saved.in_doubt.items() if key != peer_id})
+                saved = _remove_doubts(saved, {peer_id})
         self._save(index, saved)
 
     def record_release(self, index: int, former_owner_id: int, owner_id: int, number: float | None) -> None:
@@ -153,16 +183,15 @@ class PublicationTracker(MixingComponent):
         `number` is that of the stripe's last upload, or None if it has pending mass that needs another.
         """
         self._stripes[index].releases.setdefault(former_owner_id, _Release(self._clock.swarm_round, number))
-        self._save(index, replace(self._get_saved(index), owner_id=owner_id))
+        self._save(index, self._assign_owner(self._get_saved(index), owner_id))
 
     def record_merge(self) -> None:
         """Note that all pending mass has entered the estimate of the swarm's only peer."""
         update_count = self._state.receipts.count
         for index, progress in enumerate(self._stripes):
-            saved = self._get_saved(index)
-            in_doubt = {key: each for key, each in saved.in_doubt.items() if key not in progress.releases}
+            saved = _remove_doubts(self._get_saved(index), progress.releases)
             self._stripes[index] = _StripeProgress(update_count, update_count)
-            self._save(index, StripePublication(update_count, update_count, in_doubt=in_doubt))
+            self._save(index, replace(saved, published_count=update_count, sent_count=update_count))
 
     def record_owner_changes(self, indexes: Iterable[int]) -> None:
         """Put in doubt what the previous owners of those stripes have not published, released sums included."""
@@ -170,20 +199,48 @@ class PublicationTracker(MixingComponent):
             progress, saved = self._stripes[index], self._get_saved(index)
             uploaded_count = min(progress.settled_count, saved.published_count)
             self._stripes[index] = _StripeProgress(uploaded_count, progress.settled_count)
-            released = [each for peer_id, each in saved.in_doubt.items() if peer_id in progress.releases]
-            for updates in ((saved.published_count, saved.sent_count), *released):
-                saved = self._add_doubt(index, saved, saved.owner_id, updates)
+            released = [(each.start, each.end) for each in saved.doubts if each.holder_id in progress.releases]
+            for start, end in ((saved.published_count, saved.sent_count), *released):
+                doubt = Doubt(saved.owner_id, start, end, saved.sent_at, self._has_counted_weight)
+                saved = self._add_doubt(index, saved, doubt)
             self._save(index, saved)
 
-    def _add_doubt(self, index: int, saved: StripePublication, peer_id: int, updates: UpdateRange) -> StripePublication:
-        start, end = updates
-        if start >= end:
+    @property
+    def _earliest_swarm_time(self) -> float:
+        """A lower bound for the present swarm time on this peer's owners."""
+        return self._clock.swarm_time - self._clock.period_s
+
+    @property
+    def _has_counted_weight(self) -> bool:
+        """Whether this peer has weight among the saved members, which a new configuration replaces only afterwards."""
+        state = self._state
+        return any(each.weight > 0 for each in state.counted if each.contact.peer_id == state.ledger.peer_id)
+
+    def _assign_owner(self, saved: StripePublication, owner_id: int) -> StripePublication:
+        is_same_owner = owner_id == saved.owner_id
+        return saved if is_same_owner else replace(saved, owner_id=owner_id, sent_at=self._earliest_swarm_time)
+
+    def _add_own_doubts(self, index: int, ranges: Iterable[UpdateRange]) -> None:
+        saved, own_id = self._get_saved(index), self._state.ledger.peer_id
+        for start, end in ranges:
+            saved = self._add_doubt(index, saved, Doubt(own_id, start, end, self._clock.swarm_time, has_weight=True))
+        self._save(index, saved)
+
+    def _add_doubt(self, index: int, saved: StripePublication, doubt: Doubt) -> StripePublication:
+        """Return `saved` with `doubt`, which cancels its holder's release and absorbs its holder's adjoining ranges."""
+        if doubt.start >= doubt.end:
             return saved
-        self._stripes[index].releases.pop(peer_id, None)
-        known_start, known_end = saved.in_doubt.get(peer_id, updates)
-        # An uninstalled owner never answers. Its entry outlasts the receipts that it is about.
-        in_doubt = {key: each for key, each in saved.in_doubt.items() if each[1] > end - 2 * MAX_RECEIPT_COUNT}
-        return replace(saved, in_doubt=in_doubt | {peer_id: (min(start, known_start), max(end, known_end))})
+        self._stripes[index].releases.pop(doubt.holder_id, None)
+        kept = []
+        for each in saved.doubts:
+            if each.holder_id == doubt.holder_id and each.start <= doubt.end and doubt.start <= each.end:
+                start, end = min(each.start, doubt.start), max(each.end, doubt.end)
+                sent_at, has_weight = min(each.sent_at, doubt.sent_at), each.has_weight and doubt.has_weight
+                doubt = Doubt(doubt.holder_id, start, end, sent_at, has_weight)
+            # An uninstalled owner never answers. Its entry outlasts the receipts that it is about.
+            elif each.end > doubt.end - 2 * MAX_RECEIPT_COUNT:
+                kept.append(each)
+        return replace(saved, doubts=(*kept, doubt))
 
     def _get_saved(self, index: int) -> StripePublication:
         return self._state.publications.get(index, _NOTHING_SENT)
@@ -191,3 +248,7 @@ class PublicationTracker(MixingComponent):
     def _save(self, index: int, publication: StripePublication) -> None:
         if publication != self._get_saved(index):
             self._writer.write(PublicationNoted(index, publication))
+
+
+def _remove_doubts(saved: StripePublication, holder_ids: Container[int]) -> StripePublication:
+    return replace(saved, doubts=tuple(each for each in saved.doubts if each.holder_id not in holder_ids))

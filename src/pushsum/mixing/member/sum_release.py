@@ -1,13 +1,19 @@
 """Finding out when a former owner has passed on the sums that have this peer's updates in doubt.
 
     member -- ReleaseRequest: stripes --> former owner
-    member <- ReleaseReply --------------  once it keeps none of those sums for the member, and its shares have arrived
+    member <- ReleaseReply: forwards ----  once it keeps none of those sums for the member, and its shares have arrived
 
-Nobody dials for this. The two ends meet anyway, because each has a share for the other (`Publisher.reconfigure`).
+If the former owner has forwarded a sum, the doubt moves to the receiver, which is asked in turn. To reach a peer, the
+member commits an empty share to it, whose outbox provides the dials, their backoff and the search for a successor.
 """
 
+import itertools
+from dataclasses import dataclass
+
 from pushsum.base import tuning
-from pushsum.ledger.shares import MassShare, ShareKind
+from pushsum.base.limits import compute_backoff_s
+from pushsum.ledger.shares import EMPTY_SHARE, Contact, MassShare, Outbox, ShareKind
+from pushsum.ledger.state import Doubt
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.events import Released
 from pushsum.mixing.member.publication import PublicationTracker
@@ -15,25 +21,49 @@ from pushsum.overlay.connections import Connection
 from pushsum.wire.messages import ReleaseReply, ReleaseRequest
 
 
+@dataclass(slots=True)
+class _Attempts:
+    """This peer's attempts to get an answer from one former owner."""
+
+    # None if a reply to an earlier request may not cover the latest doubts.
+    request_id: int | None = None
+    contact_count: int = 0
+    contact_at: float = 0.0
+
+
 class SumRelease(MixingComponent):
     def __init__(self, context: MixingContext, publication: PublicationTracker) -> None:
         super().__init__(context)
         self._publication = publication
         self._request_at = self._clock.now
-        # Counts this peer's changes of owners. An older reply may not cover the latest uploads.
-        self._epoch = 0
+        self._request_ids = itertools.count()
+        # By the former owner's peer id.
+        self._attempts: dict[int, _Attempts] = {}
         self._open_requests: dict[tuple[Connection, int], ReleaseRequest] = {}
 
     def record_owner_change(self) -> None:
-        self._epoch, self._request_at = self._epoch + 1, self._clock.now
+        """Repeat all requests, since a reply to an earlier one may not cover the latest uploads."""
+        self._request_at = self._clock.now
+        for attempts in self._attempts.values():
+            attempts.request_id = None
 
     def handle_request(self, connection: Connection, request: ReleaseRequest) -> None:
+        """Keep `request` until `advance` can answer it, if this peer answers for its former owner."""
         if self._follow_successors(request.owner_id) == self._state.ledger.peer_id:
             self._open_requests[connection, request.owner_id] = request
 
     def handle_reply(self, reply: ReleaseReply) -> list[Released]:
-        is_valid = reply.epoch == self._epoch
-        indexes = self._publication.list_former_owners().get(reply.owner_id, []) if is_valid else []
+        """Move doubts to the receivers that `reply` names, and return the releases of the others."""
+        if self._attempts.get(reply.owner_id, _Attempts()).request_id != reply.request_id:
+            return []
+        del self._attempts[reply.owner_id]
+        for index in self._publication.list_open_doubts().get(reply.owner_id, ()):
+            for receiver in self._publication.move_doubts(index, reply.owner_id, reply.forwards.get(index, ())):
+                self._attempts.pop(receiver.peer_id, None)
+                self._contact_peer(receiver)
+                self._request_at = self._clock.now
+                self._clock.schedule(self._request_at)
+        indexes = self._publication.list_open_doubts().get(reply.owner_id, ())
         return [Released(index, reply.owner_id) for index in indexes]
 
     def advance(self) -> list[Released]:
@@ -44,54 +74,89 @@ class SumRelease(MixingComponent):
                 del self._open_requests[connection, owner_id]
             elif self._has_released(member_id, request):
                 del self._open_requests[connection, owner_id]
-                self._connections.send(connection, ReleaseReply(owner_id, request.epoch))
+                self._connections.send(connection, self._build_reply(request))
         if self._clock.now < self._request_at:
             return []
         self._request_at = self._clock.now + tuning.RELEASE_REQUEST_ROUNDS * self._clock.period_s
-        return self._send_requests()
+        open_doubts = self._publication.list_open_doubts()
+        self._attempts = {key: self._attempts.get(key) or _Attempts(contact_at=self._clock.now) for key in open_doubts}
+        replies = [self._send_request(owner_id, doubts) for owner_id, doubts in open_doubts.items()]
+        return [release for reply in replies if reply is not None for release in self.handle_reply(reply)]
 
-    def _send_requests(self) -> list[Released]:
-        own_id, releases = self._state.ledger.peer_id, list[Released]()
-        for owner_id, indexes in self._publication.list_former_owners().items():
-            holder_id = self._follow_successors(owner_id)
-            # If it owns a stripe again, its next publish has the sum.
-            moved = tuple(index for index in indexes if self._group.configuration.owner_ids[index] != holder_id)
-            request = ReleaseRequest(owner_id, self._epoch, moved)
-            if holder_id == own_id and self._has_released(own_id, request):
-                releases += [Released(index, owner_id) for index in indexes]
-            elif (connection := self._connections.get_by_peer_id(holder_id)) and not self._has_open_upload(
-                holder_id, moved
-            ):
+    def _send_request(self, owner_id: int, doubts: dict[int, list[Doubt]]) -> ReleaseReply | None:
+        """Ask whoever answers for `owner_id` about `doubts`, by stripe index. Return any reply of this peer itself."""
+        ledger, clock, attempts = self._state.ledger, self._clock, self._attempts[owner_id]
+        holder_id = self._follow_successors(owner_id)
+        if attempts.request_id is None:
+            attempts.request_id = next(self._request_ids)
+        request = ReleaseRequest(
+            owner_id,
+            attempts.request_id,
+            sent_times={index: min(doubt.sent_at for doubt in each) for index, each in doubts.items()},
+            moved_stripes=tuple(index for index in doubts if self._group.configuration.owner_ids[index] != holder_id),
+            has_weight=all(doubt.has_weight for each in doubts.values() for doubt in each),
+        )
+        if holder_id == ledger.peer_id:
+            return self._build_reply(request) if self._has_released(holder_id, request) else None
+        connection, observation = self._connections.get_by_peer_id(holder_id), ledger.observations.get(holder_id)
+        if connection is not None:
+            if not self._has_open_upload(holder_id, request.moved_stripes):
                 self._connections.send(connection, request)
-        return releases
+        elif clock.now >= attempts.contact_at and observation and self._contact_peer(observation.contact):
+            # A peer that has rolled back acknowledges the share under its new id, so repeats need a backoff too.
+            attempts.contact_at = clock.now + compute_backoff_s(clock.period_s, attempts.contact_count)
+            attempts.contact_count += 1
+        return None
+
+    def _contact_peer(self, contact: Contact) -> bool:
+        """Commit an empty share to `contact` and return True, unless it is connected or a share awaits it already."""
+        peer_id = contact.peer_id
+        has_share = any(
+            outbox.receiver.peer_id == peer_id and outbox.acknowledged_number < outbox.last_number
+            for outbox in self._state.outboxes.values()
+        )
+        if has_share or peer_id == self._state.ledger.peer_id or self._connections.get_by_peer_id(peer_id):
+            return False
+        self._transfers.commit(contact, EMPTY_SHARE)
+        return True
+
+    def _build_reply(self, request: ReleaseRequest) -> ReleaseReply:
+        forwards = {
+            index: tuple(each for each in saved.forwards if each.sent_at > request.sent_times[index])
+            for index, saved in self._state.publications.items()
+            if index in request.sent_times and saved.forwards
+        }
+        return ReleaseReply(request.owner_id, request.request_id, forwards)
 
     def _has_open_upload(self, peer_id: int, indexes: tuple[int, ...]) -> bool:
         """Return whether `peer_id` may yet return an update. A request can overtake a share that awaits delivery."""
         return any(
             (channel.is_upload and outbox.count_open_shares())
-            or any(
-                isinstance(share, MassShare) and share.kind.has_update and share.block.stripe_index in indexes
-                for share in outbox.list_shares_after(outbox.acknowledged_number)
-            )
+            or any(share.kind.has_update and share.block.stripe_index in indexes for share in _list_mass_shares(outbox))
             for channel, outbox in self._state.outboxes.items()
             if outbox.receiver.peer_id == peer_id
         )
 
     def _has_released(self, member_id: int, request: ReleaseRequest) -> bool:
-        state = self._state
-        for index in state.holding.sums.keys() & request.stripe_indexes:
+        """Return whether this disk holds no mass of the stripes in `request` that the peer `member_id` needs."""
+        state, indexes = self._state, request.sent_times.keys()
+        for index in state.holding.sums.keys() & request.moved_stripes:
             if index not in self._group.owned_stripes or member_id in self._group.configuration.by_peer_id:
                 return False
+        sent_at, forwards = min(request.sent_times.values(), default=0), self._build_reply(request).forwards
+        receiver_ids = {each.receiver.peer_id for each in itertools.chain(*forwards.values())}
         for channel, outbox in state.outboxes.items():
-            kinds = {
-                share.kind
-                for share in outbox.list_shares_after(outbox.acknowledged_number)
-                if isinstance(share, MassShare) and share.block.stripe_index in request.stripe_indexes
-            }
-            # The part of an absent member is absent with its weight, so the others' mean is complete without it.
-            is_returning = ShareKind.RETURN in kinds and self._transfers.is_delivering_on(channel)
-            is_for_member = outbox.receiver.peer_id == member_id and outbox.count_open_shares() > 0
-            if ShareKind.SUM in kinds or is_returning or is_for_member:
+            if outbox.receiver.peer_id == member_id and outbox.count_open_shares():
+                return False
+            if self._clock.to_swarm_time(outbox.committed_at) < sent_at:
+                continue
+            kinds = {share.kind for share in _list_mass_shares(outbox) if share.block.stripe_index in indexes}
+            if outbox.archived and outbox.archived.open_count:
+                kinds.add(ShareKind.SUM if outbox.receiver.peer_id in receiver_ids else ShareKind.RETURN)
+            # The part of an absent member is absent with its weight, so the others' mean is complete without it. But
+            # a member with no weight has no part, and the absent ones may have all of the sum.
+            needs_returns = not request.has_weight or self._transfers.is_delivering_on(channel)
+            if ShareKind.SUM in kinds or (ShareKind.RETURN in kinds and needs_returns):
                 return False
         return True
 
@@ -101,3 +166,8 @@ class SumRelease(MixingComponent):
             visited_ids.add(peer_id)
             peer_id = known.successor.peer_id
         return peer_id
+
+
+def _list_mass_shares(outbox: Outbox) -> list[MassShare]:
+    """Return the unacknowledged mass shares of `outbox` that are in memory."""
+    return [share for share in outbox.list_shares_after(outbox.acknowledged_number) if isinstance(share, MassShare)]

@@ -148,6 +148,7 @@ class Uploader(MixingComponent):
         index, uploads = settlement.stripe_index, self._stripes[settlement.stripe_index]
         if settlement.refund is not None:
             uploads.has_refund = True
+            self._publication.record_return(index)
             self._turns.renew_turn(index)
         if settlement.is_stale:
             self._start_installments(index)
@@ -158,6 +159,7 @@ class Uploader(MixingComponent):
 
     def record_return(self, index: int, sender: Contact) -> None:
         """Repeat the stripe's unpublished uploads if `sender` is its owner, whose reports count returned ones too."""
+        self._publication.record_return(index)
         if sender.peer_id == self._group.get_owner(index).peer_id != self._state.ledger.peer_id:
             self._publication.discard_uploads(index)
             self._changed.add(index)

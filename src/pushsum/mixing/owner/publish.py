@@ -15,10 +15,10 @@ from pushsum.codec.vectors import STEP_EXACT, STEP_OMITTED, check_magnitude, enc
 from pushsum.errors import ProtocolError
 from pushsum.ledger.records import Location, MembersCounted, StripePublished, SumReleased
 from pushsum.ledger.shares import EMPTY_SHARE, CodedBlock, Contact, MassShare, Publish, ShareKind
-from pushsum.ledger.state import CountedMember
+from pushsum.ledger.state import CountedMember, SumForward
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.context import MixingComponent, MixingContext
-from pushsum.mixing.events import Reported
+from pushsum.mixing.events import Reported, SumForwarded
 from pushsum.mixing.gate import MixingGate
 from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.late_mass import LateMass
@@ -47,6 +47,8 @@ class Publisher(MixingComponent):
         self._gossip = gossip
         self._published_round = self._clock.swarm_round
         self._pause_rounds = 0.0
+        # By stripe index, the swarm time of this peer's last publish.
+        self._published_at: dict[int, float] = {}
         # The members that have not been told of the last publish, each with its last share that was in it.
         self._unreported: dict[Contact, int] = {}
         self.unpublished_upload_count = 0
@@ -110,9 +112,9 @@ class Publisher(MixingComponent):
                 self._transfers.commit(member.contact, EMPTY_SHARE)
         self._writer.write(MembersCounted(counted))
 
-    def advance(self) -> list[Reported]:
+    def advance(self) -> list[Reported | SumForwarded]:
         """Publish if a round has started and the gate allows it, and forward the sums of stripes that have moved."""
-        clock, configuration, events = self._clock, self._group.configuration, []
+        clock, configuration, events = self._clock, self._group.configuration, list[Reported | SumForwarded]()
         slack_s = 0.0 if self._group.owned_stripes else clock.round_slack_s
         if clock.is_due(clock.get_time(self._published_round + 1), slack_s):
             self._published_round = max(self._published_round + 1, clock.swarm_round)
@@ -120,10 +122,10 @@ class Publisher(MixingComponent):
             self.unpublished_upload_count = 0
             may_publish = self._gate.check_publish() is None
             if may_publish and self._group.owned_stripes and configuration.weight > 0 and self._acquire_publish_slot():
-                events = self._publish_round()
+                events += self._publish_round()
         for index in list(self._state.holding.sums):
             if configuration.owner_ids[index] != self._state.ledger.peer_id and self._replica.is_stripe_synced(index):
-                self._forward_sum(self._state.stripes[index])
+                events += self._forward_sum(self._state.stripes[index])
         return events
 
     def send_reports(self) -> None:
@@ -191,6 +193,7 @@ class Publisher(MixingComponent):
             is_mixed |= distances is not None and len(configuration.members) == 1
             if is_mixed:
                 self._replica.record_own_publish(index)
+            self._published_at[index] = self._clock.swarm_time
             events.append(Reported(index, swarm_size, math.inf, is_published=True))
         inbox = state.ledger.inboxes[state.ledger.head.incarnation]
         self._unreported = {each.contact: inbox.cursors.get(each.contact.incarnation, 0) for each in state.counted}
@@ -251,11 +254,11 @@ class Publisher(MixingComponent):
         self._writer.write(SumReleased(stripe.index))
         self._late_mass.add_share(stripe.index, *self._late_mass.take_from_sum(stripe.index))
 
-    def _forward_sum(self, stripe: Stripe) -> None:
+    def _forward_sum(self, stripe: Stripe) -> list[SumForwarded]:
         """Pass a sum to the stripe's new owner, which counts the same members."""
         connection = self._connections.get_by_peer_id(self._group.configuration.owner_ids[stripe.index])
         if connection is None or not self._connections.confirm_alive(connection):
-            return
+            return []
         counted_weight = sum(member.weight for member in self._state.counted)
         data = self._encode_outflow(stripe, self._state.joined_weight, counted_weight)
         (correction,) = self._late_mass.take_from_sum(stripe.index)
@@ -264,6 +267,8 @@ class Publisher(MixingComponent):
             self._transfers.commit(connection.contact, share, Location.SUM)
         self._writer.write(SumReleased(stripe.index))
         self._clock.schedule(self._clock.now)
+        forward = SumForward(connection.contact, self._published_at.get(stripe.index, 0.0), self._clock.swarm_time)
+        return [SumForwarded(stripe.index, forward)] if data else []
 
     def _is_counted(self, contact: Contact) -> bool:
         member = self._group.configuration.by_peer_id.get(contact.peer_id)

@@ -3,10 +3,11 @@
 from dataclasses import dataclass
 from typing import Annotated
 
+from pushsum.base import tuning
 from pushsum.base.arrays import Array
-from pushsum.base.constraints import Range, StripeIndex, SwarmTime
+from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmTime
 from pushsum.ledger.shares import Contact
-from pushsum.ledger.state import HeaviestPeer
+from pushsum.ledger.state import HeaviestPeer, SumForward
 from pushsum.ledger.weights import Weight
 from pushsum.wire.configuration import GroupConfiguration, GroupSummary, Member
 from pushsum.wire.configuration_updates import ConfigurationDelta
@@ -90,11 +91,17 @@ class ReleaseRequest:
     """Asks the former owner `owner_id`, or its successor, to say when it has passed on the sums of those stripes."""
 
     owner_id: int
-    epoch: int
-    stripe_indexes: tuple[int, ...]
+    request_id: int
+    # By stripe index, the time after which it has received the updates.
+    sent_times: dict[StripeIndex, SwarmTime]
+    # Those that it does not own in the sender's group. Its next publish has the sums of the others.
+    moved_stripes: tuple[StripeIndex, ...]
+    # False if the sender may have got no part of a returned sum.
+    has_weight: bool
 
 
 @dataclass(frozen=True, slots=True)
 class ReleaseReply:
     owner_id: int
-    epoch: int
+    request_id: int
+    forwards: dict[StripeIndex, Annotated[tuple[SumForward, ...], MaxLength(tuning.MAX_SUM_FORWARD_COUNT)]]
