@@ -25,6 +25,7 @@ from pushsum.testing.simulator.swarm_checks import (
     complete_handover,
     compute_broadcast_rounds,
     wait_for_convergence,
+    wait_for_publication,
 )
 from pushsum.testing.simulator.topology import assign_address_families, block_random_pairs
 
@@ -209,6 +210,7 @@ def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
             swarm.install_generation(_FIRST_SEED_NAME)
 
     counts["healing_rounds"] = wait_for_convergence(swarm, before_round=repair_swarm)
+    wait_for_publication(swarm)
     rng, names = swarm.rng, list(swarm.devices)
     listeners = {name for name in names if swarm.hosts[name].is_public}
     epilogue = rng.choice(("long_partition", "final_suspend", "final_leave", None))

@@ -76,6 +76,33 @@ def wait_for_convergence(
     return round_count - _STABLE_ROUND_COUNT + 1
 
 
+def wait_for_publication(swarm: Swarm) -> None:
+    """Run the healed `swarm` until all updates of its current peers are published, for `MAX_CONVERGENCE_ROUNDS`.
+
+    Check nothing if updates may rightly stay unpublished: a disk was lost or copied, or a share expired or is withheld.
+    """
+    oracle, devices = swarm.oracle, list(swarm.devices.values())
+    has_lost_disk = any(not each.is_live and each.current.peer_id not in oracle.left_ids for each in oracle.histories)
+    if has_lost_disk or oracle.copy_count or oracle.record_counts["OutboxExpired"]:
+        return
+
+    def list_unpublished() -> list[str]:
+        return [
+            device.history.name
+            for device in devices
+            if (status := device.get_status())
+            and status.is_current
+            and (status.in_doubt_update_count or status.mixed_update_index < status.update_count)
+        ]
+
+    for _ in range(MAX_CONVERGENCE_ROUNDS):
+        if not list_unpublished():
+            return
+        swarm.run_rounds(1)
+    if not list_withheld_shares(swarm, devices, may_wait=False):
+        require(not (names := list_unpublished()), "publication progress", f"{names} have unpublished updates")
+
+
 def start_stability_check(swarm: Swarm) -> bool:
     """Run until the swarm is settled, and check every later current estimate against its average.
 
