@@ -89,7 +89,7 @@ class ProtocolNode:
         self.reachability = Reachability(clock, connections, membership, address, alternate_address)
         self.traversal = Traversal(state, clock, connections, self.counters, rng)
         self.forks = forks = ForkDetector(writer, clock, connections, membership, rng)
-        self.joins = JoinReplication(writer, connections, membership)
+        self.joins = JoinReplication(writer, clock, connections, membership)
         self.transfers = transfers = Transfers(
             writer, clock, connections, self.counters, rng, settings.departure_timeout_s
         )
