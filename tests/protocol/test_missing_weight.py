@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from pushsum.health import describe_health
+from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restart_peer
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_protocol, restart_peer
 
 SIZE = 2048
 MODEL = np.random.default_rng(0).standard_normal(SIZE).astype(np.float32)
@@ -166,3 +167,12 @@ def test_a_heavy_step_on_a_peer_that_holds_all_weight_counts_once():
     delta = device.history.client.updates["step"] = np.ones(swarm.schema.size)
     receipt = device.call(lambda core, now: core.submit_update(delta, "step", now, as_step=True, step_weight=100.0))
     assert receipt.scale == pytest.approx(3)
+
+
+def test_a_withheld_share_that_outweighs_its_holder_is_divided_among_other_groups():
+    swarm = create_swarm("abcdefgh", group_size=3)
+    state, transfers = swarm.devices["a"].state, get_protocol(swarm, "a").transfers
+    share = MassShare(ShareKind.WITHHELD, RawBlock(0, 7.0, np.full(state.stripes[0].size, 1e-3)))
+    swarm.devices["a"].call(lambda core, now: transfers.commit(state.own_contact, share))
+    wait_for_convergence(swarm)
+    assert swarm.devices["a"].get_status().unacknowledged_share_count == 0

@@ -30,7 +30,7 @@ from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.coordinator.formation import Formation
 from pushsum.mixing.former_owners import FormerOwners
 from pushsum.mixing.group_view import GroupChange
-from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION, HeavyShares, would_magnify
+from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION, HeavyShares
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.pending_weight import PendingWeight
 from pushsum.wire.configuration import get_min_size
@@ -185,13 +185,12 @@ class MixingGate(MixingComponent):
         # The configuration may still count weight that this peer has just handed over.
         released_weight = max(0, self._group.own_member.weight - self._state.holding.weight)
         group_weight = self._group.configuration.weight - released_weight
-        if kind is ShareKind.WITHHELD:
-            # It has one peer's updates, so it is not divided among other peers.
-            if weight <= to_float(group_weight) * (MAX_MAGNIFICATION if is_overdue else 1):
-                return {}
-        elif not would_magnify(weight, group_weight):
+        is_withheld = kind is ShareKind.WITHHELD
+        if weight <= to_float(group_weight) * (1 if is_withheld and not is_overdue else MAX_MAGNIFICATION):
             return {}
-        elif parts := self._heavy_shares.divide_share(weight):
+        # This peer's own updates stay here, and its group merges to get their weight. No group seeks a leaver's.
+        is_own = is_withheld and weight <= to_float(self._state.joined_weight)
+        if not is_own and (parts := self._heavy_shares.divide_share(weight)):
             return parts
         self._credit_refused_at = self._clock.now
         return Wait(WaitReason.HEAVY_SHARE)
