@@ -112,6 +112,19 @@ def test_a_handover_passes_on_an_unmixed_update(is_permanent):
     assert_converges_to(swarm, 3.0, "acd")
 
 
+def test_many_returning_peers_do_not_drain_their_only_public_peer():
+    swarm = create_pairs("a")
+    phones = [add_peer(swarm, f"phone{index}", is_dial_only=True) for index in range(16)]
+    wait_for_convergence(swarm)
+    for phone in phones:
+        complete_handover(swarm, phone.name, is_permanent=False)
+    for phone in phones:
+        phone.start()
+    # Answers and its own offer can divide its weight by 32 in each of the two rounds before weight comes back.
+    assert not swarm.run_rounds(10, lambda: to_float(swarm.devices["a"].state.holding.weight) < 17 / 32**2)
+    assert_converges_to(swarm, 1.0)
+
+
 def test_a_stale_peer_takes_the_current_estimate_before_its_own_mass_counts():
     swarm = create_pairs("abc", staleness_limit_rounds=6)
     swarm.devices["c"].stop(is_power_lost=False)
