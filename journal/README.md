@@ -22,6 +22,8 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | | [Second reading](second-reading.md) | Are the checks that were changed as strict as before? |
 | | [Running audit](running-audit.md) | How does an audit balance while peers leave and restart? |
 | | [Staleness](staleness.md), *partly replaced* | How old is a share, without a wall clock? |
+| | [Published updates](publication.md) | When is an update published, and when is it in doubt? |
+| | [Stability](stability.md) | How does the average stay right when most of the weight stops? |
 | Convergence | [Persistent groups](persistent-groups.md) | Who holds mass between an upload and a publish? |
 | | [Late mass](late-mass.md) | Why did an update count twice, although mass was exact? |
 | | [Group formation](group-formation.md) | Which faults kept groups from forming or mixing? |
@@ -32,10 +34,17 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | | [Slow peers](slow-peers.md), *replaced* | How do stragglers keep up? |
 | | [Liveness](liveness.md), *replaced* | Which states kept a swarm from converging? |
 | | [Trainer](trainer.md), *partly replaced* | How does exact averaging train well? |
+| | [Literal push-sum](literal-push-sum.md) | How does `mixing="pairs"` use the same ledger? |
+| | [Saturated links](saturated-links.md) | Why do small groups of slow peers miss 60 rounds? |
+| | [Handover progress](handover-progress.md) | Why did `suspend` time out when phones unplugged together? |
+| | [Partial reachability](partial-reachability.md) | How do peers connect that cannot dial each other? |
 | Models | [Frozen tensors](frozen-tensors.md) | What happens when a tensor that the swarm lacks is trained? |
 | | [Module adapter](module-adapter.md) | How does any module join, with no side effects? |
 | | [Framework front ends](framework-front-ends.md) | Where do JAX, transformers and Lightning call the trainer? |
 | | [Export metadata](export-metadata.md) | What does a loader need in an exported file? |
+| | [Diverged steps](diverged-steps.md) | Which steps does a trainer drop by default? |
+| | [Replaced weights](weight-replacement.md) | Which changes of a model are training? |
+| | [Framework checkpoints](checkpoints.md) | How are a checkpoint's tensors matched to the swarm's? |
 | Cost | [Share codec](share-codec.md) | How few bits does a share need? |
 | | [Group mixing](group-mixing.md), *replaced* | Do groups beat pairs? |
 | | [Exchange roofline](exchange-roofline.md), *replaced* | Where do CPU and memory go? |
@@ -43,6 +52,13 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | | [Group roofline](group-roofline.md) | Where do they go with persistent groups? |
 | | [Budgets](budget.md) | How does a peer stay within the bytes of a night, and what is their best use? |
 | | [Resource bounds](resource-bounds.md), *partly replaced* | What grows on a peer, and where does it stop? |
+| | [Dropping the parity code](parity-code.md) | What does it save once only gossip uses it? |
+| | [Whole-group batches](whole-group-batches.md) | What does a model of the planned upload show? It is not built. |
+| Structure | [The mixing gate](mixing-gate.md) | Where do all waits live? |
+| | [Life cycle and dispatch](life-cycle-and-dispatch.md) | How are states, handlers and ranges declared once? |
+| | [Roles and transfers](roles-and-transfer-events.md) | Why do staged shares of disk format 1 stay? |
+| | [The overlay](overlay-structure.md) | What are the states of a route, and the rule for a timeout? |
+| | [One driver](one-driver.md) | How does the simulator run the production batch processor? |
 | Runtime | [Transport](transport.md) | How do TLS and the driver stay small and responsive? |
 | | [NAT transport](nat-transport.md) | How are connections punched and relayed, and tested on real NAT? |
 | | [Local API](local-api.md) | How do other programs call a peer? |
@@ -54,7 +70,12 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | | [A plus sign in a query](plus-in-queries.md) | How is an update id decoded over HTTP? |
 | | [File descriptors](descriptors.md) | How does a peer survive its process's limit? |
 | | [Running on phones](phone-platforms.md) | What do Android and iOS lack? |
+| | [Rolling upgrades](rolling-upgrades.md) | How does a fleet change its protocol over weeks? |
+| | [Sockets on a phone](phone-sockets.md) | Which assumptions does a phone's system break? |
+| | [Secret randomness](secret-randomness.md) | What does the system's random source cost? |
+| | [Format libraries](format-libraries.md) | Why do signed documents keep their own DER reader? |
 | Evidence | [Simulator](simulator.md), *partly replaced* | What did seeded faults find? |
+| | [Strict checks](strict-checks.md) | Which checks trusted the product, and what replaced them? |
 | | [Model check](model-check.md) | Which orders of messages magnify an update? |
 | | [Mutation testing](mutation-testing.md) | Which changes to the ledger does no test notice? |
 | | [Promise checker](promise-checker.md) | How are real runs judged? |
