@@ -7,7 +7,7 @@ from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.sum_release import SumRelease
 from pushsum.testing.simulator.fault_search import run_seed
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
-from pushsum.wire.messages import ReleaseRequest, UploadInvitation
+from pushsum.wire.messages import OwnerReport, ReleaseRequest, UploadInvitation, UploadOutcome
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
@@ -16,6 +16,7 @@ from tests.protocol.support import (
     get_protocol,
     list_owners,
     restart_peer,
+    send_message,
     submit_update,
     wait_until,
 )
@@ -235,6 +236,24 @@ def test_only_a_member_without_weight_waits_for_the_parts_of_absent_members(has_
     request = ReleaseRequest(owner.state.ledger.peer_id, 0, {0: 0.0, 1: 0.0}, (), has_weight)
     sum_release = get_protocol(swarm, owner.name).mixer.sum_release
     assert sum_release._has_released(member.state.ledger.peer_id, request) == has_weight
+
+
+def test_a_report_that_a_batch_outcome_has_overtaken_does_not_publish_the_upload():
+    swarm, last_messages = create_swarm("abcde", size=400, stripe_count=1, min_aggregation_count=3), {}
+    member, owner_name = swarm.devices[find_non_owner(swarm)], list_owners(swarm)[0]
+
+    def record_message(sender, receiver, message):
+        if receiver == member.name:
+            last_messages[type(message)] = message
+        return message
+
+    swarm.network.intercept = record_message
+    wait_until(swarm, lambda: OwnerReport in last_messages)
+    receipts = {name: submit_update(swarm, name, 1.0) for name in swarm.devices}
+    wait_until(swarm, lambda: UploadOutcome in last_messages and not member.state.outboxes)
+    send_message(swarm, owner_name, member.name, last_messages[OwnerReport])
+    wait_until(swarm, lambda: is_published(member, receipts[member.name]))
+    assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
 @pytest.mark.parametrize("seed", [810188, 810298], ids=["rebase after the publish", "request before the upload"])

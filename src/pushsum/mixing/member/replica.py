@@ -145,6 +145,10 @@ class Replica(MixingComponent):
         if report.included_number is None:
             self._connections.complete_request(connection, _SYNC)
             self._retry_at[owner_id] = self._clock.now + self._clock.retry_s
+        observation = self._state.ledger.observations.get(owner_id)
+        head = observation.lineage.head if observation else None
+        is_overtaken = head and head.incarnation == connection.contact.incarnation and head.sequence > report.sequence
+        included_number = None if is_overtaken else report.included_number
         for status in report.stripes:
             index = status.stripe_index
             if self._group.configuration.owner_ids[index] != owner_id:
@@ -156,7 +160,7 @@ class Replica(MixingComponent):
                 self._unsynced.pop(index, None)
                 if not is_equal:
                     events.append(Rebased(index, was_stale=self._clock.is_stale))
-                events.append(Reported(index, report.swarm_size, report.included_number, not status.is_withheld))
+                events.append(Reported(index, report.swarm_size, included_number, not status.is_withheld))
                 if status.mixed_at is not None:
                     self.record_mix([index], status.mixed_at)
             elif previous is not _Sync.DISTANT:

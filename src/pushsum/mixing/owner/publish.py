@@ -299,6 +299,7 @@ class Publisher(MixingComponent):
             *self._gossip.measure_swarm(),
             self._late_mass.get_heaviest(),
             self._clock.swarm_time,
+            self._writer.sequence,
         )
 
 

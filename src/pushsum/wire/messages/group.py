@@ -78,6 +78,8 @@ class OwnerReport(Timed):
     swarm_size: Annotated[float, Range(1, 2**63)]
     heaviest: HeaviestPeer
     swarm_time: SwarmTime
+    # The sender's, so that a report that a later message has overtaken is not taken to include a later batch.
+    sequence: int
 
 
 @dataclass(frozen=True, slots=True)
