@@ -343,6 +343,19 @@ Causes are inferred from the records and the docs, not from the source.
 | 41 | With `mixing="pairs"`, after stale peers returned, a peer that had stayed kept just under a quarter of an old update in one tensor. In the other run, no peer counted `stale_shares_limited`. | Once each. The quarter is the checker's reading of the promise, as in finding 24. |
 | 42 | `Trainer.step()` raises `PeerStateError` if another caller is suspending its peer. | No promise excludes that, and no update was lost. |
 
+### Outcomes of findings 34 to 39
+
+The [entry on publication](publication.md#faults-of-the-first-version) has the fixes. Each has a test in the simulator.
+
+| | Outcome |
+|---|---|
+| 34 | The promise was wrong. It now says that a coarse upload or publish can round a small update away until a fine one follows. |
+| 35 | Five ways to report an update early were found in the simulator, and fixed. These records were not traced to them. Most of their missing coefficients are noise between -0.12 and 0.2 and not exactly 0, which suggests coarse rounding, as in 34. |
+| 36 | A member now contacts a former owner for which it has no share. |
+| 37 | After a restart, a returned share could discard the upload that was to settle the old updates. It is now repeated. |
+| 38 | A peer dialed only for its first three copies, and mixing connects it only to its owners. In the simulator, 8 concurrent joins had as few as 3 copies. It now dials other members and contacts, with a backoff. |
+| 39 | An owner did not report a withheld publish to itself. It now does. |
+
 ### Other runs
 
 At e446255, a first run of 24 cases at once saturated its cores and was stopped; it had shown 34, 40 and 42. Of 14 cases that then ran,
