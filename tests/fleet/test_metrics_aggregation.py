@@ -181,3 +181,10 @@ def test_mass_that_returns_late_does_not_falsify_a_window(resume_round):
     for window in filter(None, (read_windows(swarm, name).get(6) for name in swarm.devices)):
         assert 54 <= window.peer_count <= 61
         assert 0.999 < window.metrics["loss"].mean < 1.02 * 63 / 60
+
+
+def test_every_peer_gets_the_exact_split_fraction():
+    swarm = create_fleet("abcde")
+    get_protocol(swarm, "e").connections.incompatible.get_recent_version = lambda: 99
+    run_until_round(swarm, 18.1)
+    assert [read_windows(swarm, name)[6].split_fraction for name in "abcde"] == pytest.approx([0.2] * 5, rel=1e-3)

@@ -110,6 +110,7 @@ class WindowMass:
 
     def halve_mass(self) -> None:
         self.is_current, self.bytes_sent_per_round = map(_halve_weight, (self.is_current, self.bytes_sent_per_round))
+        self.is_split = _halve_weight(self.is_split)
         self.markers = {key: mass / 2 for key, mass in self.markers.items()}
         self.values = {key: _halve_weight(value) for key, value in self.values.items()}
 
