@@ -161,7 +161,7 @@ def test_the_most_and_longest_names_cost_under_2_kb_a_round_and_further_ones_are
 @pytest.mark.parametrize("window", [b"", b"\xff" * 26, bytes(27), bytes(26) + b"\xff" * 12])
 def test_a_malformed_share_closes_its_connection(window):
     swarm = create_fleet("ab")
-    swarm.network.intercept = lambda _, __, each: MetricShare((window,)) if isinstance(each, MetricShare) else each
+    swarm.network.intercept = lambda _, __, each: MetricShare((window,), b"") if isinstance(each, MetricShare) else each
     run_until_round(swarm, 8)
     assert any("metric share" in (device.get_status().last_refusal or "") for device in swarm.devices.values())
 

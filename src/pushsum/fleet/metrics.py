@@ -14,7 +14,14 @@ from pushsum.errors import ProtocolError
 from pushsum.fleet.metrics_history import MetricsHistory, list_metrics_neighbors
 from pushsum.fleet.metrics_recorder import MetricRecorder, is_valid_name
 from pushsum.fleet.metrics_results import FleetMetrics, MetricValue
-from pushsum.fleet.metrics_window import WindowMass, hash_name
+from pushsum.fleet.metrics_window import (
+    CONTRIBUTOR_BIT_COUNT,
+    MIN_LARGE_FLEET_PEER_COUNT,
+    WindowMass,
+    decode_share,
+    encode_share,
+    hash_name,
+)
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
@@ -43,6 +50,7 @@ class MetricsAggregator:
         counters: Counter[str],
         rng: random.Random,
         window_s: float,
+        peer_id: int,
     ) -> None:
         self._clock = clock
         self._connections = connections
@@ -50,6 +58,7 @@ class MetricsAggregator:
         self._counters = counters
         self._rng = rng
         self.window_s = window_s
+        self._contributor_bit = 1 << (peer_id % CONTRIBUTOR_BIT_COUNT)
         self.recorder = MetricRecorder()
         self._history = MetricsHistory(clock, connections, rng)
         # By `end_round_index`.
@@ -87,7 +96,7 @@ class MetricsAggregator:
         self._add_mass(self._take_recorded_mass())
         if neighbors := list_metrics_neighbors(self._connections):
             connection = max(neighbors, key=lambda each: each.heard_at)
-            self._send_message(connection, MetricShare(tuple(mass.encode() for mass in self._masses.values())))
+            self._send_message(connection, encode_share(list(self._masses.values())))
             self._send_names(connection)
         self._masses.clear()
 
@@ -104,7 +113,7 @@ class MetricsAggregator:
         elif isinstance(message, MetricsReply):
             self._history.handle_reply(connection, message)
         elif isinstance(message, MetricShare):
-            for mass in map(WindowMass.decode, message.windows):
+            for mass in decode_share(message):
                 self._add_mass(mass, is_received=True)
             if self._list_held_hashes() - self._names.keys():
                 self._send_message(connection, MetricNames((), is_reply=False))
@@ -131,9 +140,11 @@ class MetricsAggregator:
 
     def _take_recorded_mass(self) -> WindowMass:
         mass = WindowMass(self._get_open_end_round(), self._window_rounds)
+        mass.is_large_fleet = self._history.max_peer_count >= MIN_LARGE_FLEET_PEER_COUNT
         for name, value in self.recorder.take_values().items():
             key = hash_name(name)
             self._names[key], mass.values[key] = name, value
+            mass.contributor_bitmaps[key] = self._contributor_bit
         return mass
 
     def _close_window(self, is_current: bool) -> None:
@@ -180,7 +191,7 @@ class MetricsAggregator:
         for end_round_index in end_rounds:
             self._masses[end_round_index].halve_mass()
         self._pushed_at[connection] = self._clock.now
-        self._send_message(connection, MetricShare(tuple(self._masses[each].encode() for each in end_rounds)))
+        self._send_message(connection, encode_share([self._masses[each] for each in end_rounds]))
 
     def _choose_receiver(self) -> Connection | None:
         """Take the connections in turn. One that has been silent since its last share is skipped, as it may be dead."""

@@ -35,6 +35,11 @@ class MetricsHistory:
         # When neighbors were last asked, and when that was for the last request that got a reply.
         self._asked_at = self._caught_up_at = -math.inf
 
+    @property
+    def max_peer_count(self) -> int:
+        """The largest `peer_count` of any window that is kept, or 0."""
+        return max((window.peer_count for window in self._windows.values()), default=0)
+
     def add_windows(self, windows: tuple[MetricsWindow, ...]) -> None:
         """Of two results for one window, keep that of the larger side of a partition, or else the better mixed."""
         for window in windows:

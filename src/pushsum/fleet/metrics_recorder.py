@@ -12,7 +12,12 @@ from pushsum.tensors.schema import MAX_MAGNITUDE
 # With this many, a peer's shares stay just under 2 kB a round.
 MAX_NAME_COUNT = 16
 MAX_NAME_LENGTH = 64
-OMITTED_NAMES_WARNING = f"Some metrics are omitted. A fleet can aggregate {MAX_NAME_COUNT} names in one window."
+# Of two contributors, each could subtract its own value from the result and get the other's.
+MIN_CONTRIBUTOR_COUNT = 3
+OMITTED_NAMES_WARNING = (
+    f"Some metrics are omitted. A fleet can aggregate {MAX_NAME_COUNT} names in one window, "
+    f"and omits a name unless it counts {MIN_CONTRIBUTOR_COUNT} peers that recorded it."
+)
 ZERO_VALUE = MetricValue(0.0, 0.0)
 
 

@@ -97,7 +97,9 @@ class ProtocolNode:
         self.adoption = Adoption(writer, clock, connections, membership, rng)
         self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng)
         self.documents = DocumentGossip(connections)
-        self.metrics = MetricsAggregator(clock, connections, membership, self.counters, rng, settings.metrics_window_s)
+        self.metrics = MetricsAggregator(
+            clock, connections, membership, self.counters, rng, settings.metrics_window_s, state.ledger.peer_id
+        )
         self.handover = Handover(writer, clock, connections, membership, transfers, rng)
         # None while the peer is joining, frozen or dormant.
         self.mixer: Mixer | None = None

@@ -7,9 +7,10 @@ from pushsum.base.arrays import Buffer
 
 @dataclass(frozen=True, slots=True)
 class MetricShare:
-    """A push-sum share of each window that is mixing, as encoded by `WindowMass`. It is not acknowledged."""
+    """A push-sum share of each window that is mixing, as encoded by `encode_share`. It is not acknowledged."""
 
     windows: tuple[bytes, ...]
+    name_hashes: bytes
 
 
 @dataclass(frozen=True, slots=True)
