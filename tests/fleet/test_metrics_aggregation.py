@@ -178,7 +178,11 @@ def test_mass_that_returns_late_does_not_falsify_a_window(resume_round):
     run_until_round(swarm, resume_round)
     swarm.devices["p23"].node.resume()
     run_until_round(swarm, 18.1)
-    for window in filter(None, (read_windows(swarm, name).get(6) for name in swarm.devices)):
+    # A read may replace a peer's own result with a neighbor's.
+    own_windows = [get_protocol(swarm, name).metrics._history.get_metrics(1).latest_window for name in swarm.devices]
+    windows = [read_windows(swarm, name).get(6) for name in swarm.devices]
+    assert any(windows)
+    for window in filter(None, own_windows + windows):
         assert 54 <= window.peer_count <= 61
         assert 0.999 < window.metrics["loss"].mean < 1.02 * 63 / 60
 

@@ -165,7 +165,8 @@ class MetricsAggregator:
         age_windows = (self._clock.swarm_round - mass.end_round_index) / self._window_rounds
         has_room = mass.end_round_index in self._masses or len(self._masses) < _MAX_HELD_WINDOW_COUNT
         if has_room and abs(age_windows) < MIXING_WINDOW_COUNT:
-            held = self._masses.setdefault(mass.end_round_index, WindowMass(mass.end_round_index, mass.round_count))
+            empty_mass = WindowMass(mass.end_round_index, mass.round_count, sent_round=self._clock.swarm_round)
+            held = self._masses.setdefault(mass.end_round_index, empty_mass)
             if is_received:
                 held.add_share(mass, self._clock.swarm_round)
             else:
@@ -173,7 +174,8 @@ class MetricsAggregator:
 
     def _finish_window(self, mass: WindowMass) -> None:
         # Markers cannot reveal the peers that this one never heard of, because it was asleep or cut off.
-        has_mixed = mass.received_round >= mass.end_round_index + self._window_rounds or self._membership.is_alone
+        has_received = mass.received_round >= mass.end_round_index + self._window_rounds
+        has_mixed = (has_received and not mass.is_stale(self._clock.swarm_round)) or self._membership.is_alone
         is_settled = (
             mass.moved_round < mass.end_round_index + (MIXING_WINDOW_COUNT - _SETTLED_WINDOWS) * self._window_rounds
         )
@@ -185,13 +187,16 @@ class MetricsAggregator:
         self._prune_names()
 
     def _push_share(self) -> None:
-        end_rounds = sorted(each for each in self._masses if each <= self._clock.swarm_round)[-MIXING_WINDOW_COUNT:]
-        if not end_rounds or (connection := self._choose_receiver()) is None:
+        swarm_round = self._clock.swarm_round
+        end_rounds = sorted(each for each in self._masses if each <= swarm_round)[-MIXING_WINDOW_COUNT:]
+        masses = [self._masses[each] for each in end_rounds if not self._masses[each].is_stale(swarm_round)]
+        if not masses or (connection := self._choose_receiver()) is None:
             return
-        for end_round_index in end_rounds:
-            self._masses[end_round_index].halve_mass()
+        for mass in masses:
+            mass.halve_mass()
+            mass.sent_round = swarm_round
         self._pushed_at[connection] = self._clock.now
-        self._send_message(connection, encode_share([self._masses[each] for each in end_rounds]))
+        self._send_message(connection, encode_share(masses))
 
     def _choose_receiver(self) -> Connection | None:
         """Take the connections in turn. One that has been silent since its last share is skipped, as it may be dead."""

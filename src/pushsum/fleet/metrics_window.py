@@ -63,7 +63,8 @@ class WindowMass:
     has_omitted_names: bool = False
     # True if any peer that added mass knew the fleet to be large. This window may cover only one side of a partition.
     is_large_fleet: bool = False
-    # The swarm rounds of the last received share, and of the last one that moved the estimate. They are not sent.
+    # The swarm rounds of the last sent share, the last received one, and the last that moved the estimate. Not encoded.
+    sent_round: float = -math.inf
     received_round: float = -math.inf
     moved_round: float = -math.inf
 
@@ -131,6 +132,10 @@ class WindowMass:
         self.markers = {key: self.markers[key] for key in sorted(self.markers)[:MARKER_COUNT]}
         self.values = {key: self.values[key] for key in sorted(self.values)[:MAX_NAME_COUNT]}
         self.contributor_bitmaps = {key: self.contributor_bitmaps[key] for key in self.values}
+
+    def is_stale(self, swarm_round: int) -> bool:
+        """Return whether no share was sent in the window before `swarm_round`, so that it may be too late to mix."""
+        return swarm_round - max(self.sent_round, self.end_round_index) > self.round_count
 
     def add_share(self, share: "WindowMass", swarm_round: int) -> None:
         previous_count = self._estimate_peer_count()
