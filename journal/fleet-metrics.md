@@ -43,13 +43,16 @@ side of a partition, so that now takes a factor of 1.5, not 1.2.
 | One of 60 peers, with 4 times the others' loss, pauses at the end of a window and resumes in the last 3 rounds of mixing | Mean 62%, and 192 peers | Withhold a result whose peer count still moves by 2% | 3.5% |
 | The same rule at 1,000 peers with heavy churn | Peer count 27% | | 2.1% in one run and 22% in another. The cause of that rest is not known. |
 | With one share a round, a peer gets back only its own mass | Mean 45%, and 1 peer | Withhold a result for at most half as many peers as are connected | Mean 2.2% |
+| The paused peer resumes in the last round and first takes in its queued shares, so its mass has markers | Mean 10% on its neighbors, whose peer counts move by under 2%. A read often replaced those results with better mixed ones, so the test passed until shares changed in size. | Do not send or report mass of which no share was sent for a window | Every peer's own mean is between the true mean without that peer and 2% above that with it. |
+
+Withholding a result whose means still move by 2% was not built: a mean near zero would never be reported.
 
 Leaving the paused peer out altogether would be 4.8%. With 12 peers and a pause or an uninstall in the first 3 rounds of mixing,
 73% and 83% of the reads had that window, over 30 seeds. No mean was over 0.35% outside the range between the true means with
 and without the failed peer.
 
-The documented runs on real processes and with 5M parameters precede the last rule above and the factor of 1.5. With the random
-choice and that rule, their means were within 0.74% and 0.004%.
+The documented runs on real processes and with 5M parameters precede the last two rules above and the factor of 1.5. With the random
+choice and the first of those, their means were within 0.74% and 0.004%.
 
 ## Short rounds
 

@@ -32,7 +32,7 @@ class MetricsWindow:
     metrics: dict[str, MetricValue]
     # The estimated standard error of each mean, over the standard deviation of the peers' own values.
     mixing_error: float
-    # True if `metrics` lacks a name, usually because the fleet recorded more than the limit.
+    # True if `metrics` lacks a name, usually because it has too few contributors or exceeds the limit on names.
     has_omitted_names: bool
     # The fraction of the peers that had recently met a peer with an incompatible protocol, which no field counts.
     split_fraction: float = 0.0
