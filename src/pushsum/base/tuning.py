@@ -117,9 +117,14 @@ ROTATION_ROUNDS = 64
 # How long an owner that a member could not reach owns nothing.
 DEMOTION_ROUNDS = 64
 # With this many members for each possible owner, a publish can fill the owners' links for rounds. Each such round is
-# then followed by the second number without a publish, up to an eighth of K, so that uploads and gossip get through.
+# then followed by the second number without a publish, up to a fraction of K, so that uploads and gossip get through.
 OVERLOAD_MEMBER_COUNT = 6
 PUBLISH_PAUSE_ROUNDS = 3
+MAX_PUBLISH_PAUSE_FRACTION = 1 / 8
+# A publish waits up to this fraction of K for the transfers to and from members, so that the others stay current.
+MAX_MEMBER_WAIT_FRACTION = 1 / 4
+# A slow group splits this long after its last member has merged, so that the publishes of that merge have arrived.
+SLOW_SPLIT_ROUNDS = 20
 # A handover takes less than this without faults, and its group postpones a merge for as long.
 HANDOVER_ROUNDS = 2
 # Weight is spread again once a member holds this multiple of its fair part.

@@ -5,7 +5,7 @@ less weight than it was meant for, or reaches a mean by two paths. Each answer i
 
     reason          upload  gossip  publish  credit   longest wait
     NO_GROUP          x       x       x               until the peer has a group
-    SYNCING           x       x       x               until enough members have merged
+    SYNCING           x       x       x               until all members have synced, or enough have merged
     MISSING_WEIGHT    x                               departure_timeout_s
     FORMER_OWNER      x                               MAX_WITHHOLDING_ROUNDS
     REGROUPING                x                       until the new coordinator answers
@@ -44,7 +44,7 @@ class WaitReason(enum.Enum):
 
     # A peer that is looking for a group keeps its estimate, which is then cheaper to replace.
     NO_GROUP = "no_group"
-    # Members are queued for a sync, which other payloads would delay. No publish could make any of them current.
+    # Members have yet to sync, which other payloads would delay. No publish could make any of them current.
     SYNCING = "syncing"
     # The group has less weight than the pending mass is meant for (`member/pending_weight.py`).
     MISSING_WEIGHT = "missing_weight"
@@ -225,7 +225,7 @@ class MixingGate(MixingComponent):
 
     def _check_syncs(self) -> Wait | None:
         configuration = self._group.configuration
-        return Wait(WaitReason.SYNCING) if configuration.queued_ids and not configuration.is_mixed else None
+        return Wait(WaitReason.SYNCING) if configuration.is_forming else None
 
     def _check_deadline(self, wait: Wait) -> Wait | None:
         return None if self._clock.is_due(wait.deadline) else wait

@@ -34,6 +34,8 @@ class Timeouts:
 
     # A peer that was heard this recently is alive without a ping.
     recently_heard_s = _Interval(failure=1 / 8)
+    # A large message that has made progress this recently is still in transit.
+    recent_progress_s = _Interval(base=1 / 4)
     # A ping follows a request that is unanswered for this long.
     request_s = _Interval(failure=1 / 2)
     # A ping is repeated after this long, if other messages have kept its connection open.

@@ -158,6 +158,18 @@ class GroupConfiguration:
         return len(merged) > 1 and 0 < self.weight < 2 * sum(merged)
 
     @cached_property
+    def is_forming(self) -> bool:
+        """Whether the group is not mixed, and a member has yet to sync. With a handover, only a queued one counts."""
+        if self.is_mixed:
+            return False
+        return bool(self.queued_ids) if self.has_handover else not all(each.is_synced for each in self.members)
+
+    @cached_property
+    def has_handover(self) -> bool:
+        """Whether a member is known to be suspending or leaving."""
+        return any(each.is_draining or not each.joined_weight for each in self.members)
+
+    @cached_property
     def has_insufficient_weight(self) -> bool:
         return not all(self.can_take_updates(each.weight, each.joined_weight) for each in self.members)
 
@@ -198,7 +210,7 @@ class GroupConfiguration:
             )
             for each in self.members
         ]
-        flags = self.is_current, self.is_mixed
+        flags = self.is_current, self.is_mixed, self.is_forming
         return self.group_id, members, self.owner_ids, flags, self.training_weight, self.queued_ids
 
     def can_take_updates(self, held_weight: int, joined_weight: int) -> bool:

@@ -229,6 +229,7 @@ class Coordinator:
 
         A group that merged to get weight must not split before it has moved, nor into a half that lacks it.
         A split waits for one timeout, because the member that needs the weight may be the last of its group to arrive.
+        A slow group first mixes: a split returns a copy of each sum to each member that leaves, which syncs again.
         """
         if not halves or len(members) > get_max_unsplit_size(self._max_size):
             self._split_at = None
@@ -237,9 +238,12 @@ class Coordinator:
             2 * each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
         )
         lacks_weight |= any(GroupConfiguration(0, 0, tuple(half), (), False).has_insufficient_weight for half in halves)
-        split_at = self._split_at or self._clock.now + self._connections.timeouts.base_s
-        is_due = not lacks_weight and self._clock.now >= split_at
-        self._split_at = None if lacks_weight or is_due else split_at
+        is_slow = members[0].capability is Capability.SLOW
+        is_ready = not lacks_weight and (not is_slow or all(each.is_merged for each in members))
+        delay_s = tuning.SLOW_SPLIT_ROUNDS * self._clock.period_s if is_slow else self._connections.timeouts.base_s
+        split_at = self._split_at or self._clock.now + delay_s
+        is_due = is_ready and self._clock.now >= split_at
+        self._split_at = split_at if is_ready and not is_due else None
         return is_due
 
     def _build(self, group_id: int, members: list[Member], own: OwnStatus, is_current: bool) -> GroupConfiguration:

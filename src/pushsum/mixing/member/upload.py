@@ -271,14 +271,18 @@ class Uploader(MixingComponent):
         return self._stripes[index].installment_at is None and self._late_mass.has_heavy_correction(index)
 
     def _find_due_stripes(self) -> set[int]:
-        """Return the changed stripes that the turn and the byte budget allow. An urgent one may repeat in a turn."""
+        """Return the changed stripes that the turn and the byte budget allow. An urgent one may repeat in a turn.
+
+        A rebased one needs no turn: its upload answers the owner's sync, and the group is not mixed without it.
+        """
         if self.is_flushing or not self._changed:
             return set(self._changed)
+        due = {index for index in self._changed if self._stripes[index].is_rebase_due}
         if self._turns.is_open:
-            due = self._turns.select_remaining(self._changed)
+            due |= self._turns.select_remaining(self._changed)
             due.update(filter(self._is_urgent, self._changed - due))
-            if due and self._budget.has_room:
-                return due
+        if due and self._budget.has_room:
+            return due
         # Turns and the budget limit network traffic, and a correction to this peer's own sum causes none.
         return set(filter(self._is_urgent, self._changed.intersection(self._group.owned_stripes)))
 

@@ -87,6 +87,11 @@ class StripeUpload:
     def is_rebased(self) -> bool:
         return self.state is UploadState.REBASED
 
+    @property
+    def is_rebase_due(self) -> bool:
+        """Whether the difference from a rebase is pending, and may go up whole."""
+        return self.is_rebased and self.installment_at is None
+
     def apply_event(self, event: UploadEvent, sent_number: float = 0) -> None:
         """Take the transition for `event`, if the state has one. `sent_number` is the share number of an upload."""
         if (state := TRANSITIONS[self.state].get(event)) is not None:

@@ -11,6 +11,7 @@ import numpy as np
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Float64Array
+from pushsum.codec.integers import MAX_INTEGER
 from pushsum.codec.vectors import STEP_EXACT, STEP_OMITTED, check_magnitude, encode_exact, encode_rounded, take_samples
 from pushsum.errors import ProtocolError
 from pushsum.ledger.records import Location, MembersCounted, StripePublished, SumReleased
@@ -24,6 +25,7 @@ from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.replica import MAX_SYNC_STRIPE_COUNT, Replica
 from pushsum.mixing.owner.gossip import Gossip
+from pushsum.mixing.owner.publish_pacing import PublishPacer
 from pushsum.mixing.precision import UNIT_ERROR_STEP
 from pushsum.overlay.connections import Connection
 from pushsum.tensors.arithmetic import compute_rms
@@ -46,9 +48,9 @@ class Publisher(MixingComponent):
         self._replica = replica
         self._gossip = gossip
         self._published_round = self._clock.swarm_round
-        self._pause_rounds = 0.0
         # By stripe index, the swarm time of this peer's last publish.
         self._published_at: dict[int, float] = {}
+        self._pacer = PublishPacer(context)
         # The members that have not been told of the last publish, each with its last share that was in it.
         self._unreported: dict[Contact, int] = {}
         self.unpublished_upload_count = 0
@@ -120,8 +122,8 @@ class Publisher(MixingComponent):
             self._published_round = max(self._published_round + 1, clock.swarm_round)
             clock.schedule(clock.get_time(self._published_round + 1) + slack_s)
             self.unpublished_upload_count = 0
-            may_publish = self._gate.check_publish() is None
-            if may_publish and self._group.owned_stripes and configuration.weight > 0 and self._acquire_publish_slot():
+            may_publish = self._gate.check_publish() is None and self._group.owned_stripes and configuration.weight > 0
+            if may_publish and self._pacer.acquire_slot(expects_updates=self._gossip.is_busy):
                 events += self._publish_round()
         for index in list(self._state.holding.sums):
             if configuration.owner_ids[index] != self._state.ledger.peer_id and self._replica.is_stripe_synced(index):
@@ -156,20 +158,6 @@ class Publisher(MixingComponent):
             self._counters["sync_bytes_sent"] += len(data[index])
             self._counters["payload_bytes_sent"] += len(data[index])
         self._connections.send(connection, self._build_report(connection.contact, None, data))
-
-    def _acquire_publish_slot(self) -> bool:
-        """Return whether to publish in this round. If most members lag, this peer's own link is full."""
-        members = [
-            each for each in self._group.configuration.members if each.contact.peer_id != self._state.ledger.peer_id
-        ]
-        is_overloaded = self._group.configuration.members_per_owner >= tuning.OVERLOAD_MEMBER_COUNT
-        max_count = 0 if is_overloaded else len(self._group.owned_stripes)
-        if 2 * sum(self._transfers.count_unacknowledged(each.contact) > max_count for each in members) > len(members):
-            max_rounds = self._clock.staleness_limit_s / self._clock.period_s // 8
-            self._pause_rounds = min(self._pause_rounds + tuning.PUBLISH_PAUSE_ROUNDS * is_overloaded, max_rounds)
-            return False
-        is_paused, self._pause_rounds = self._pause_rounds > 0, max(0, self._pause_rounds - 1)
-        return not is_paused
 
     def _publish_round(self) -> list[Reported]:
         state, configuration, events = self._state, self._group.configuration, []
@@ -228,7 +216,7 @@ class Publisher(MixingComponent):
         ratio = _RETURN_TOLERANCE_RATIO * max(0, kept_weight) / max(1, abs(kept_weight) + abs(sent_weight))
         magnitudes, tolerances = compute_rms(change, stripe.bounds), ratio * self._precision.compute_tolerances(stripe)
         fine_steps = UNIT_ERROR_STEP * tolerances
-        is_clipped = self._precision.choose_steps(stripe, magnitudes, fine_steps, 0.0) > fine_steps
+        is_clipped = np.maximum.reduceat(np.abs(change), stripe.bounds[:-1]) >= MAX_INTEGER * fine_steps
         steps = np.where(is_clipped, STEP_EXACT, fine_steps)
         codings = self._precision.select_codings(stripe, steps, magnitudes <= tolerances)
         return encode_rounded(change, stripe.bounds, codings)
