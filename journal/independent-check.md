@@ -356,6 +356,9 @@ The [entry on publication](publication.md#faults-of-the-first-version) has the f
 | 38 | A peer dialed only for its first three copies, and mixing connects it only to its owners. In the simulator, 8 concurrent joins had as few as 3 copies. It now dials other members and contacts, with a backoff. |
 | 39 | An owner did not report a withheld publish to itself. It now does. |
 
+At 433462e or just before, the author of these fixes ran four cases once each: the three with two groups, and the uninstall of 90%. Findings
+36 to 38 did not recur. Three passed. With random faults, one returned estimate had 0.12 and 0.07 of an update, so finding 35 stays open.
+
 ### Other runs
 
 At e446255, a first run of 24 cases at once saturated its cores and was stopped; it had shown 34, 40 and 42. Of 14 cases that then ran,
