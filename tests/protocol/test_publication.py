@@ -256,6 +256,10 @@ def test_a_report_that_a_batch_outcome_has_overtaken_does_not_publish_the_upload
     assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
-@pytest.mark.parametrize("seed", [810188, 810298], ids=["rebase after the publish", "request before the upload"])
+@pytest.mark.parametrize(
+    "seed",
+    [810188, 810298, 700112],
+    ids=["rebase after the publish", "request before the upload", "owner change after a return"],
+)
 def test_an_update_that_is_not_in_the_estimate_is_not_reported_as_published(seed):
     assert not run_seed(seed).failures

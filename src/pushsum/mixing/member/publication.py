@@ -100,6 +100,8 @@ class PublicationTracker(MixingComponent):
             progress.uploaded_count = update_count
             progress.uploads.append(_Upload(number, update_count, self._earliest_swarm_time))
             self.record_partial_upload(index, owner_id)
+        elif (saved := self._get_saved(index)).doubts:
+            self._save(index, self._assign_owner(saved, owner_id))
 
     def record_partial_upload(self, index: int, owner_id: int) -> None:
         """Note that `owner_id` holds at least a part of each update so far."""
@@ -199,9 +201,12 @@ class PublicationTracker(MixingComponent):
             progress, saved = self._stripes[index], self._get_saved(index)
             uploaded_count = min(progress.settled_count, saved.published_count)
             self._stripes[index] = _StripeProgress(uploaded_count, progress.settled_count)
-            released = [(each.start, each.end) for each in saved.doubts if each.holder_id in progress.releases]
+            # Returned mass may have gone up again before this peer has released its own doubts.
+            released_ids = {self._state.ledger.peer_id, *progress.releases}
+            released = [(each.start, each.end) for each in saved.doubts if each.holder_id in released_ids]
+            owner_id = saved.owner_id or self._state.ledger.peer_id
             for start, end in ((saved.published_count, saved.sent_count), *released):
-                doubt = Doubt(saved.owner_id, start, end, saved.sent_at, self._has_counted_weight)
+                doubt = Doubt(owner_id, start, end, saved.sent_at, self._has_counted_weight)
                 saved = self._add_doubt(index, saved, doubt)
             self._save(index, saved)
 
