@@ -7,6 +7,9 @@ import pytest
 
 from pushsum.base import tuning
 from pushsum.codec.vectors import decode_vector
+from pushsum.ledger.weights import UNITS_PER_WEIGHT
+from pushsum.mixing.coordinator.follower import Follower
+from pushsum.mixing.coordinator.weight_sender import WeightSender
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.wire.configuration import Capability
 from pushsum.wire.messages import Acknowledgment, SyncRequest
@@ -136,3 +139,17 @@ def test_a_returned_part_that_needs_over_15_bits_is_still_rounded():
     assert 15 < 8 * len(data) / 9000 < 24
     errors = decode_vector(data, stripe.bounds) - state.holding.sums[0] / 2
     assert np.sqrt(np.mean(errors**2)) < swarm.config.settings.agreement_tolerance / 2
+
+
+def test_a_member_sends_weight_that_its_configuration_lacks_in_one_share(monkeypatch):
+    swarm = create_swarm("a")
+    add_peer(swarm, "b", nat_kind="symmetric", weight=50.0)
+    wait_for_convergence(swarm)
+    mixer, holding = get_protocol(swarm, "b").mixer, swarm.devices["b"].state.holding
+    coordinator, own = mixer.configuration.members
+    counted = replace(own, weight=2 * UNITS_PER_WEIGHT, target_weight=UNITS_PER_WEIGHT)
+    (follower,) = (each for each in vars(mixer.formation).values() if isinstance(each, Follower))
+    sent_weights = []
+    monkeypatch.setattr(WeightSender, "send_weight", lambda _, __, weight, ___: sent_weights.append(weight))
+    follower.send_excess_weight(replace(mixer.configuration, members=(coordinator, counted)), own)
+    assert sent_weights == [holding.weight - UNITS_PER_WEIGHT]

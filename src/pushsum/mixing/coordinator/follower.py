@@ -67,7 +67,9 @@ class Follower:
         coordinator, counted = group.members[0], group.by_peer_id[own.contact.peer_id]
         # A member that hands over knows its next target, and need not wait for the configuration that has it.
         is_releasing = coordinator.capability > Capability.LEAVING and not own.joined_weight
-        excess = min(counted.weight, own.weight) - (0 if is_releasing else counted.target_weight)
+        target_weight = 0 if is_releasing else counted.target_weight
+        # One share, with any weight that `group` does not count yet, since each share may need a copy of the estimate.
+        excess = own.weight - target_weight if counted.weight > target_weight else 0
         if excess > 0 and self._digest is not None and coordinator.contact.peer_id == self.coordinator.peer_id:
             self._weight_sender.send_weight(coordinator, excess, self._digest)
 
