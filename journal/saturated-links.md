@@ -53,7 +53,68 @@ timeout, unless the group exceeds `get_max_starved_size`. A member that is later
 
 The last three ran on an earlier revision. The last also makes fast members wait for a slow one.
 
+## A second pass: do not send what will be outdated
+
+Eleven of the 134 seeds still failed. The traces had one pattern. An owner published as soon as it had any sum, to members that
+had not synced. That publish delayed their syncs and configurations. The group then split, which returned a copy of each sum and
+made the members sync again, on links that were still full.
+
+The test set gained 14 seeds that failed in the same way. The figures are for the first convergence after the faults, with the
+deadline raised to 90 rounds so that the tail is visible. Each row is one change by itself, prototyped on 47e9c60.
+
+| Change | Mean rounds | Of 148 seeds, over 45 rounds | Over 60 |
+|---|---|---|---|
+| None | 32.8 | 36 | 26 |
+| A rebase goes up without waiting for a slow peer's turn | 30.7 | 31 | 23 |
+| An unmixed group waits for all syncs, not only for the queued ones | 29.6 | 33 | 16 |
+| A slow group does not split | 29.0 | 29 | 14 |
+| A publish waits up to K/4 rounds for every acknowledgment | 30.2 | 30 | 18 |
+| That, and for uploads and syncs in transit | 27.8 | 27 | 14 |
+| A return that needs over 15 bits is float32 instead of float64 | 32.0 | 35 | 23 |
+| All of them, as built | 22.0 | 12 | 6 |
+
+Two were built differently. A slow group splits 20 rounds after its last member has merged: never splitting would let it grow to 128
+members, with four times the load on each owner. A return stays on its integer grid up to 30 bits, which is smaller than float32 and keeps the error bound.
+
+A fast owner does not wait while updates arrive, and no owner waits during a handover. Otherwise a slow member would delay the others.
+
+The check on unseen seeds ran the whole search, on every seed from 712000 to 717999 with groups, K = 40, 4 to 19 peers, a slow peer, and a
+model that takes half a round on a fast link. Of those 245, 15 failed on convergence, progress or settlement before, and 2 after.
+Of 183 such seeds with no slow peer, none failed on liveness before, and two after: the weight shares below, and one handover.
+
+`pushsum simulate --parameters 16384`, seed 0:
+
+| Swarm | Rounds before and after | MB a peer |
+|---|---|---|
+| 100 peers | 3, 3 | 21.7, 21.7 |
+| 100 peers, 10% slow | 15, 15 | 39.8, 39.2 |
+| 32 peers, 10% slow | 15, 14 | 34.0, 25.8 |
+
+Over seeds 0 to 3, the last swarm's mean fell from 32.3 MB to 26.8. Its median tracking error over 12 rounds was 0.48, 0.36, 0.42 and
+0.57 before, and 0.53, 0.38, 0.45 and 0.52 after. With no slow peer it was 0.47 both times.
+
+### Tried and dropped
+
+| Option | Result |
+|---|---|
+| Configurations, reports and redirects overtake payloads, in the simulator | On the 134 seeds, 28.9 rounds to 27.9. Four seeds then failed the checks of published and negative updates. It would also need interleaved frames in the transport. |
+| No publish while gossip disagrees | 28.9 to 29.0 |
+| Unrounded gossip segments as float32, with zeros compressed | 28.9 to 28.7 |
+| No gossip or publish until the group is mixed | 28.9 to 28.0 |
+| One sync at a time; two shares in a delivery; a turn that outlasts the wait for syncs | About one round or less on top of the others |
+| Fast owners also wait for slow members' batches and for agreement, unless the group is training | With 10% slow, 33.9 MB at 100 peers and 23.4 at 32. But every single update waits about 5 rounds for the slow members, and 100 fast peers need 4 rounds instead of 3. |
+
+Counting a member only once it has synced was not built.
+
+### One weight share for each batch
+
+In seed 730863 a member held 300 times the weight that its configuration counted, and sent only the counted excess. It did so again
+in every batch, and each of the 300 shares needed a copy of the estimate. It now sends all of its excess in one share.
+
 ## Open
 
-Eleven of the 134 seeds still fail, and no lower bound excuses them. Two untested candidates: let configurations overtake
-payloads, and count a member in an owner's sum only once it has synced, so that it gets neither publishes nor returns before.
+No lower bound from the configuration excuses the seeds that still fail.
+
+- Fast owners lag for tens of rounds where the public peer is slow (713148). Their publishes probably cross it as a relay, which a member's capability ignores.
+- A slow peer that is the only public one delivers old returns for 20 rounds, and others cannot join it meanwhile (702854, 704083).
+- A handover in a group that is still forming can exceed six rounds; see [handovers](handover-progress.md).
