@@ -6,7 +6,8 @@ import pytest
 from pushsum.health import describe_health
 from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_protocol, restart_peer
+from pushsum.wire.messages import Delivery, MemberReport
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_protocol, restart_peer, wait_until
 
 SIZE = 2048
 MODEL = np.random.default_rng(0).standard_normal(SIZE).astype(np.float32)
@@ -176,3 +177,21 @@ def test_a_withheld_share_that_outweighs_its_holder_is_divided_among_other_group
     swarm.devices["a"].call(lambda core, now: transfers.commit(state.own_contact, share))
     wait_for_convergence(swarm)
     assert not swarm.devices["a"].get_status().is_withholding_mass
+
+
+def test_a_light_owner_returns_all_of_a_heavy_upload_that_has_become_stale():
+    swarm = create_fleet(upload_mode="plain", staleness_limit_rounds=6)
+    expected, phone = read_values(swarm), swarm.devices["x"]
+    swarm.network.intercept = lambda sender, _, message: None if isinstance(message, Delivery) else message
+    swarm.submit_update("x", {"w": np.full(SIZE, 0.3)})
+    wait_until(swarm, lambda: phone.state.outboxes)
+    for name in PHONE_NAMES:
+        swarm.devices[name].stop()
+    # The phone delivers its upload, but stays out of the group.
+    swarm.network.intercept = lambda sender, _, message: (
+        None if sender == "x" and isinstance(message, MemberReport) else message
+    )
+    swarm.run_rounds(10)
+    phone.start()
+    assert_stays_at(swarm, expected, 10)
+    assert swarm.devices["a"].get_status().counters["stale_shares_limited"] > 0

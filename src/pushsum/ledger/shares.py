@@ -70,6 +70,10 @@ class ShareKind(enum.Enum):
     WITHHELD = 6
 
     @property
+    def is_upload(self) -> bool:
+        return self is ShareKind.UPLOAD or self.has_update
+
+    @property
     def has_update(self) -> bool:
         return self in (ShareKind.UPDATE, ShareKind.COARSE_UPDATE)
 

@@ -180,7 +180,7 @@ class MixingGate(MixingComponent):
 
         `is_overdue` says whether the share has waited for the departure timeout.
         """
-        if kind is ShareKind.UPLOAD or kind.has_update:
+        if kind.is_upload:
             return {}
         # The configuration may still count weight that this peer has just handed over.
         released_weight = max(0, self._group.own_member.weight - self._state.holding.weight)

@@ -66,7 +66,8 @@ class ShareRouter(MixingComponent):
             share = MassShare(ShareKind.RETURN, block, correction)
         elif share.kind is ShareKind.RETURN and sender is not None:
             self._uploader.record_return(block.stripe_index, sender)
-        is_limited = origin.is_stale and not is_leaving
+        # A stale upload goes back to its sender whole.
+        is_limited = origin.is_stale and not (is_leaving or share.kind.is_upload)
         parts = self._divide_share(share.kind, abs(block.scale), is_overdue=origin.is_overdue, is_limited=is_limited)
         if share.kind is ShareKind.WITHHELD and sum(parts.values()) < 1:
             self._pending_weight.record_mass(min(int(block.scale * UNITS_PER_WEIGHT), self._group.configuration.weight))
