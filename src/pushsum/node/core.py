@@ -246,9 +246,12 @@ class PeerCore:
 
     def has_mixed(self, update_index: int, now: float) -> bool:
         """Return whether the estimate is current and has all of that update; 0 stands for no update."""
-        protocol = self._set_time(now)
-        protocol.refresh_estimate()
-        if not protocol.is_current or (mixer := protocol.mixer) is None:
+        self._set_time(now).refresh_estimate()
+        return self.is_serving_update(update_index)
+
+    def is_serving_update(self, update_index: int) -> bool:
+        """Return `has_mixed` for the estimate as it is, without writing any record."""
+        if not self._protocol.is_current or (mixer := self._protocol.mixer) is None:
             return False
         return update_index <= 0 or mixer.is_update_published(update_index)
 

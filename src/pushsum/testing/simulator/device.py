@@ -201,7 +201,7 @@ class Device:
         node = self.node
         assert node is not None
         core = node.core
-        is_current = core.has_mixed(0, node.now)
+        is_current = core.is_serving_update(0)
         for record in effects.records if self._world.scheduler.trace else ():
             self._log_event("  log and sync" if effects.must_sync else "  log", record)
         # A peer that is handing over takes a stale share whole.

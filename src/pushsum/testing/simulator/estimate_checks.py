@@ -76,7 +76,7 @@ class EstimateChecker:
     def _check_publications(self, node: Node) -> None:
         """Check each update once, when `has_mixed` becomes true. A later group's estimate may not have it yet."""
         for update_id, receipt in self._history.current.receipts.items():
-            if update_id not in self._published_update_ids and node.core.has_mixed(receipt.update_index, node.now):
+            if update_id not in self._published_update_ids and node.core.is_serving_update(receipt.update_index):
                 self._published_update_ids.add(update_id)
                 self._oracle.check_publication(self._history, receipt)
 
