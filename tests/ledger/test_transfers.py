@@ -14,6 +14,7 @@ from pushsum.ledger.shares import Inbox, PublishShare, ShareKind
 from pushsum.node.share_dispatch import ShareDispatcher
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import PeerContext
 from pushsum.overlay.effects import Effects
 from pushsum.overlay.timeouts import Timeouts
 from pushsum.overlay.writer import StateWriter
@@ -66,10 +67,10 @@ class Sender:
         archive = Mock(load_blob=blobs.get, save_blob=lambda name, parts: blobs.update({name: b"".join(parts)}))
         self.clock = Clock(self.state.clock, SwarmSettings(round_period_s=ROUND_PERIOD_S), 0.0, 0.0)
         self.connections = FakeConnections(self.clock)
-        parts = StateWriter(self.state, archive, self.effects, rng), self.clock, self.connections, self.counters
+        writer = StateWriter(self.state, archive, self.effects, rng)
         self.handle_share = Mock()
-        self.transfers = Transfers(*parts, rng, 1000)
-        self.dispatcher = ShareDispatcher(parts[0], self.connections, Mock(), self.transfers, Mock(), Mock())
+        self.transfers = Transfers(PeerContext(writer, self.clock, self.connections, self.counters, rng), 1000)
+        self.dispatcher = ShareDispatcher(writer, self.connections, Mock(), self.transfers, Mock(), Mock())
         self.mixer = Mock(handle_share=self.handle_share, must_wait_for_weight=Mock(return_value=False))
         for share in shares:
             self.transfers.commit(RECEIVER, share)

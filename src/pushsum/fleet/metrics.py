@@ -7,8 +7,6 @@ Groups play no part, so metrics also cover the peers that fail to mix the model.
 """
 
 import math
-import random
-from collections import Counter
 
 from pushsum.errors import ProtocolError
 from pushsum.fleet.metrics_history import MetricsHistory, list_metrics_neighbors
@@ -22,8 +20,8 @@ from pushsum.fleet.metrics_window import (
     encode_share,
     hash_name,
 )
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.wire.messages import MESSAGE_SERIALIZER
 from pushsum.wire.messages.metrics import MetricNames, MetricShare, MetricsMessage, MetricsReply, MetricsRequest
@@ -41,33 +39,21 @@ _MAX_HELD_WINDOW_COUNT = 8
 _MESSAGE_OVERHEAD_BYTES = 30
 
 
-class MetricsAggregator:
-    def __init__(
-        self,
-        clock: Clock,
-        connections: Connections,
-        membership: Membership,
-        counters: Counter[str],
-        rng: random.Random,
-        window_s: float,
-        peer_id: int,
-    ) -> None:
-        self._clock = clock
-        self._connections = connections
+class MetricsAggregator(Component):
+    def __init__(self, context: PeerContext, membership: Membership, window_s: float) -> None:
+        super().__init__(context)
         self._membership = membership
-        self._counters = counters
-        self._rng = rng
         self.window_s = window_s
-        self._contributor_bit = 1 << (peer_id % CONTRIBUTOR_BIT_COUNT)
+        self._contributor_bit = 1 << (self._state.ledger.peer_id % CONTRIBUTOR_BIT_COUNT)
         self.recorder = MetricRecorder()
-        self._history = MetricsHistory(clock, connections, rng)
+        self._history = MetricsHistory(context)
         # By `end_round_index`.
         self._masses: dict[int, WindowMass] = {}
         self._names: dict[int, str] = {}
         # The start of the present recording is a monotonic time, so that it moves with a jump of the swarm time.
-        self._opened_at = clock.now
+        self._opened_at = self._clock.now
         self._closed_round = self._opening_byte_count = self._byte_count = 0
-        self._push_at = clock.now
+        self._push_at = self._clock.now
         # When each connection last carried a share of this peer.
         self._pushed_at: dict[Connection, float] = {}
 

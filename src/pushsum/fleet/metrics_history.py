@@ -1,14 +1,13 @@
 """The finished windows of fleet metrics. They are kept in memory, and a read first catches up with some neighbors."""
 
 import math
-import random
 
 from pushsum.base.arrays import Buffer
 from pushsum.errors import ProtocolError
 from pushsum.fleet.metrics_recorder import MAX_NAME_COUNT, is_valid_name
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, MetricsWindow
-from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.wire.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES
 from pushsum.wire.messages.metrics import MetricsReply, MetricsRequest
@@ -24,11 +23,9 @@ _REQUEST = "metrics"
 _SERIALIZER: Serializer[FleetMetrics] = Serializer(FleetMetrics, MAX_SCALAR_MESSAGE_SIZE_BYTES)
 
 
-class MetricsHistory:
-    def __init__(self, clock: Clock, connections: Connections, rng: random.Random) -> None:
-        self._clock = clock
-        self._connections = connections
-        self._rng = rng
+class MetricsHistory(Component):
+    def __init__(self, context: PeerContext) -> None:
+        super().__init__(context)
         # By `end_round_index`.
         self._windows: dict[int, MetricsWindow] = {}
         self._asked: list[Connection] = []

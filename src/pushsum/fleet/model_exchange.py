@@ -9,8 +9,7 @@ late. It goes on mixing in its old generation until it has every piece, so a mod
 """
 
 import logging
-import random
-from collections import Counter, defaultdict
+from collections import defaultdict
 from dataclasses import dataclass
 
 from pushsum.base import tuning
@@ -20,10 +19,9 @@ from pushsum.ledger import records
 from pushsum.ledger.generation_transitions import convert_share
 from pushsum.ledger.generations import Generation
 from pushsum.ledger.state import Download, load_pieces, load_shares
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
-from pushsum.overlay.writer import StateWriter
 from pushsum.wire.messages import PieceInventory, PieceReply, PieceRequest
 
 _DOWNLOAD, _UPLOAD = "piece download", "piece upload"
@@ -40,25 +38,12 @@ class _Partner:
     retry_at: float = 0.0
 
 
-class ModelExchange:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        membership: Membership,
-        counters: Counter[str],
-        rng: random.Random,
-    ) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._connections = connections
+class ModelExchange(Component):
+    def __init__(self, context: PeerContext, membership: Membership) -> None:
+        super().__init__(context)
         self._membership = membership
-        self._counters = counters
-        self._rng = rng
         self._partners: defaultdict[Connection, _Partner] = defaultdict(_Partner)
-        self._inventory_at = self._active_at = clock.now
+        self._inventory_at = self._active_at = self._clock.now
 
     @property
     def partner_generation_number(self) -> int:

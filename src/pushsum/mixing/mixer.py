@@ -12,8 +12,6 @@ An owner receives a masked upload in `owner/masked_batches.py`. Every other shar
 
 import enum
 import math
-import random
-from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import lru_cache, partial
 from typing import Any
@@ -49,10 +47,9 @@ from pushsum.mixing.owner.masked_batches import BatchCollector
 from pushsum.mixing.owner.publish import Publisher
 from pushsum.mixing.precision import Precision
 from pushsum.mixing.share_router import ShareRouter
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
-from pushsum.overlay.writer import StateWriter
 from pushsum.settings import SwarmSettings
 from pushsum.transfer.share_receiver import Origin
 from pushsum.transfer.transfers import Transfers
@@ -80,52 +77,41 @@ class _MergeStage(enum.Enum):
     MERGED = enum.auto()
 
 
-class GroupMixer:
+class GroupMixer(Component):
     """Mixes in groups. `interface.Mixer` states the contracts of the methods that the node calls."""
 
     def __init__(
         self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
+        context: PeerContext,
         membership: Membership,
         transfers: Transfers,
         settings: SwarmSettings,
-        counters: Counter[str],
-        rng: random.Random,
         steps: StepScaler,
         is_reachable: bool,
     ) -> None:
-        self._writer = writer
-        self._state = state = writer.state
-        self._clock = clock
-        self._connections = connections
+        super().__init__(context)
         self._membership = membership
         self._transfers = transfers
         self._settings = settings
-        self._counters = counters
-        self._rng = rng
         self._steps = steps
-        self._contact = state.own_contact
+        self._contact = self._state.own_contact
         # Every `advance` describes this peer, which rarely changes.
         self._build_member = lru_cache(maxsize=1)(partial(Member, self._contact))
         self._is_reachable = is_reachable
         self._connectivity = Connectivity.DEPENDENT
         self._is_busy_relay = False
-        self.slowness = SlownessDetector(clock)
-        self._drain = Drain(state, clock, connections, transfers)
+        self.slowness = SlownessDetector(self._clock)
+        self._drain = Drain(context, transfers)
         self._merge_stage = _MergeStage.MERGED
         # A disk records only that it has late mass, and not whether the estimate already includes it.
-        self._is_estimate_unverified = state.has_late_mass
-        self._unreported_stripes = set(range(state.stripe_count))
-        weight_sender = WeightSender(state, clock, connections, transfers)
-        own = self._describe_self(state.joined_weight)
-        self.formation = Formation(writer, clock, connections, membership, weight_sender, rng, settings.group_size, own)
-        self._group = group = GroupState(state.ledger.peer_id, self.formation.configuration)
-        precision, budget = Precision(state, settings), ByteBudget(clock, settings, state.schema.size)
-        self._create_components(
-            MixingContext(writer, clock, connections, transfers, settings, counters, rng, group, precision, budget)
-        )
+        self._is_estimate_unverified = self._state.has_late_mass
+        self._unreported_stripes = set(range(self._state.stripe_count))
+        weight_sender = WeightSender(context, transfers)
+        own = self._describe_self(self._state.joined_weight)
+        self.formation = Formation(context, membership, weight_sender, settings.group_size, own)
+        self._group = group = GroupState(self._state.ledger.peer_id, self.formation.configuration)
+        precision, budget = Precision(self._state, settings), ByteBudget(self._clock, settings, self._state.schema.size)
+        self._create_components(MixingContext(context, transfers, settings, group, precision, budget))
         self._handlers = self._build_handlers()
         self._reconfigure(group.configuration)
 

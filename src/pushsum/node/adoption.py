@@ -1,7 +1,5 @@
 """Copies of a partner's estimate, to adopt on joining or for the application to read. No mass moves."""
 
-import random
-
 import numpy as np
 
 from pushsum.base import tuning
@@ -10,28 +8,21 @@ from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import ProtocolError
 from pushsum.ledger.records import Adopted, StripeRebased
 from pushsum.ledger.state import ADOPTED_BLOB_NAME
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
-from pushsum.overlay.writer import StateWriter
 from pushsum.wire.messages import EstimateReply, EstimateRequest, ExportReply
 
 _ESTIMATE = "estimate"
 
 
-class Adoption:
-    def __init__(
-        self, writer: StateWriter, clock: Clock, connections: Connections, membership: Membership, rng: random.Random
-    ) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._connections = connections
+class Adoption(Component):
+    def __init__(self, context: PeerContext, membership: Membership) -> None:
+        super().__init__(context)
         self._membership = membership
-        self._rng = rng
-        self._is_requested = writer.state.is_joining
-        self._retry_at = self._sample_at = clock.now
-        self._needs_current_until = clock.now + tuning.CURRENT_ESTIMATE_TIMEOUT_ROUNDS * clock.period_s
+        self._is_requested = self._state.is_joining
+        self._retry_at = self._sample_at = self._clock.now
+        self._needs_current_until = self._clock.now + tuning.CURRENT_ESTIMATE_TIMEOUT_ROUNDS * self._clock.period_s
         self._copy_count = 0
         self._values: Array | None = None
         # The swarm time at which the adopted estimate last mixed.

@@ -7,7 +7,6 @@ A throttled peer suspends in the same way, and is then dormant: it stays open, a
 """
 
 import enum
-import random
 from dataclasses import replace
 from itertools import islice
 
@@ -27,10 +26,8 @@ from pushsum.node.life_cycle import (
     Event,
     State,
 )
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connections
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
-from pushsum.overlay.writer import StateWriter
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.messages import DepartureNotice
 
@@ -56,25 +53,13 @@ class HandoverEvent(enum.Enum):
     INCARNATION_NEEDED = enum.auto()
 
 
-class Handover:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        membership: Membership,
-        transfers: Transfers,
-        rng: random.Random,
-    ) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._connections = connections
+class Handover(Component):
+    def __init__(self, context: PeerContext, membership: Membership, transfers: Transfers) -> None:
+        super().__init__(context)
         self._membership = membership
         self._transfers = transfers
-        self._rng = rng
         # The updates that an earlier run saved, or that any incarnation of this run has seen published.
-        self._settled_update_count = writer.state.receipts.count
+        self._settled_update_count = self._state.receipts.count
         self._withdrawal = Withdrawal(())
         # Why the handover has not finished.
         self.blocker = "the peer is frozen after a restart"

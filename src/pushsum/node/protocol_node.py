@@ -35,6 +35,7 @@ from pushsum.node.life_cycle import (
 from pushsum.node.share_dispatch import ShareDispatcher
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import AddressFailed, Connections, RequestsLost, RouteRequested
+from pushsum.overlay.context import PeerContext
 from pushsum.overlay.effects import Archive, Effects
 from pushsum.overlay.handshake import Handshake
 from pushsum.overlay.membership import Membership
@@ -84,23 +85,20 @@ class ProtocolNode:
         self._expire_at = clock.now
         self.handshake = Handshake(state, clock, self.counters, constants, settings_version)
         self.connections = connections = Connections(clock, self.effects, self.counters, self.handshake)
+        self._context = context = PeerContext(writer, clock, connections, self.counters, rng)
         other_seeds = [seed for seed in seeds if seed != address]
-        self.membership = membership = Membership(writer, clock, connections, rng, other_seeds)
-        self.reachability = Reachability(clock, connections, membership, address, alternate_address)
-        self.traversal = Traversal(state, clock, connections, self.counters, rng)
-        self.forks = forks = ForkDetector(writer, clock, connections, membership, rng)
-        self.joins = JoinReplication(writer, clock, connections, membership)
-        self.transfers = transfers = Transfers(
-            writer, clock, connections, self.counters, rng, settings.departure_timeout_s
-        )
+        self.membership = membership = Membership(context, other_seeds)
+        self.reachability = Reachability(context, membership, address, alternate_address)
+        self.traversal = Traversal(context)
+        self.forks = forks = ForkDetector(context, membership)
+        self.joins = JoinReplication(context, membership)
+        self.transfers = transfers = Transfers(context, settings.departure_timeout_s)
         self.shares = ShareDispatcher(writer, connections, membership, transfers, forks, self.joins)
-        self.adoption = Adoption(writer, clock, connections, membership, rng)
-        self.models = ModelExchange(writer, clock, connections, membership, self.counters, rng)
+        self.adoption = Adoption(context, membership)
+        self.models = ModelExchange(context, membership)
         self.documents = DocumentGossip(connections)
-        self.metrics = MetricsAggregator(
-            clock, connections, membership, self.counters, rng, settings.metrics_window_s, state.ledger.peer_id
-        )
-        self.handover = Handover(writer, clock, connections, membership, transfers, rng)
+        self.metrics = MetricsAggregator(context, membership, settings.metrics_window_s)
+        self.handover = Handover(context, membership, transfers)
         # None while the peer is joining, frozen or dormant.
         self.mixer: Mixer | None = None
         forks.announce_restart()
@@ -293,10 +291,10 @@ class ProtocolNode:
             self.mixer.record_adoption(self.adoption.adopted_mixed_at)
 
     def _create_mixer(self) -> Mixer:
-        services = self.writer, self.clock, self.connections, self.membership, self.transfers
         if self.settings.mixing == "pairs":
+            services = self.writer, self.clock, self.connections, self.membership, self.transfers
             return PairwiseMixer(*services, self.settings, self.counters, self._rng)
-        return GroupMixer(*services, self.settings, self.counters, self._rng, self.steps, self.is_reachable)
+        return GroupMixer(self._context, self.membership, self.transfers, self.settings, self.steps, self.is_reachable)
 
     def check_evidence(self, evidence: Lineage) -> None:
         if self.forks.check_evidence(evidence):

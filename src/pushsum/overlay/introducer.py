@@ -7,28 +7,22 @@ Two peers with no common neighbor get a chain of relays. The request makes a dep
 connected to its target, or can dial it. The introduction returns on the same path, and each peer on it starts to relay.
 """
 
-import random
 from dataclasses import replace
 
 from pushsum.base import tuning
 from pushsum.base.hosts import is_ipv6, is_on_lan, split_address
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import PeerState
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.target_filter import TargetFilter
 from pushsum.wire.messages import Introduction, IntroductionRequest, RelayChain
 
 
-class Introducer:
-    def __init__(
-        self, state: PeerState, clock: Clock, connections: Connections, targets: TargetFilter, rng: random.Random
-    ) -> None:
-        self._state = state
-        self._clock = clock
-        self._connections = connections
+class Introducer(Component):
+    def __init__(self, context: PeerContext, targets: TargetFilter) -> None:
+        super().__init__(context)
         self._targets = targets
-        self._rng = rng
         # The requests that wait for a dial: the dialed address, the token and the chain.
         self._pending: list[tuple[str, int, RelayChain]] = []
 

@@ -5,16 +5,14 @@ partition meet again. Failure only steers the choice of partners; it never moves
 """
 
 import logging
-import random
 from collections.abc import Container, Sequence
 from dataclasses import dataclass, replace
 
 from pushsum.base import tuning
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import SavedContacts
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
-from pushsum.overlay.writer import StateWriter
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.wire.messages import Shuffle
 
 _SHUFFLE = "shuffle"
@@ -33,28 +31,18 @@ class ShufflePrepared:
     request: Shuffle | None
 
 
-class Membership:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        rng: random.Random,
-        seeds: Sequence[str],
-    ) -> None:
-        self._writer = writer
-        self._clock = clock
-        self._connections = connections
-        self._incompatible = connections.incompatible
-        self._rng = rng
+class Membership(Component):
+    def __init__(self, context: PeerContext, seeds: Sequence[str]) -> None:
+        super().__init__(context)
+        self._incompatible = self._connections.incompatible
         self._prepared: list[ShufflePrepared] = []
         self.seeds = list(dict.fromkeys(seeds))
         # Seeds whose peer has left. They do not keep this peer from being alone, but a new peer may start there.
-        left_addresses = {each.address for each in writer.state.ledger.observations.values() if each.has_left}
+        left_addresses = {each.address for each in self._state.ledger.observations.values() if each.has_left}
         self._vacated_seeds = {seed for seed in self.seeds if seed in left_addresses}
         self._logged_seeds: set[str] = set()
         self._failed_seeds: set[str | None] = set()
-        saved = writer.state.contacts
+        saved = self._state.contacts
         # Peer id -> (contact, age in shuffles).
         self._view = {contact.peer_id: (contact, 0) for contact in saved.view}
         for contact in saved.view:
@@ -64,11 +52,11 @@ class Membership:
         # By address, the lost contacts that a neighbor still has in its view, and that a relay may therefore reach.
         self._indirect: dict[str | None, Contact] = {}
         self.rendezvous = saved.rendezvous
-        self._seed_index = rng.randrange(len(self.seeds) or 1)
+        self._seed_index = self._rng.randrange(len(self.seeds) or 1)
         # Addresses to shuffle with once they answer.
         self._dialed: set[str | None] = set()
         self._sent_ids: list[int] = []
-        self._shuffle_at = self._dial_at = clock.now + rng.random() * clock.period_s
+        self._shuffle_at = self._dial_at = self._clock.now + self._rng.random() * self._clock.period_s
 
     @property
     def contact_count(self) -> int:

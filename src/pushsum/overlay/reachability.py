@@ -12,8 +12,8 @@ from dataclasses import replace
 from pushsum.base import tuning
 from pushsum.base.hosts import is_ipv6, is_wildcard, join_address, split_address
 from pushsum.base.limits import compute_backoff_s
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.wire.messages import Addresses, DialBackRequest, Hello
 
@@ -21,17 +21,11 @@ _DIAL_BACK = "dial back"
 _logger = logging.getLogger(__name__)
 
 
-class Reachability:
+class Reachability(Component):
     def __init__(
-        self,
-        clock: Clock,
-        connections: Connections,
-        membership: Membership,
-        listen_address: str | None,
-        alternate_address: str | None,
+        self, context: PeerContext, membership: Membership, listen_address: str | None, alternate_address: str | None
     ) -> None:
-        self._clock = clock
-        self._connections = connections
+        super().__init__(context)
         self._membership = membership
         self._listen_address = listen_address
         self._alternate_address = alternate_address
@@ -42,10 +36,10 @@ class Reachability:
         self._punch_port: int | None = None
         # The peer that has been asked to dial back, and until when it may.
         self._dial_back: tuple[int, float] | None = None
-        self._dial_back_at = clock.now
+        self._dial_back_at = self._clock.now
         self._failed_dial_back_count = 0
         self._rendezvous: Connection | None = None
-        self._keepalive_at = self._rendezvous_dial_at = clock.now
+        self._keepalive_at = self._rendezvous_dial_at = self._clock.now
 
     @property
     def is_public(self) -> bool:

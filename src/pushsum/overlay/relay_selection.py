@@ -4,21 +4,15 @@ A tunnel is opened as soon as any relay is found, and in a new group only the co
 to both ends. So the end that opened it reviews its route, at intervals that grow with its age.
 """
 
-import random
-
 from pushsum.base import tuning
 from pushsum.ledger.shares import Contact
-from pushsum.ledger.state import PeerState
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 
 
-class RelaySelection:
-    def __init__(self, state: PeerState, clock: Clock, connections: Connections, rng: random.Random) -> None:
-        self._state = state
-        self._clock = clock
-        self._connections = connections
-        self._rng = rng
+class RelaySelection(Component):
+    def __init__(self, context: PeerContext) -> None:
+        super().__init__(context)
         self._reviewed_at: dict[Connection, float] = {}
 
     def sample_neighbors(self, target: Contact, count: int, carrier: Connection | None) -> list[Connection]:

@@ -8,16 +8,13 @@ connected to it, the request asks for a chain of relays; see `introducer.py`.
 """
 
 import math
-import random
-from collections import Counter
 from collections.abc import Sequence
 
 from pushsum.base import tuning
 from pushsum.base.limits import BoundedDict, compute_backoff_s
 from pushsum.ledger.shares import Contact
-from pushsum.ledger.state import PeerState
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.introducer import Introducer, find_known_address
 from pushsum.overlay.relay_selection import RelaySelection
 from pushsum.overlay.routes import TRANSITIONS, Route, RouteEvent, RouteRole, RouteState
@@ -35,18 +32,12 @@ _NO_ROUTE = "no neighbor is connected to it"
 _MAX_UNPUNCHABLE_COUNT = 1024
 
 
-class Traversal:
-    def __init__(
-        self, state: PeerState, clock: Clock, connections: Connections, counters: Counter[str], rng: random.Random
-    ) -> None:
-        self._state = state
-        self._clock = clock
-        self._connections = connections
-        self._counters = counters
-        self._rng = rng
-        self._selection = RelaySelection(state, clock, connections, rng)
-        self.targets = TargetFilter(clock, connections)
-        self._introducer = Introducer(state, clock, connections, self.targets, rng)
+class Traversal(Component):
+    def __init__(self, context: PeerContext) -> None:
+        super().__init__(context)
+        self._selection = RelaySelection(context)
+        self.targets = TargetFilter(self._clock, self._connections)
+        self._introducer = Introducer(context, self.targets)
         # By peer id, the routes through neighbors, whose number is limited, and those that are still DIALING.
         self._routes: dict[int, Route] = {}
         self._dialing_routes: dict[int, Route] = {}
@@ -54,7 +45,7 @@ class Traversal:
         self._unpunchable_ids = BoundedDict[int, None](_MAX_UNPUNCHABLE_COUNT)
         self.has_punched = False
         self._test_count = 0
-        self._test_at = self._review_at = clock.now
+        self._test_at = self._review_at = self._clock.now
 
     def connect(self, contact: Contact) -> None:
         """Connect to `contact` through neighbors. If it has an address, wait for the caller's dial to fail first."""

@@ -9,7 +9,6 @@ observer files the losing branch under the id that it takes, and the loser keeps
 """
 
 import logging
-import random
 from dataclasses import replace
 
 from pushsum.base import tuning
@@ -18,35 +17,24 @@ from pushsum.ledger.ledger import Incarnation, PeerObservation, build_lineage, l
 from pushsum.ledger.lineage import Lineage, LineageEntry, choose_lineage, find_fork
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.weights import to_float
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
-from pushsum.overlay.writer import StateWriter
 from pushsum.wire.messages import Activation, ForkCheckReply, Hello, LineageAnnouncement
 
 _MAX_ANNOUNCEMENT_COUNT = 8
 _logger = logging.getLogger(__name__)
 
 
-class ForkDetector:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        membership: Membership,
-        rng: random.Random,
-    ) -> None:
-        self._writer = writer
-        self._ledger = writer.state.ledger
-        self._clock = clock
-        self._connections = connections
+class ForkDetector(Component):
+    def __init__(self, context: PeerContext, membership: Membership) -> None:
+        super().__init__(context)
+        self._ledger = self._state.ledger
         self._membership = membership
-        self._rng = rng
         # A fenced peer may have resumed an old disk, so it moves no mass.
         self.is_fenced = True
-        self._started_at = clock.now
-        self._partner_ids = {contact.peer_id for contact in writer.state.recent_partners}
+        self._started_at = self._clock.now
+        self._partner_ids = {contact.peer_id for contact in self._state.recent_partners}
         self._replied_ids: set[int] = set()
         self._announcements: dict[int, LineageAnnouncement] = {}
 

@@ -4,23 +4,20 @@ A relay in the same group gets every publish anyway, so the owner sends it only 
 saves half of the bytes that relaying adds. The acknowledgment takes the tunnel, and a second attempt does too.
 """
 
-from collections import Counter
 from dataclasses import replace
 
 import xxhash
 
 from pushsum.base.arrays import Buffer
 from pushsum.ledger.shares import PublishShare
-from pushsum.ledger.state import PeerState
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.wire.messages import Delivery, ForwardedDelivery
 
 
-class PublishForwarder:
-    def __init__(self, state: PeerState, connections: Connections, counters: Counter[str]) -> None:
-        self._state = state
-        self._connections = connections
-        self._counters = counters
+class PublishForwarder(Component):
+    def __init__(self, context: PeerContext) -> None:
+        super().__init__(context)
         # The last publish of each stripe that this peer has received.
         self._publishes: dict[int, Buffer] = {}
 

@@ -3,10 +3,9 @@
 from pushsum.base import tuning
 from pushsum.base.limits import compute_backoff_s
 from pushsum.ledger.records import JoinCopied, JoinsReplicated
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
-from pushsum.overlay.writer import StateWriter
 from pushsum.wire.messages import JoinRecord
 
 _JOIN = "join"
@@ -14,16 +13,14 @@ _JOIN = "join"
 _FIRST_RETRY_ROUNDS = 2
 
 
-class JoinReplication:
-    def __init__(self, writer: StateWriter, clock: Clock, connections: Connections, membership: Membership) -> None:
-        self._writer = writer
-        self._ledger = writer.state.ledger
-        self._clock = clock
-        self._connections = connections
+class JoinReplication(Component):
+    def __init__(self, context: PeerContext, membership: Membership) -> None:
+        super().__init__(context)
+        self._ledger = self._state.ledger
         self._membership = membership
         self._dialed_ids: set[int] = set()
         self._retry_count = 0
-        self._retry_at = clock.now + _FIRST_RETRY_ROUNDS * clock.period_s
+        self._retry_at = self._clock.now + _FIRST_RETRY_ROUNDS * self._clock.period_s
 
     @property
     def is_under_way(self) -> bool:

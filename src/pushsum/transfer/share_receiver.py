@@ -3,7 +3,6 @@
 The caller turns a delivery into an `Arrival`, decides where each of its due shares goes, credits it, and acknowledges.
 """
 
-from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
@@ -15,9 +14,8 @@ from pushsum.ledger.local_mass import compute_digest
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import Contact, Share, WeightShare, get_stripe, is_empty
 from pushsum.ledger.staged_shares import get_staged_id
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
-from pushsum.overlay.writer import StateWriter
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component
 from pushsum.wire.messages import Acknowledgment, Delivery, LocateReply, LocateRequest
 
 
@@ -46,14 +44,7 @@ class Arrival:
         return self.first_number + len(self.shares) - 1
 
 
-class ShareReceiver:
-    def __init__(self, writer: StateWriter, clock: Clock, connections: Connections, counters: Counter[str]) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._connections = connections
-        self._counters = counters
-
+class ShareReceiver(Component):
     def handle_locate_request(self, connection: Connection, request: LocateRequest) -> None:
         ledger, contacts = self._state.ledger, {}
         # A rollback changes a peer's id, but not the incarnations that it answers for.

@@ -7,8 +7,7 @@ No timeout refunds a share. An outbox is delivered again, on any connection to w
 it is acknowledged or its retention ends. Meanwhile it is in nobody's estimate and blocks nothing.
 """
 
-import random
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 
@@ -28,9 +27,8 @@ from pushsum.ledger.shares import (
     ShareKind,
     WeightShare,
 )
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
-from pushsum.overlay.writer import StateWriter
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.transfer.forwarding import PublishForwarder, replace_data_by_hash
 from pushsum.transfer.outbox_retention import apply_retention, restore_outbox
 from pushsum.transfer.share_receiver import Arrival, Origin, ShareReceiver
@@ -73,33 +71,20 @@ class LocalDelivery:
     mass_shares: set[tuple[ShareKind, float]] | None
 
 
-class Transfers:
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        counters: Counter[str],
-        rng: random.Random,
-        departure_timeout_s: float,
-    ) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._connections = connections
-        self._counters = counters
-        self._rng = rng
+class Transfers(Component):
+    def __init__(self, context: PeerContext, departure_timeout_s: float) -> None:
+        super().__init__(context)
         self._departure_timeout_s = departure_timeout_s
-        self.receiver = ShareReceiver(writer, clock, connections, counters)
-        self.forwarder = PublishForwarder(writer.state, connections, counters)
-        self.uploads = UploadSettlement(writer, clock, counters)
+        self.receiver = ShareReceiver(context)
+        self.forwarder = PublishForwarder(context)
+        self.uploads = UploadSettlement(context)
         self._attempts: dict[Channel, _Attempts] = {}
         # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
-        self._active = dict.fromkeys(writer.state.outboxes)
+        self._active = dict.fromkeys(self._state.outboxes)
         # Seconds from the sending to the acknowledgment of recent deliveries.
         self.durations_s: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._fastest_upload_s: float | None = None
-        self._reviewed_round = clock.swarm_round
+        self._reviewed_round = self._clock.swarm_round
 
     @property
     def is_delivering(self) -> bool:

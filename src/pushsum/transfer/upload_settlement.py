@@ -4,7 +4,6 @@ The owner announces the outcome of each batch. If that is lost, the outbox is de
 answers for the owner, but without its share. The acknowledgment then carries the outcome.
 """
 
-from collections import Counter
 from dataclasses import dataclass, replace
 
 from pushsum.codec.masking import derive_sealing_key
@@ -12,8 +11,7 @@ from pushsum.ledger import records
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.masked_uploads import get_cursor
 from pushsum.ledger.shares import MassShare, Share, ShareKind, is_empty
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.writer import StateWriter
+from pushsum.overlay.context import Component
 from pushsum.wire.messages import Acknowledgment
 
 
@@ -28,13 +26,7 @@ class Settlement:
     is_inherited: bool = False
 
 
-class UploadSettlement:
-    def __init__(self, writer: StateWriter, clock: Clock, counters: Counter[str]) -> None:
-        self._writer = writer
-        self._state = writer.state
-        self._clock = clock
-        self._counters = counters
-
+class UploadSettlement(Component):
     def build_acknowledgment(self, channel: Channel, number: int, *, is_open: bool) -> Acknowledgment:
         """Return the outcome of the upload `number` on `channel`, or of its predecessor if its batch `is_open`."""
         if (inbox := self._state.ledger.inboxes.get(channel.receiver)) is None:

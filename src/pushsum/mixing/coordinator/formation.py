@@ -4,7 +4,6 @@ A method that can make this peer a coordinator takes `own`, the peer's present s
 """
 
 import math
-import random
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -15,40 +14,28 @@ from pushsum.mixing.coordinator.follower import REPORT_REQUEST, Follower
 from pushsum.mixing.coordinator.merge_search import MergeSearch
 from pushsum.mixing.coordinator.role import ROLE_TRANSITIONS, Role, RoleEvent
 from pushsum.mixing.coordinator.weight_sender import WeightSender
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
-from pushsum.overlay.writer import StateWriter
 from pushsum.wire.configuration import GroupConfiguration, GroupSummary, Member
 from pushsum.wire.messages import CoordinatorReport, MemberReport, Redirect
 
 
-class Formation:
+class Formation(Component):
     configuration: GroupConfiguration
 
     def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        membership: Membership,
-        weight_sender: WeightSender,
-        rng: random.Random,
-        max_size: int,
-        own: OwnStatus,
+        self, context: PeerContext, membership: Membership, weight_sender: WeightSender, max_size: int, own: OwnStatus
     ) -> None:
-        self._writer = writer
-        self._clock = clock
-        self._connections = connections
+        super().__init__(context)
         self._weight_sender = weight_sender
-        self._rng = rng
         self._max_size = max_size
-        self._search = MergeSearch(clock, connections, membership, max_size)
+        self._search = MergeSearch(context, membership, max_size)
         self.role = Role.COORDINATOR
         # The state of the role: a `Follower` in JOINING, MEMBER and FAILING_OVER, and a `Coordinator` in the others.
         self._role_state: Coordinator | Follower | None = None
         # In FAILING_OVER, when the first failed coordinator last answered.
-        self._failover_at = clock.now
+        self._failover_at = self._clock.now
         self._start_group(own)
 
     @property

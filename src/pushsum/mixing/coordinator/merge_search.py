@@ -6,20 +6,19 @@ from dataclasses import replace
 from pushsum.base import tuning
 from pushsum.base.limits import compute_backoff_s
 from pushsum.ledger.shares import Contact
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.wire.configuration import Capability, GroupConfiguration, GroupSummary, get_min_size
 
 
-class MergeSearch:
-    def __init__(self, clock: Clock, connections: Connections, membership: Membership, max_size: int) -> None:
-        self._clock = clock
-        self._connections = connections
+class MergeSearch(Component):
+    def __init__(self, context: PeerContext, membership: Membership, max_size: int) -> None:
+        super().__init__(context)
         self._membership = membership
         self._max_size = max_size
         self.candidate: GroupSummary | None = None
-        self._started_at = self._paused_until = self._merge_at = self._sample_at = clock.now
+        self._started_at = self._paused_until = self._merge_at = self._sample_at = self._clock.now
         self._sample_interval_s = 0.0
         # By peer id, when this coordinator first saw a member hand over.
         self._leaving_since: dict[int, float] = {}

@@ -4,18 +4,14 @@ import xxhash
 
 from pushsum.base import tuning
 from pushsum.ledger.shares import WeightShare
-from pushsum.ledger.state import PeerState
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connections
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.configuration import Member
 
 
-class WeightSender:
-    def __init__(self, state: PeerState, clock: Clock, connections: Connections, transfers: Transfers) -> None:
-        self._state = state
-        self._clock = clock
-        self._connections = connections
+class WeightSender(Component):
+    def __init__(self, context: PeerContext, transfers: Transfers) -> None:
+        super().__init__(context)
         self._transfers = transfers
         # Receiver's peer id -> when this peer first and last wanted to send.
         self._waits: dict[int, tuple[float, float]] = {}

@@ -3,11 +3,9 @@
 import enum
 
 from pushsum.base import tuning
-from pushsum.ledger.state import PeerState
 from pushsum.mixing.member.replica import Replica
 from pushsum.mixing.member.upload import Uploader
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connections
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.configuration import GroupConfiguration, Member
 
@@ -18,14 +16,12 @@ class _Stage(enum.Enum):
     RELEASING = enum.auto()
 
 
-class Drain:
-    def __init__(self, state: PeerState, clock: Clock, connections: Connections, transfers: Transfers) -> None:
-        self._state = state
-        self._clock = clock
-        self._connections = connections
+class Drain(Component):
+    def __init__(self, context: PeerContext, transfers: Transfers) -> None:
+        super().__init__(context)
         self._transfers = transfers
         self._stage = _Stage.IDLE
-        self._weight_deadline = clock.now
+        self._weight_deadline = self._clock.now
 
     @property
     def is_leaving(self) -> bool:

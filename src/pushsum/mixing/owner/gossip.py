@@ -67,7 +67,7 @@ class Gossip(MixingComponent):
     def __init__(self, context: MixingContext, late_mass: LateMass) -> None:
         super().__init__(context)
         self._late_mass = late_mass
-        self._swarm_size = SwarmSizeEstimator(context.clock)
+        self._swarm_size = SwarmSizeEstimator(self._clock)
         self._swarm: tuple[float, float] | None = None
         self._owned: dict[int, _OwnedStripe] = {}
         # The swarm time until which some group expects more updates.
