@@ -59,7 +59,7 @@ class Transaction:
         return State(tuple(self.peers), tuple(sorted(self.shares, key=attrgetter("channel"))), budget)
 
     def upload_pending(self, index):
-        """Uploader._upload"""
+        """Uploader._upload_stripe"""
         peer = self.peers[index]
         self._update_peer(index, is_rebased=False)
         if peer.configuration.owner == index:
@@ -109,7 +109,7 @@ class Transaction:
         self._update_peer(index, exchange=Exchange(exchange_id, initiator, self.peers[initiator].incarnation))
 
     def finish_exchange(self, index):
-        """Gossip._finish_exchange"""
+        """Gossip._commit_difference"""
         exchange, weight = self.peers[index].exchange, self.peers[index].configuration.weight
         difference = self._compute_mean(index) - exchange.partner_mean
         partner_weight = sum(member.weight for member in exchange.partner_members)

@@ -111,7 +111,7 @@ def test_publish_for_weight_that_has_moved_is_credited_whole_to_the_sum():
     publish = Publish(0, encode_exact(change, stripe.bounds, None), grid_steps, state.holding.get_digest(stripe))
     share, mixer = PublishShare(publish, 3 * UNITS_PER_WEIGHT), get_protocol(swarm, member).mixer
     channel = Channel(sender.incarnation, state.own_contact.incarnation)
-    mixer._shares.handle_share(
+    mixer._share_router.route_share(
         Origin(sender, is_direct=True, channel=channel, is_stale=False),
         share,
         is_leaving=False,
@@ -162,7 +162,7 @@ def test_gossip_share_is_late_if_a_member_restarts_during_the_exchange(has_resta
         for each in group.members
     )
     mixer.gossip.reconfigure(mixer._group.replace_configuration(replace(group, members=members)))
-    is_in_time = mixer.gossip.handle_share(swarm.devices[initiator].state.own_contact.incarnation, 0)
+    is_in_time = mixer.gossip.record_share(swarm.devices[initiator].state.own_contact.incarnation, 0)
     assert is_in_time != has_restarted
 
 

@@ -1,8 +1,8 @@
 """The mass and weight on one disk.
 
-Invariant: mass = weight * estimate + pending + sums. The estimate changes only by a rebase, which moves the difference
-to `pending` and so never changes the mass. `pending` is this peer's own unmixed mass. `sums` is unmixed mass that it
-keeps for its whole group, as the owner of a stripe. A debt is negative weight.
+Invariant: mass = weight * estimate + pending + sums. A publish adds its mass to the estimate. A rebase replaces the
+estimate and moves the difference to `pending`, so it never changes the mass. `pending` is this peer's own unmixed mass.
+`sums` is unmixed mass that it keeps for its whole group, as the owner of a stripe. A debt is negative weight.
 """
 
 from dataclasses import dataclass, field

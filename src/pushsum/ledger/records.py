@@ -49,6 +49,8 @@ class Adopted:
 
 @dataclass(frozen=True, slots=True)
 class UpdateSaved:
+    """Adds `joined_weight * receipt.scale * delta` to the pending mass."""
+
     receipt: Receipt
     delta: LoggedUpdate
     checkpoint: bytes | None
@@ -102,7 +104,7 @@ class LateMassNoted:
 
 @dataclass(frozen=True, slots=True)
 class ShareCommitted:
-    """The one record that decides who owns a share."""
+    """Debits `share` from `source`, and appends it to the outbox for `receiver`. No timeout undoes it."""
 
     receiver: Contact
     share: Share

@@ -13,6 +13,8 @@ _MIN_BYTES_PER_ROUND = 65_536
 
 
 class ByteBudget:
+    """Limits payloads to `settings.budget_bytes_per_parameter` a round. It is independent of `pushsum.Budget`."""
+
     def __init__(self, clock: Clock, settings: SwarmSettings, parameter_count: int) -> None:
         self._clock = clock
         factor = _FLOAT32_FACTOR if settings.share_encoding == "float32" else 1

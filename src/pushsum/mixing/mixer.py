@@ -130,7 +130,9 @@ class GroupMixer(Component):
         self.publisher = publisher = Publisher(context, gate, late_mass, replica, gossip)
         self.batches = BatchCollector(context, publisher, gossip, late_mass)
         self._discovery = GroupDiscovery(context, self.formation, gate, self.heavy_shares, gossip)
-        self._shares = ShareRouter(context, gate, late_mass, pending_weight, replica, self.uploader, gossip, publisher)
+        self._share_router = ShareRouter(
+            context, gate, late_mass, pending_weight, replica, self.uploader, gossip, publisher
+        )
 
     @property
     def configuration(self) -> GroupConfiguration:
@@ -202,7 +204,7 @@ class GroupMixer(Component):
             may_send_weight=self.uploader.is_merge_published,
         )
         self.uploader.track_held_weight()
-        self.apply_configuration()
+        self._apply_configuration()
         if self.gate.check_group() is None:
             self.pending_weight.advance()
         self.publish_if_alone()
@@ -224,7 +226,7 @@ class GroupMixer(Component):
             if isinstance(message, messages.Timed):
                 self.replica.observe_partner(message.swarm_time)
             handler(connection, message)
-            self.apply_configuration()
+            self._apply_configuration()
 
     def handle_departure(self, peer_id: int) -> None:
         self.formation.remove_member(peer_id)
@@ -273,19 +275,20 @@ class GroupMixer(Component):
                 self.uploader.blind_remainders(staying[-2].contact)
         withdrawal = Withdrawal(tuple(each.contact for each in staying), self.uploader.scale)
         self.formation.withdraw(self._describe_self(self.pending_weight.units))
-        self.apply_configuration()
+        self._apply_configuration()
         return withdrawal
 
     def cancel_handover(self) -> None:
         self._drain.cancel()
         self.uploader.stop_flush()
 
-    def apply_configuration(self) -> None:
+    def _apply_configuration(self) -> None:
+        """Pass the configuration of `formation` to all components, if it has changed."""
         if self.formation.configuration is not self.configuration:
             self._reconfigure(self.formation.configuration)
 
     def publish_if_alone(self) -> None:
-        """The only member of a swarm holds the target, with nobody to mix with."""
+        """Merge all pending mass into the estimate if this is the swarm's only peer, whose mean is the target."""
         if self._state.holding.weight > 0 and self._membership.is_alone:
             if not self.uploader.is_idle or self._state.holding.sums:
                 self._writer.write(PendingMerged())
@@ -299,21 +302,21 @@ class GroupMixer(Component):
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         self._discovery.handle_shuffle(connection, shuffle)
 
-    def handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
+    def _handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
         self.gate.detect_pause()
         self.gossip.handle_offer(connection, offer, may_gossip=self.gate.check_gossip() is None)
 
-    def handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
+    def _handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
         self._late_mass.observe_heaviest(report.heaviest)
         self._route_events(self.replica.handle_report(connection, report))
 
-    def handle_masked_upload(self, connection: Connection, upload: MaskedUpload) -> None:
+    def _handle_masked_upload(self, connection: Connection, upload: MaskedUpload) -> None:
         self._route_events(self.batches.handle_upload(connection, upload))
 
-    def handle_release_reply(self, _: Connection, reply: ReleaseReply) -> None:
+    def _handle_release_reply(self, _: Connection, reply: ReleaseReply) -> None:
         self._route_events(self.sum_release.handle_reply(reply))
 
-    def handle_invitation(self, connection: Connection | None, invitation: UploadInvitation) -> None:
+    def _handle_invitation(self, connection: Connection | None, invitation: UploadInvitation) -> None:
         """Accept or decline `invitation`. `connection` is None if this peer is the owner."""
         may_upload = self.masking.take_offer(connection, invitation) and self.gate.check_invited_upload() is None
         # Weight that has moved inside the group since the offer is no reason to abort the batch.
@@ -328,7 +331,7 @@ class GroupMixer(Component):
             for index in share.copies:
                 self._late_mass.add_pending(index, Correction(to_float(share.weight)))
             return
-        self._shares.handle_share(
+        self._share_router.route_share(
             origin, share, is_leaving=self._drain.is_leaving, is_releasing=self._drain.is_releasing
         )
 
@@ -344,18 +347,18 @@ class GroupMixer(Component):
             messages.CoordinatorReport: self._handle_coordinator_report,
             messages.Redirect: self._handle_redirect,
             messages.LeaveGroup: lambda connection, _: self.handle_departure(connection.contact.peer_id),
-            messages.OwnerReport: self.handle_owner_report,
+            messages.OwnerReport: self._handle_owner_report,
             messages.SyncRequest: self.publisher.handle_sync_request,
-            messages.GossipOffer: self.handle_gossip_offer,
+            messages.GossipOffer: self._handle_gossip_offer,
             messages.GossipDecline: self.gossip.handle_decline,
             messages.GossipMean: self.gossip.handle_mean,
             messages.GossipRefinement: self.gossip.handle_refinement,
             messages.UploadOffer: self.batches.handle_offer,
-            messages.UploadInvitation: self.handle_invitation,
-            messages.MaskedUpload: self.handle_masked_upload,
+            messages.UploadInvitation: self._handle_invitation,
+            messages.MaskedUpload: self._handle_masked_upload,
             messages.UploadOutcome: self._handle_upload_outcome,
             messages.ReleaseRequest: self.sum_release.handle_request,
-            messages.ReleaseReply: self.handle_release_reply,
+            messages.ReleaseReply: self._handle_release_reply,
         }
 
     def _handle_upload_outcome(self, connection: Connection, outcome: messages.UploadOutcome) -> None:
@@ -395,6 +398,7 @@ class GroupMixer(Component):
                 self._merge_stage = _MergeStage.MERGED
 
     def _describe_self(self, pending_weight: int) -> OwnStatus:
+        """Return this peer's status for its coordinator. Its pending mass is meant for `pending_weight` units."""
         capability = (
             Capability.SLOW if self.slowness.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
         )
@@ -454,7 +458,7 @@ class GroupMixer(Component):
                 case UploadOffer():
                     self.batches.handle_offer(None, event)
                 case UploadInvitation():
-                    self.handle_invitation(None, event)
+                    self._handle_invitation(None, event)
 
     def _record_report(self, report: Reported) -> None:
         # A handover does not wait for a withheld publish, since its updates have left this disk.

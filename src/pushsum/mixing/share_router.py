@@ -39,11 +39,13 @@ class ShareRouter(MixingComponent):
         self._gossip = gossip
         self._publisher = publisher
 
-    def handle_share(
+    def route_share(
         self, origin: Origin, share: MassShare | PublishShare, *, is_leaving: bool, is_releasing: bool
     ) -> None:
         """Credit `share`, and pass on any part that this group may not take.
 
+        A publish from the stripe's owner enters the estimate, if it is based on that estimate. Gossip and accepted
+        uploads enter the sum, and other uploads go back. The rest becomes pending mass, unless it is too heavy.
         With `is_leaving`, a stale share enters whole. With `is_releasing`, the joined weight no longer counts.
         """
         received, sender, (block,) = share, origin.deliverer, self._state.list_share_blocks(share)
@@ -73,18 +75,18 @@ class ShareRouter(MixingComponent):
             self._pending_weight.record_mass(min(int(block.scale * UNITS_PER_WEIGHT), self._group.configuration.weight))
         if parts:
             self._credit_share(origin, received, location)
-            self._pass_on(origin, share, parts, location)
+            self._forward_parts(origin, share, parts, location)
         else:
-            self._take_whole(origin, share, received, location)
+            self._credit_whole_share(origin, share, received, location)
 
-    def _take_whole(self, origin: Origin, share: MassShare, received: Share, location: Location) -> None:
+    def _credit_whole_share(self, origin: Origin, share: MassShare, received: Share, location: Location) -> None:
         """Credit `received`, whose mass is `share`, to `location` unless its kind belongs elsewhere."""
         sender, index, correction = origin.deliverer, share.block.stripe_index, share.correction
         if sender is None or share.kind in (ShareKind.RETURN, ShareKind.WITHHELD):
             self._credit_share(origin, received, location)
         elif share.kind is ShareKind.GOSSIP:
             self._credit_share(origin, received, location := Location.SUM)
-            is_in_time = self._gossip.handle_share(origin.channel.sender, index)
+            is_in_time = self._gossip.record_share(origin.channel.sender, index)
             correction = Correction() if is_in_time else correction.mark_late()
         elif origin.is_direct and not origin.is_stale and self._publisher.accepts_upload(sender, index):
             self._credit_share(origin, received, location := Location.SUM)
@@ -99,7 +101,8 @@ class ShareRouter(MixingComponent):
     def _credit_share(self, origin: Origin, share: Share, location: Location) -> None:
         self._transfers.receiver.credit_share(origin.channel, share, location)
 
-    def _pass_on(self, origin: Origin, share: MassShare, parts: dict[Contact, float], location: Location) -> None:
+    def _forward_parts(self, origin: Origin, share: MassShare, parts: dict[Contact, float], location: Location) -> None:
+        """Commit to each receiver in `parts` its fraction of `share`, which has just been credited to `location`."""
         block, correction = share.block, share.correction.mark_late()
         kind = ShareKind.WITHHELD if share.kind is ShareKind.WITHHELD else ShareKind.RETURN
         for receiver, fraction in parts.items():

@@ -23,10 +23,7 @@ from pushsum.mixing.member.step_scale import StepScaler
 from pushsum.node import updates
 from pushsum.node.dispatch import Dispatcher
 from pushsum.node.handover import Throttle
-from pushsum.node.life_cycle import (
-    FINISHED_STATES,
-    State,
-)
+from pushsum.node.life_cycle import FINISHED_STATES, State
 from pushsum.node.protocol_node import ProtocolNode
 from pushsum.node.status import build_ledger_report, build_status
 from pushsum.overlay.clock import Clock
@@ -40,6 +37,8 @@ FINAL_PHASES = ("suspended", "left")
 
 
 class PeerCore:
+    """One peer's protocol. Its methods set the clock and call the components, which `ProtocolNode` owns."""
+
     def __init__(
         self,
         state: PeerState,
@@ -138,6 +137,7 @@ class PeerCore:
         }
 
     def take_effects(self) -> Effects:
+        """Return and clear the records to save and the messages to send, which must happen in that order."""
         return self._protocol.effects.take()
 
     def handle_connected(
@@ -221,7 +221,11 @@ class PeerCore:
         step_weight: float | None = None,
         generation: int | None = None,
     ) -> Receipt:
-        """Save `delta`, a validated flat vector that the caller must not modify afterwards."""
+        """Add `delta` to the pending mass, and return its receipt. A later `advance` uploads it.
+
+        `delta` is a validated flat vector that the caller must not modify afterwards. `PeerInterface.submit_update`
+        describes the other parameters and the errors.
+        """
         protocol = self._set_time(now)
         units = None if step_weight is None else to_units(step_weight)
         return updates.save_update(protocol, delta, update_id, base_round_index, as_step, checkpoint, units, generation)
@@ -240,6 +244,7 @@ class PeerCore:
         return self.state.checkpoint
 
     def get_estimate(self, now: float) -> Estimate:
+        """Return a copy of the estimate. It includes an update, even an own one, only once that is published."""
         self._set_time(now).refresh_estimate()
         round_index = self._clock.to_round_index(self._clock.mixed_at or 0.0)
         return self._build_estimate(self.state.holding.estimate, round_index, self._protocol.is_current)
@@ -303,6 +308,7 @@ class PeerCore:
         return Estimate(self.state.schema.unflatten(values), round_index, is_current, self.state.generation_number)
 
     def _set_time(self, now: float) -> ProtocolNode:
+        """Move the clock to `now`, and return the node. After a stall, extend deadlines or close the connections."""
         clock = self._clock
         stall_s = clock.set_time(now)
         if stall_s <= tuning.MAX_TIMER_LATENESS_S:

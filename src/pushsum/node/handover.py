@@ -19,13 +19,7 @@ from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Contact
 from pushsum.mixing.interface import Mixer, Withdrawal
-from pushsum.node.life_cycle import (
-    CLOSING_STATES,
-    LEAVE_STATES,
-    TRANSITIONS,
-    Event,
-    State,
-)
+from pushsum.node.life_cycle import CLOSING_STATES, LEAVE_STATES, TRANSITIONS, Event, State
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.transfer.transfers import Transfers

@@ -1,7 +1,7 @@
 """Owns the protocol's components and the life cycle, and runs the components in order.
 
-Message handlers (`dispatch.py`) only record what has arrived. `advance` then lets every component do whatever has
-become possible, so that no step depends on catching one particular event.
+A message's handler (`dispatch.py`) records it and sends any direct reply. `advance` then lets every component start
+whatever has become possible, so that no step depends on catching one particular event.
 """
 
 import random
@@ -24,14 +24,7 @@ from pushsum.mixing.mixer import GroupMixer
 from pushsum.mixing.pairwise import PairwiseMixer
 from pushsum.node.adoption import Adoption
 from pushsum.node.handover import Handover, HandoverEvent, Throttle
-from pushsum.node.life_cycle import (
-    CLOSING_STATES,
-    FINISHED_STATES,
-    THROTTLE_STATES,
-    Event,
-    LifeCycle,
-    State,
-)
+from pushsum.node.life_cycle import CLOSING_STATES, FINISHED_STATES, THROTTLE_STATES, Event, LifeCycle, State
 from pushsum.node.share_dispatch import ShareDispatcher
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import AddressFailed, Connections, RequestsLost, RouteRequested

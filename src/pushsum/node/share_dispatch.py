@@ -30,6 +30,10 @@ class ShareDispatcher:
     joins: JoinReplication
 
     def handle_delivery(self, connection: Connection, delivery: Delivery, mixer: Mixer | None) -> None:
+        """Have `mixer` credit the due shares of `delivery`, and acknowledge the channel's cursor on `connection`.
+
+        A delivery on an upload channel credits nothing: it asks for the outcome of an earlier `MaskedUpload`.
+        """
         transfers, channel = self.transfers, delivery.channel
         if channel.is_upload and mixer is not None:
             is_open = mixer.is_in_open_batch(channel)
@@ -48,6 +52,7 @@ class ShareDispatcher:
             mixer.handle_settlement(settlement)
 
     def deliver_outboxes(self, mixer: Mixer) -> None:
+        """Send the committed shares that are due, and have `mixer` credit those whose inbox is on this disk."""
         for delivery in self.transfers.deliver_outboxes():
             if delivery.origin.channel.is_upload:
                 self._settle_local_upload(delivery, mixer)

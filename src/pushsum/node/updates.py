@@ -10,10 +10,7 @@ from pushsum.codec.updates import encode_update
 from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, StaleUpdateError, UpdateConflictError
 from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.records import UpdateSaved
-from pushsum.node.life_cycle import (
-    THROTTLE_STATES,
-    State,
-)
+from pushsum.node.life_cycle import THROTTLE_STATES, State
 from pushsum.node.protocol_node import ProtocolNode
 from pushsum.results import Receipt
 

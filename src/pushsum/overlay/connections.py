@@ -137,6 +137,11 @@ class Connections:
     def get_by_peer_id(self, peer_id: int) -> Connection | None:
         return self._by_peer_id.get(peer_id)
 
+    def get_by_contact(self, contact: Contact) -> Connection | None:
+        """Return the connection to `contact`, or None if there is none to that incarnation of the peer."""
+        connection = self._by_peer_id.get(contact.peer_id)
+        return connection if connection is not None and connection.contact.incarnation == contact.incarnation else None
+
     def find_carrier(self, tunnel: Connection) -> Connection | None:
         """Return the connection to the relay of `tunnel`."""
         return self._by_id.get(ids[0]) if (ids := self._carrier_ids.get(tunnel.connection_id)) else None

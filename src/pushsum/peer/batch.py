@@ -145,6 +145,7 @@ class BatchProcessor:
         return BatchOutput(has_new_documents, effects.openings, effects.sends, refused_ids + effects.closes)
 
     def _save_effects(self, effects: Effects) -> None:
+        """Save the records of `effects`. Tests replace this method to check that sending first is detected."""
         self._store.save(effects, self.core.state)
 
     def _get_round_deadline(self) -> float:

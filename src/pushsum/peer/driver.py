@@ -74,7 +74,6 @@ class PeerDriver:
     _batches: BatchLoop
 
     def __init__(self) -> None:
-        self._loop = asyncio.get_running_loop()
         self._worker = Worker()
         self._resources = contextlib.ExitStack()
         self._partner_estimate_count = 0
@@ -132,7 +131,10 @@ class PeerDriver:
         generation: int | None = None,
         delta_buffer: Buffer = b"",
     ) -> Receipt:
-        """`delta_buffer` is memory that holds `delta` and never changes. Passing it can save a copy."""
+        """Flatten `delta`, pass it to `PeerCore.submit_update` in the next batch, and return its receipt once synced.
+
+        `delta_buffer` is memory that holds `delta` and never changes. Passing it can save a copy.
+        """
         self._batches.check_running()
         schema = self.schema
         model_check.check_delta(self._core.state.generation_number, schema, delta)

@@ -130,7 +130,10 @@ class Peer(FrontEnd):
                 callback()
 
     def _execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:
-        """Raise GenerationMismatchError instead of returning an estimate that differs from the `model` argument."""
+        """Run the `PeerDriver` coroutine named `operation.name` on the loop thread, and return its result.
+
+        Raise GenerationMismatchError instead of returning an estimate whose schema differs from the `model` argument.
+        """
         is_final = operation is SUSPEND or operation is LEAVE
         if is_final:
             self._run_stop_callbacks()

@@ -17,16 +17,7 @@ from pushsum.ledger import records
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import Location
 from pushsum.ledger.share_transitions import attach_stripes
-from pushsum.ledger.shares import (
-    CodedBlock,
-    Contact,
-    MassShare,
-    Outbox,
-    PublishShare,
-    Share,
-    ShareKind,
-    WeightShare,
-)
+from pushsum.ledger.shares import CodedBlock, Contact, MassShare, Outbox, PublishShare, Share, ShareKind, WeightShare
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.transfer.forwarding import PublishForwarder, replace_data_by_hash

@@ -29,8 +29,8 @@ class WeightSender(Component):
     def send_weight(self, receiver: Member, weight: int, receiver_digest: int) -> bool:
         """Commit `weight` units to `receiver`, whose estimate has `receiver_digest`. Return False to wait instead."""
         clock, contact = self._clock, receiver.contact
-        connection = self._connections.get_by_peer_id(contact.peer_id)
-        if connection is None or connection.contact.incarnation != contact.incarnation:
+        connection = self._connections.get_by_contact(contact)
+        if connection is None:
             return False
         if receiver_digest != self.compute_digest():
             self._waits = {key: wait for key, wait in self._waits.items() if wait[1] > clock.now - clock.period_s}

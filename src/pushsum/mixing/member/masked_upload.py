@@ -1,4 +1,4 @@
-"""A member's side of masked uploads. `masked_batches.py` shows the exchange.
+"""A member's side of masked uploads. `owner/masked_batches.py` shows the exchange.
 
 A stripe is private from an update until that update has gone up at the fine step, or without masks. The mass of other
 stripes is differences between estimates, parts of sums and fine remainders, and goes up without masks.
@@ -100,8 +100,8 @@ class MaskedSender(MixingComponent):
         Offers are repeated, because an owner may drop one without notice.
         """
         clock, is_own = self._clock, owner.peer_id == self._state.ledger.peer_id
-        connection, previous = self._connections.get_by_peer_id(owner.peer_id), self._offers.get(stripe.index)
-        if not is_own and (connection is None or connection.contact.incarnation != owner.incarnation):
+        connection, previous = self._connections.get_by_contact(owner), self._offers.get(stripe.index)
+        if not is_own and connection is None:
             return None
         sent = _SentOffer(connection, (self._state.receipts.count, kind, due_round, may_defer), clock.now)
         interval_s = max(clock.period_s, self._connections.timeouts.failure_s)

@@ -69,7 +69,7 @@ class Replica(MixingComponent):
         if owner_id == self._state.ledger.peer_id:
             return self._group.configuration.by_peer_id[owner_id].weight == weight
         if index in self._unsynced or self._counted_weights.get(owner_id) != weight:
-            self._request(owner_id)
+            self._request_sync(owner_id)
             return False
         return True
 
@@ -106,6 +106,7 @@ class Replica(MixingComponent):
         self.record_mix([index], self._clock.swarm_time - age_s)
 
     def can_install(self, sender: Contact, publish: Publish) -> bool:
+        """Return whether `sender` owns the stripe of `publish`, and its base equals this peer's estimate."""
         is_owner = self._group.configuration.owner_ids[publish.stripe_index] == sender.peer_id
         return is_owner and publish.base_digest == self._state.holding.get_digest(
             self._state.stripes[publish.stripe_index]
@@ -128,16 +129,17 @@ class Replica(MixingComponent):
             key for key, weight in self._counted_weights.items() if weight and self._connections.get_by_peer_id(key)
         ]
         for owner_id in owner_ids:
-            self._request(owner_id)
+            self._request_sync(owner_id)
         return not owner_ids
 
     def advance(self) -> None:
+        """Connect to the owners, and request each stripe that is not known to equal that of its owner."""
         if len(self._group.configuration.members) > 1:
             if self._clock.now >= self._check_at:
                 self._connect_to_owners()
             self._clock.schedule(self._check_at + (0.0 if self._disconnected_since else tuning.TIMER_SLACK_S))
         for owner_id in dict.fromkeys(self._group.configuration.owner_ids[index] for index in self._unsynced):
-            self._request(owner_id)
+            self._request_sync(owner_id)
 
     def handle_report(self, connection: Connection, report: OwnerReport) -> list[Rebased | Reported]:
         """Compare each stripe in `report` with the estimate, and rebase on its data if they differ."""
@@ -156,7 +158,7 @@ class Replica(MixingComponent):
             self._counted_weights[owner_id] = report.counted_weight
             previous = self._unsynced.get(index)
             is_equal = status.digest == self._state.holding.get_digest(self._state.stripes[index])
-            if is_equal or self._rebase(status):
+            if is_equal or self._rebase_stripe(status):
                 self._unsynced.pop(index, None)
                 if not is_equal:
                     events.append(Rebased(index, was_stale=self._clock.is_stale))
@@ -169,7 +171,8 @@ class Replica(MixingComponent):
                 self._retry_at.pop(owner_id, None)
         return events
 
-    def _rebase(self, status: StripeStatus) -> bool:
+    def _rebase_stripe(self, status: StripeStatus) -> bool:
+        """Replace the estimate of a stripe by `status.data`. Return False if that does not decode to the digest."""
         stripe, holding = self._state.stripes[status.stripe_index], self._state.holding
         if status.data is None:
             return False
@@ -180,7 +183,8 @@ class Replica(MixingComponent):
         self.record_mix([stripe.index], None)
         return True
 
-    def _request(self, owner_id: int) -> None:
+    def _request_sync(self, owner_id: int) -> None:
+        """Ask `owner_id` for a report with its stripes that differ, unless a request is open or too recent."""
         connection, state = self._connections.get_by_peer_id(owner_id), self._state
         if connection is None or _SYNC in connection.requests:
             return

@@ -76,6 +76,7 @@ class Gossip(MixingComponent):
 
     @property
     def is_busy(self) -> bool:
+        """Whether any group expects more updates, so that publishes and gossip may be coarse."""
         return self._clock.swarm_time < self._busy_until
 
     def lacks_partners(self, count: int) -> bool:
@@ -137,12 +138,14 @@ class Gossip(MixingComponent):
             put_bounded(owned.partners, contact.peer_id, contact, tuning.GOSSIP_PARTNER_COUNT)
 
     def advance(self) -> None:
+        """Start an exchange for each owned stripe that is due for one in this round's gossip phase."""
         if self._group.configuration.weight > 0:
             for index, owned in self._owned.items():
                 if owned.partners:
                     self._advance_stripe(self._state.stripes[index], owned)
 
     def handle_offer(self, connection: Connection, offer: GossipOffer, *, may_gossip: bool) -> None:
+        """Answer `offer` with this group's mean, or decline it. `may_gossip` is the mixing gate's answer."""
         configuration, index = self._group.configuration, offer.stripe_index
         owned = self._owned.get(index)
         is_possible = (
@@ -153,7 +156,7 @@ class Gossip(MixingComponent):
             and connection.contact.peer_id not in configuration.by_peer_id
         )
         if is_possible:
-            self._observe(connection, offer)
+            self._record_swarm_state(connection, offer)
             self.add_partner(index, connection.contact, may_replace=False)
         # Of two offers that cross, one is answered. If both were declined, their retries could keep crossing.
         own_id = owned.exchange.exchange_id if owned and owned.exchange and not owned.exchange.partner_mean else 0
@@ -168,7 +171,7 @@ class Gossip(MixingComponent):
             self._send_mean(connection, offer, owned)
 
     def handle_decline(self, connection: Connection, decline: GossipDecline) -> None:
-        if (owned := self._find_exchange(connection, decline)) is None:
+        if (owned := self._match_reply(connection, decline)) is None:
             return
         # Where a round trip takes longer than the usual pause, all owners would be occupied with their own offers.
         duration_s = min(self._clock.now - owned.offered_at, self._connections.timeouts.base_s)
@@ -183,8 +186,9 @@ class Gossip(MixingComponent):
                 self.add_partner(decline.stripe_index, connection.resolve(decline.owner), may_replace=False)
 
     def handle_mean(self, connection: Connection, message: GossipMean) -> None:
-        self._observe(connection, message)
-        owned, stripe = self._find_exchange(connection, message), self._state.stripes[message.stripe_index]
+        """Commit the share that averages the two means, or end the exchange if `message` says that they agree."""
+        self._record_swarm_state(connection, message)
+        owned, stripe = self._match_reply(connection, message), self._state.stripes[message.stripe_index]
         if owned is None or owned.exchange is None:
             return
         check_segment_values("distances", message.distances, stripe)
@@ -193,12 +197,12 @@ class Gossip(MixingComponent):
         if self._record_distances(owned, message.distances):
             mean = self._compute_mean(stripe)
             owned.exchange.partner_mean = PartnerMean(stripe, message, mean)
-            self._finish_exchange(connection, owned, owned.exchange.partner_mean, mean)
+            self._commit_difference(connection, owned, owned.exchange.partner_mean, mean)
         else:
             self._end_exchange(stripe.index, owned.exchange, message.summary, was_equal=True)
 
     def handle_refinement(self, connection: Connection, message: GossipRefinement) -> None:
-        owned = self._find_exchange(connection, message)
+        owned = self._match_reply(connection, message)
         exchange = owned.exchange if owned else None
         if owned is None or exchange is None:
             return
@@ -206,13 +210,13 @@ class Gossip(MixingComponent):
         if message.is_reply and exchange.partner_mean is not None:
             exchange.partner_mean.refine(message.data)
             mean = self._compute_mean(self._state.stripes[message.stripe_index])
-            self._finish_exchange(connection, owned, exchange.partner_mean, mean)
+            self._commit_difference(connection, owned, exchange.partner_mean, mean)
         elif not message.is_reply and exchange.rounded is not None:
             data = lattice.encode_refinement(*exchange.rounded, message.data)
             self._count_bytes(len(data))
             self._connections.send(connection, GossipRefinement(message.stripe_index, message.exchange_id, True, data))
 
-    def handle_share(self, sender_incarnation: int, index: int) -> bool:
+    def record_share(self, sender_incarnation: int, index: int) -> bool:
         """End the exchange that a share belongs to. Return whether the share is in time."""
         owned = self._owned.get(index)
         if owned is None or owned.exchange is None or owned.exchange.partner.incarnation != sender_incarnation:
@@ -282,9 +286,10 @@ class Gossip(MixingComponent):
             timeout_s = max(timeout_s, self._connections.timeouts.gossip_exchange_s)
         return not self._clock.is_due(max(owned.exchange.started_at, progressed_at) + timeout_s)
 
-    def _find_exchange(
+    def _match_reply(
         self, connection: Connection, message: GossipDecline | GossipMean | GossipRefinement
     ) -> _OwnedStripe | None:
+        """Complete the request that `message` answers, and return its stripe if that exchange is still open."""
         if (duration_s := self._connections.complete_request(connection, message.exchange_id)) is not None:
             self._reply_duration_s = max(min(duration_s, self._connections.uptime_s), 0.9 * self._reply_duration_s)
         owned = self._owned.get(message.stripe_index)
@@ -360,9 +365,10 @@ class Gossip(MixingComponent):
         self._count_bytes(len(data) + message.exact_values.nbytes)
         self._connections.send(connection, message)
 
-    def _finish_exchange(
+    def _commit_difference(
         self, connection: Connection, owned: _OwnedStripe, partner: PartnerMean, own_mean: Float64Array
     ) -> None:
+        """Commit the share that averages `own_mean` with `partner`, or first request the bits to decode `partner`."""
         index, exchange_id = partner.message.stripe_index, partner.message.exchange_id
         if request := partner.refinement_request:
             self._connections.send_request(
@@ -390,7 +396,7 @@ class Gossip(MixingComponent):
         owned.unconfirmed_count = 2 if disagrees else owned.unconfirmed_count - (owned.exchange is not None)
         return disagrees
 
-    def _observe(self, connection: Connection, message: GossipOffer | GossipMean) -> None:
+    def _record_swarm_state(self, connection: Connection, message: GossipOffer | GossipMean) -> None:
         self._busy_until = max(self._busy_until, message.busy_until)
         self._swarm_size.merge_table(message.census)
         self._late_mass.observe_heaviest(message.summary.heaviest)
@@ -398,6 +404,7 @@ class Gossip(MixingComponent):
             self._owned[message.stripe_index].heavy_partner_id = connection.contact.peer_id
 
     def _compute_mean(self, stripe: Stripe) -> Float64Array:
+        """Return the group's mean of `stripe`: the estimate plus the sum over the group's weight."""
         holding = self._state.holding
         mean = stripe.select(holding.estimate).astype(np.float64)
         if (total := holding.sums.get(stripe.index)) is not None and self._group.configuration.weight > 0:

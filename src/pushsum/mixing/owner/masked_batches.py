@@ -180,6 +180,10 @@ class BatchCollector(MixingComponent):
         return next(time for time in times if time > self._clock.now)
 
     def _close_queue(self, index: int, queue: _OfferQueue) -> list[UploadInvitation]:
+        """Invite or defer the offers in `queue`, or keep them while there are too few for the stripe `index`.
+
+        Return the invitation for this peer itself if no batch opens. Otherwise `_sum_batch` returns it.
+        """
         if self._group.configuration.owner_ids[index] != self._state.ledger.peer_id:
             queue.own_offer = None
         # Ordering by id keeps a member's neighbors, and the members of a small batch, the same in every round.
@@ -190,7 +194,7 @@ class BatchCollector(MixingComponent):
             and self._publisher.accepts_upload(each.contact, index)
         }
         is_exposed = not self._meets_min_aggregation_count(queue.list_offers())
-        if is_exposed and not self._has_waited(index, queue):
+        if is_exposed and not self._may_close_small_batch(index, queue):
             return []
         queue.offers = {}
         is_deferral = len(offers) > 1 and self._defer_offers(index, list(offers.values()), queue.own_offer)
@@ -218,7 +222,7 @@ class BatchCollector(MixingComponent):
         """Return whether `offers` has at least `min_aggregation_count` updates. If it has none, count all offers."""
         return (sum(each.kind.has_update for each in offers) or len(offers)) >= self._min_count
 
-    def _has_waited(self, index: int, queue: _OfferQueue) -> bool:
+    def _may_close_small_batch(self, index: int, queue: _OfferQueue) -> bool:
         """Return whether too few offers may go up anyway. Members of an open batch are about to offer again."""
         if not self._may_expose or any(each.stripe_index == index for each in self._batches.values()):
             return False
@@ -238,6 +242,7 @@ class BatchCollector(MixingComponent):
         return [slow, fast] if slow and self._meets_min_aggregation_count(list(fast.values())) else [offers]
 
     def _open_batch(self, index: int, offers: _Offers, is_exposed: bool) -> None:
+        """Invite the senders of `offers` to one batch, in a ring whose neighbors share a mask."""
         formats, limits = plan_batch([each.declarations for each in offers.values()])
         batch_id, keys = self._rng.getrandbits(_BATCH_ID_BIT_COUNT), [each.public_key for each in offers.values()]
         codec = BatchCodec(self._state.stripes[index].bounds, formats)
@@ -256,6 +261,7 @@ class BatchCollector(MixingComponent):
             self._open_channels.add(channel)
 
     def _sum_batch(self, batch: _Batch) -> list[UploadInvitation]:
+        """Add the complete `batch` to the stripe's sum, and return any invitation for this peer itself."""
         index, codec = batch.stripe_index, batch.codec
         arrivals = {connection: arrival for connection, arrival in batch.arrivals.items() if arrival is not None}
         numbers = {
