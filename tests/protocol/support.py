@@ -129,4 +129,4 @@ def sum_counter(swarm, counter_name):
 def start_group(mixer, others=(), owner_ids=()):
     """Make the peer of `mixer` the coordinator of `others`, whatever its role."""
     mixer.formation.role = Role.COORDINATOR
-    mixer.formation._start_group(mixer._describe_self(mixer.pending_weight.units), others, owner_ids)
+    mixer.formation._start_group(mixer._describe_self(), others, owner_ids)

@@ -53,7 +53,7 @@ def test_members_join_and_then_fail_over_to_one_of_them(role_paths):
 def test_member_with_a_backlog_stays_alone_until_none_is_left():
     swarm, (*_, (name, formation)) = create_group()
     mixer = get_protocol(swarm, name).mixer
-    own, states = mixer._describe_self(mixer.pending_weight.units), []
+    own, states = mixer._describe_self(), []
     for round_count in (tuning.MAX_BACKLOG_ROUNDS, tuning.MAX_BACKLOG_ROUNDS + 1, 0.5, 0):
         formation.observe_backlog(round_count, own)
         states.append((formation.role, len(formation.configuration.members)))

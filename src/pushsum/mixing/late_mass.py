@@ -78,6 +78,7 @@ class LateMass(MixingComponent):
         self._max_member_weight = 0.0
         # In a large swarm few exchanges reach the heaviest peer, but its updates are a small part of the average.
         self._is_diluting = False
+        # A disk records only that it has late mass, and not whether the estimate already includes it.
         self.is_estimate_unverified = state.has_late_mass
 
     def get_heaviest(self) -> HeaviestPeer:
@@ -107,6 +108,9 @@ class LateMass(MixingComponent):
             self._accounts[index].record_exchange(-math.inf)
         for index in self._group.owned_stripes:
             self._accounts[index].sum_weight = abs(to_float(new.weight))
+
+    def record_current_estimate(self) -> None:
+        self.is_estimate_unverified = False
 
     def start_round(self) -> None:
         """Drop the accounts of sums that are gone, and save what a restart must know of the others."""

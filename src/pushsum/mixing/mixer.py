@@ -103,11 +103,9 @@ class GroupMixer(Component):
         self.slowness = SlownessDetector(self._clock)
         self._drain = Drain(context, transfers)
         self._merge_stage = _MergeStage.MERGED
-        # A disk records only that it has late mass, and not whether the estimate already includes it.
-        self._is_estimate_unverified = self._state.has_late_mass
         self._unreported_stripes = set(range(self._state.stripe_count))
         weight_sender = WeightSender(context, transfers)
-        own = self._describe_self(self._state.joined_weight)
+        own = OwnStatus(self._describe_member(self._state.joined_weight), self._state.has_late_mass)
         self.formation = Formation(context, membership, weight_sender, settings.group_size, own)
         self._group = group = GroupState(self._state.ledger.peer_id, self.formation.configuration)
         precision, budget = Precision(self._state, settings), ByteBudget(self._clock, settings, self._state.schema.size)
@@ -143,10 +141,6 @@ class GroupMixer(Component):
         return self.replica.has_mixed_recently and (bool(self._connections) or self._membership.is_alone)
 
     @property
-    def is_waiting_for_weight(self) -> bool:
-        return self.gate.is_waiting_for_weight
-
-    @property
     def settled_update_index(self) -> int:
         return self.publication.settled_update_index
 
@@ -167,7 +161,7 @@ class GroupMixer(Component):
             settled_update_index=self.settled_update_index,
             staged_share_count=self.publisher.unpublished_upload_count,
             is_leaf=self.slowness.is_slow,
-            is_waiting_for_weight=self.is_waiting_for_weight,
+            is_waiting_for_weight=self.gate.is_waiting_for_weight,
             is_withholding_mass=self.gate.is_withholding_mass,
             group_id=group.group_id,
             group_size=len(group.members),
@@ -185,7 +179,7 @@ class GroupMixer(Component):
         self.uploader.start_turn()
         self._late_mass.start_round()
         backlog_round_count = max(map(self._count_backlog_rounds, self._connections), default=0)
-        self.formation.observe_backlog(backlog_round_count, self._describe_self(self.pending_weight.units))
+        self.formation.observe_backlog(backlog_round_count, self._describe_self())
         self._is_busy_relay = self._connections.relay_count >= tuning.BUSY_RELAY_COUNT / (1 + self._is_busy_relay)
         if self.gate.check_credit() is not None:
             self._membership.sample(tuning.SAMPLE_COUNT)
@@ -195,11 +189,11 @@ class GroupMixer(Component):
     def advance(self, *, is_reachable: bool, connectivity: Connectivity) -> None:
         self._is_reachable, self._connectivity = is_reachable, connectivity
         self.gate.detect_pause()
-        if self._is_estimate_unverified and self.is_current:
-            self._is_estimate_unverified = self._late_mass.is_estimate_unverified = False
+        if self.is_current:
+            self._late_mass.record_current_estimate()
         self._advance_merge_stage()
         self.formation.advance(
-            self._describe_self(self.pending_weight.units),
+            self._describe_self(),
             self.replica.unreachable_owner_ids,
             may_send_weight=self.uploader.is_merge_published,
         )
@@ -259,10 +253,10 @@ class GroupMixer(Component):
         return self._drain.finish_flush(
             self.configuration,
             is_flushed=self.uploader.is_idle and self.settled_update_index == self._state.receipts.count,
-            is_waiting_for_weight=self.is_waiting_for_weight,
+            is_waiting_for_weight=self.gate.is_waiting_for_weight,
             has_unsettled_updates=has_unsettled_updates,
         ) or self._drain.finish_release(
-            self.configuration, self.uploader, self.replica, is_waiting_for_weight=self.is_waiting_for_weight
+            self.configuration, self.uploader, self.replica, is_waiting_for_weight=self.gate.is_waiting_for_weight
         )
 
     def withdraw(self, *, is_permanent: bool) -> Withdrawal:
@@ -274,7 +268,7 @@ class GroupMixer(Component):
             if len(staying) > 1:
                 self.uploader.blind_remainders(staying[-2].contact)
         withdrawal = Withdrawal(tuple(each.contact for each in staying), self.uploader.scale)
-        self.formation.withdraw(self._describe_self(self.pending_weight.units))
+        self.formation.withdraw(self._describe_self())
         self._apply_configuration()
         return withdrawal
 
@@ -336,10 +330,10 @@ class GroupMixer(Component):
         )
 
     def _handle_coordinator_report(self, connection: Connection, report: messages.CoordinatorReport) -> None:
-        self.formation.handle_coordinator_report(connection, report, self._describe_self(self.pending_weight.units))
+        self.formation.handle_coordinator_report(connection, report, self._describe_self())
 
     def _handle_redirect(self, connection: Connection, redirect: messages.Redirect) -> None:
-        self.formation.handle_redirect(connection, redirect, self._describe_self(self.pending_weight.units))
+        self.formation.handle_redirect(connection, redirect, self._describe_self())
 
     def _build_handlers(self) -> dict[type, Callable[[Connection, Any], object]]:
         return {
@@ -392,19 +386,22 @@ class GroupMixer(Component):
     def _advance_merge_stage(self) -> None:
         if self._merge_stage is _MergeStage.SYNCING and self.replica.is_synced:
             self._merge_stage = _MergeStage.UPLOADING
-        if self._merge_stage is _MergeStage.UPLOADING and (self.uploader.has_merged or self.is_waiting_for_weight):
+        if self._merge_stage is _MergeStage.UPLOADING and (self.uploader.has_merged or self.gate.is_waiting_for_weight):
             owners = map(self._group.get_owner, range(self._state.stripe_count))
             if not any(map(self._transfers.count_unacknowledged, owners)):
                 self._merge_stage = _MergeStage.MERGED
 
-    def _describe_self(self, pending_weight: int) -> OwnStatus:
-        """Return this peer's status for its coordinator. Its pending mass is meant for `pending_weight` units."""
+    def _describe_self(self) -> OwnStatus:
+        return OwnStatus(self._describe_member(self.pending_weight.units), self._late_mass.is_estimate_unverified)
+
+    def _describe_member(self, pending_weight: int) -> Member:
+        """Return this peer's entry for its coordinator. Its pending mass is meant for `pending_weight` units."""
         capability = (
             Capability.SLOW if self.slowness.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
         )
         if not self._is_reachable or self._drain.is_leaving:
             capability = Capability.LEAVING if self._is_reachable else Capability.UNREACHABLE
-        member = self._build_member(
+        return self._build_member(
             self._state.holding.weight,
             0 if self._drain.is_releasing else self._state.joined_weight,
             capability,
@@ -415,7 +412,6 @@ class GroupMixer(Component):
             pending_weight=pending_weight,
             connectivity=self._connectivity,
         )
-        return OwnStatus(member, self._is_estimate_unverified)
 
     def _reconfigure(self, new: GroupConfiguration) -> None:
         change = self._group.replace_configuration(new)

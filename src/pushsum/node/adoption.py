@@ -72,7 +72,7 @@ class Adoption(Component):
         self._connections.send(connection, EstimateReply(stripes, mixed_at))
 
     def handle_export_request(self, connection: Connection, refusal: str | None) -> None:
-        """`refusal` says why the estimate is not current, or is None if it is."""
+        """Send the estimate on `connection`, or else `refusal`, which says why the estimate is not current."""
         clock, stripes = self._clock, () if refusal else self._copy_estimate()
         if not (stripes or refusal):
             refusal = "it has reached its limit of copies for this round"

@@ -140,7 +140,7 @@ class Handover(Component):
 
 
 def _drop_confirmed_mass(entry: Incarnation) -> Incarnation:
-    """A confirmed restart stays liable only for its weight, so that a leave need not send what it resumed."""
+    """Return `entry` without its resumed mass if its restart is confirmed. It stays liable only for its weight."""
     if not entry.is_confirmed:
         return entry
     return replace(entry, resumed=[replace(mass, blob_name=None) for mass in entry.resumed if mass.weight])

@@ -73,7 +73,7 @@ class Clock:
         return self.mixed_at is not None and not self.is_recent(self.mixed_at)
 
     def apply_settings(self, settings: SwarmSettings) -> None:
-        """With another round period both round counters go on from their values, so the swarm time is rescaled."""
+        """Use the round period of `settings`, and rescale the swarm time so that both round counters continue."""
         period_s = settings.round_period_s
         jump_s = self.swarm_time * (period_s / self.period_s - 1)
         self._swarm_offset += jump_s
