@@ -1,7 +1,7 @@
 import asyncio
 import functools
 
-from pushsum.network.addresses import format_address
+from pushsum.base.hosts import join_address
 from pushsum.network.transport import Transport
 
 MAX_FRAME_SIZE_BYTES = 4 * 2**20
@@ -13,7 +13,7 @@ class Endpoint:
 
     def __init__(self, credentials, listener, **options):
         self.credentials = credentials
-        self.address = format_address(*listener.getsockname()[:2])
+        self.address = join_address(*listener.getsockname()[:2])
         self.events = []
         self.event_count = 0
         self._has_events = asyncio.Event()

@@ -2,8 +2,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from pushsum.base.hosts import join_address
 from pushsum.errors import InvalidInputError, ProtocolError
-from pushsum.network.addresses import format_address, parse_address
+from pushsum.network.addresses import parse_address
 from pushsum.network.framing import FRAME_HEADER, PREAMBLE, FrameReader, FrameWriter
 from pushsum.network.shaping import Shaping, create_rate_limiter
 from tests.fuzzing import fuzz_parser
@@ -58,7 +59,7 @@ def test_large_parts_are_not_copied():
 
 @pytest.mark.parametrize("address", ["127.0.0.1:1", "[::1]:65535", "[::]:7400", "[fe80::1%eth0]:80", "a-b.example:80"])
 def test_addresses_round_trip(address):
-    assert format_address(*parse_address(address)) == address
+    assert join_address(*parse_address(address)) == address
 
 
 @pytest.mark.parametrize(

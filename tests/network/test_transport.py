@@ -6,9 +6,10 @@ import time
 
 import pytest
 
+from pushsum.base.hosts import join_address
 from pushsum.identity.authority import open_authority
 from pushsum.network import framing, transport
-from pushsum.network.addresses import format_address, open_listener, parse_address
+from pushsum.network.addresses import open_listener, parse_address
 from pushsum.network.dialing import connect_socket
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, FrameReceived
 from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
@@ -74,7 +75,7 @@ async def test_counters_equal_the_bytes_that_a_relay_sees(open_endpoint):
         )
 
     async with await asyncio.start_server(relay, "127.0.0.1", 0) as relay_server:
-        client.send_to(format_address(*relay_server.sockets[0].getsockname()), bytes(100_000))
+        client.send_to(join_address(*relay_server.sockets[0].getsockname()), bytes(100_000))
         await server.take_event(FrameReceived)
         server.transport.send_frames([(-1, [b"reply"])])
         server.transport.close_connection(-1)
@@ -110,7 +111,7 @@ async def test_failed_dials_are_reported_without_a_refusal(open_endpoint):
     client = await open_endpoint()
     with socket.socket() as unlistening_socket:
         unlistening_socket.bind(("127.0.0.1", 0))
-        failures = {format_address(*unlistening_socket.getsockname()): "connection refused", "no port": "host:port"}
+        failures = {join_address(*unlistening_socket.getsockname()): "connection refused", "no port": "host:port"}
         for connection_id, (address, expected_failure) in enumerate(failures.items(), 1):
             client.send_to(address, b"lost", connection_id=connection_id)
             event = await client.take_event(Disconnected)
@@ -138,7 +139,7 @@ async def test_host_names_are_resolved(open_endpoint):
 async def test_ipv6_listener_accepts_both_families(open_endpoint):
     client, server = await open_endpoint(), await open_endpoint(host="::")
     for connection_id, host in enumerate(["::1", "127.0.0.1"], 1):
-        client.send_to(format_address(host, parse_address(server.address)[1]), connection_id=connection_id)
+        client.send_to(join_address(host, parse_address(server.address)[1]), connection_id=connection_id)
         assert (await server.take_event(Connected)).remote_host == host
 
 
@@ -192,7 +193,7 @@ async def test_silent_handshakes_time_out_at_both_ends(open_endpoint):
         assert await reader.read() == b""
     assert await endpoint.take_event(Disconnected) == Disconnected(-1, None)
     with socket.create_server(("127.0.0.1", 0)) as silent_listener:
-        endpoint.send_to(format_address(*silent_listener.getsockname()))
+        endpoint.send_to(join_address(*silent_listener.getsockname()))
         event = await endpoint.take_event(Disconnected)
         assert event == Disconnected(1, None, failure=event.failure)
         assert event.failure.startswith("timeout")

@@ -14,8 +14,9 @@ import psutil
 import pytest
 
 from pushsum import DirectoryInUseError, InvalidInputError, PeerUnavailableError, Shaping, StorageError, read_holdings
+from pushsum.base.hosts import join_address
 from pushsum.identity.credentials import load_credentials
-from pushsum.network.addresses import format_address, parse_address
+from pushsum.network.addresses import parse_address
 from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
 from pushsum.network.transport import Transport
 from pushsum.node.core import PeerCore
@@ -81,7 +82,7 @@ def test_bad_arguments_create_nothing(open_peer, tmp_path, arguments, expected_m
 
 def test_port_in_use_is_refused_and_saves_no_join(open_peer):
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = format_address(*listener.getsockname())
+        address = join_address(*listener.getsockname())
         with assert_no_leaks(), pytest.raises(InvalidInputError, match=f"cannot listen on {address}"):
             open_peer("peer", value=1.0, listen=address)
     assert is_near(open_peer("peer", value=2.0).get_estimate().tensors, 2.0)

@@ -7,8 +7,9 @@ import time
 import numpy as np
 import pytest
 
+from pushsum.base.hosts import join_address
 from pushsum.cluster import Cluster
-from pushsum.network.addresses import format_address, parse_address
+from pushsum.network.addresses import parse_address
 from pushsum.testing.benchmark.config import BenchmarkConfig
 from pushsum.testing.benchmark.runner import run_benchmark
 from pushsum.testing.nat_lab.lab import LabUnavailableError, NatLab
@@ -55,7 +56,7 @@ def register_endpoint(relay, endpoint, connection_id):
     endpoint.inbound_id, endpoint.observed_host = observed["connection_id"], observed["remote_host"]
     endpoint.addresses = [f"{observed['remote_host']}:{observed['remote_port']}", local_address]
     if alternate_address := endpoint.call("get_alternate_address"):
-        endpoint.addresses.append(format_address(parse_address(alternate_address)[0], parse_address(local_address)[1]))
+        endpoint.addresses.append(join_address(parse_address(alternate_address)[0], parse_address(local_address)[1]))
 
 
 def start_punch(first, second, token):

@@ -10,11 +10,12 @@ from typing import Any
 
 import click
 
+from pushsum.base.hosts import join_address
 from pushsum.cli.logs import configure_logging
 from pushsum.cli.options import PATH_TYPE, seeds_option
 from pushsum.cli.output import is_json_mode, json_option, print_result
 from pushsum.errors import InvalidInputError
-from pushsum.network.addresses import format_address, open_listener, parse_address
+from pushsum.network.addresses import open_listener, parse_address
 from pushsum.network.shaping import Shaping
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
 from pushsum.peer.driver import PeerDriver
@@ -96,7 +97,7 @@ async def _run_peer(
         result = {
             "address": driver.address,
             "socket_path": socket_path,
-            "metrics_address": format_address(*metrics_listener.getsockname()[:2]) if metrics_listener else None,
+            "metrics_address": join_address(*metrics_listener.getsockname()[:2]) if metrics_listener else None,
             "pid": os.getpid(),
         }
         reachability = f"at {driver.address}" if driver.address else "(dial-only)"

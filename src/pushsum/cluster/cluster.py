@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from pushsum.base.arrays import Tensors
+from pushsum.base.hosts import join_address
 from pushsum.base.threads import map_in_threads
 from pushsum.cluster.host import PeerHost
 from pushsum.cluster.launcher import HostProcess, Launcher
@@ -25,7 +26,7 @@ from pushsum.cluster.ports import PortAllocator
 from pushsum.cluster.swarm_directory import issue_credentials, open_swarm
 from pushsum.errors import InvalidInputError, PeerStateError, PeerUnavailableError, PushsumError
 from pushsum.ledger.audit import LedgerReport, compute_running_audit
-from pushsum.network.addresses import format_address, parse_address
+from pushsum.network.addresses import parse_address
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S, Shaping
 from pushsum.peer.client import Client
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
@@ -84,7 +85,7 @@ class Cluster:
         _check_integer("peers_per_process", peers_per_process, 1)
         _check_integer("port_stride", port_stride, 1)
         self._advertise_host = advertise_host or listen_host
-        for address in (format_address(listen_host, 1), format_address(self._advertise_host, 1), *seeds):
+        for address in (join_address(listen_host, 1), join_address(self._advertise_host, 1), *seeds):
             parse_address(address)
         self._ports = PortAllocator(listen_host, base_port, port_stride)
         self.directory = Path(directory).absolute()
@@ -318,7 +319,7 @@ class Cluster:
             self._withdraw_address(peer)
         elif peer.address is None:
             with self._lock:
-                peer.address = format_address(host, self._ports.allocate_port(peer.index))
+                peer.address = join_address(host, self._ports.allocate_port(peer.index))
                 self._listening_peers.append(peer)
         peer.shaping, peer.is_dial_only = shaping, is_dial_only
 
@@ -368,7 +369,7 @@ class Cluster:
             self._enrolled_indexes.add(peer.index)
         listen = None if peer.is_dial_only else DEFAULT_LISTEN_ADDRESS
         if peer.address:
-            listen = format_address(self._listen_host, parse_address(peer.address)[1])
+            listen = join_address(self._listen_host, parse_address(peer.address)[1])
         return PeerConfig(
             peer.data_directory,
             credentials_path,

@@ -46,10 +46,6 @@ def parse_address(address: str, *, allow_any_port: bool = False) -> tuple[str, i
     return host, int(port)
 
 
-def format_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
 def normalize_host(host: str) -> str:
     """Return the IPv4 form of an IPv4-mapped IPv6 address, and any other `host` unchanged."""
     return host.removeprefix("::ffff:")

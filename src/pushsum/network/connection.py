@@ -15,9 +15,10 @@ from collections.abc import Callable, Sequence
 
 from pushsum.base.arrays import Buffer
 from pushsum.base.documents import DocumentKind
+from pushsum.base.hosts import join_address
 from pushsum.errors import ProtocolError
 from pushsum.identity.credentials import Identity, get_remote_identity
-from pushsum.network.addresses import format_address, may_resolve_to, normalize_host
+from pushsum.network.addresses import may_resolve_to, normalize_host
 from pushsum.network.dialing import DialError, connect_socket
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, VersionRefused
 from pushsum.network.framing import FRAME_HEADER, PREAMBLE, FrameReader, FrameWriter
@@ -106,7 +107,7 @@ class TlsConnection:
         # These calls fail on a socket that was already reset, which the pipe then reports.
         with contextlib.suppress(OSError):
             local_host, local_port = tcp_socket.getsockname()[:2]
-            self._local_address = format_address(normalize_host(local_host), local_port)
+            self._local_address = join_address(normalize_host(local_host), local_port)
             self._remote_port = tcp_socket.getpeername()[1]
         self._start_handshake(Pipe(tcp_socket, self._link, self))
 

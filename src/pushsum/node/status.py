@@ -33,7 +33,7 @@ def build_status(protocol: ProtocolNode) -> Status:
         round_period_s=clock.period_s,
         staleness_limit_rounds=protocol.settings.staleness_limit_rounds,
         is_current=protocol.is_current,
-        is_stale=clock.mixed_at is not None and not clock.is_recent(clock.mixed_at),
+        is_stale=clock.is_stale,
         is_leaf=mixing.is_leaf,
         parameter_count=state.schema.size,
         joined_weight=to_float(state.joined_weight),

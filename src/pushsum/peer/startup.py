@@ -7,12 +7,13 @@ import os
 import socket
 from pathlib import Path
 
+from pushsum.base.hosts import join_address
 from pushsum.base.private_files import sync_path
 from pushsum.errors import InvalidInputError, PeerStateError
 from pushsum.identity.credentials import AUTHORITY_FILE_NAME, Credentials
 from pushsum.ledger.state import PeerState, create_state
 from pushsum.ledger.weights import to_float, to_units
-from pushsum.network.addresses import format_address, open_listener, parse_address
+from pushsum.network.addresses import open_listener, parse_address
 from pushsum.network.sockets import Listener
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.model_check import check_saved_schema
@@ -91,7 +92,7 @@ async def bind_listener(listen: str, data_directory: Path) -> Listener:
         host = _IPV6_WILDCARD
     if port == 0:
         with contextlib.suppress(OSError, ValueError):
-            previous_address = format_address(host, int((data_directory / _PORT_FILE_NAME).read_bytes()))
+            previous_address = join_address(host, int((data_directory / _PORT_FILE_NAME).read_bytes()))
             return await open_listener(*parse_address(previous_address))
     try:
         return await open_listener(host, port)
@@ -110,9 +111,9 @@ def get_advertised_address(advertise: str | None, listener: socket.socket) -> st
     """Return `advertise`, or the listener's own address. An advertised port 0 stands for the listener's port."""
     host, port = listener.getsockname()[:2]
     if advertise is None:
-        return format_address(_IPV4_WILDCARD if host == _IPV6_WILDCARD else host, port)
+        return join_address(_IPV4_WILDCARD if host == _IPV6_WILDCARD else host, port)
     advertised_host, advertised_port = parse_address(advertise, allow_any_port=True)
-    return format_address(advertised_host, advertised_port or port)
+    return join_address(advertised_host, advertised_port or port)
 
 
 def get_alternate_address(listener: socket.socket) -> str | None:
@@ -124,7 +125,7 @@ def get_alternate_address(listener: socket.socket) -> str | None:
             udp_socket.connect(_ROUTE_LOOKUP_ADDRESS)
             source_host = udp_socket.getsockname()[0]
             if ipaddress.IPv6Address(source_host) in _GLOBAL_IPV6_NETWORK:
-                return format_address(source_host, port)
+                return join_address(source_host, port)
     return None
 
 
