@@ -88,3 +88,44 @@ The guess was that tracing, the checker and serialization dominate a seed. A sam
 flat: the step check takes 10%, state digests 7%, `Network.send` 8% and garbage collection 1.5%. Tracing is already skipped, and
 most of the rest is production code. The digests and the step check are the checks themselves, and the sizes that `send` samples
 decide each seed's timing, so nothing was changed.
+
+## Following one update
+
+After the core was split into layers, a model that had not written it read the path from `Peer.submit_update` to another
+phone's `get_estimate`, in the default mode. It had read the README, the previous architecture page and the authors' short notes on
+their packages, so it knew more than a reader of the code alone. No person has repeated this reading.
+
+| What it could not follow | Outcome |
+|---|---|
+| The architecture page showed packages that no longer exist, and named no module for any step. | It lists the layers, and each step's modules and record. |
+| Nothing visibly calls `PeerDriver.submit_update`, which is found by the operation's name. `Peer._execute_operation` documented only an error. | Both docstrings name the next call. |
+| The chain of calls ends in `save_update`, and nothing said what continues it. `UpdateSaved` did not say what it changes. | `PeerCore.submit_update` points to `advance`, and the record has its formula. |
+| `PeerCore` and `ProtocolNode` seemed to have one job, and `_set_time` returns the node and may close connections. | Docstrings |
+| Handlers were said to "only record", but they credit shares and answer gossip. | Corrected |
+| `LocalMass` said that only a rebase changes the estimate, which leaves an update no way in. | Corrected |
+| `Uploader._upload_stripe` has three routes, and takes an invitation that no owner has sent. | Left. It is the hardest function on the path. |
+| An update never enters the table of a stripe's upload, which is for rebases. | The architecture page says so. |
+| "Merge" meant joining a group, publishing alone, and uploading a rebase's difference. | Left. |
+| Three methods named `handle_share` called each other. | `handle_share`, `route_share`, which states where each kind goes, and `record_share` |
+| In gossip, `_finish_exchange` moved the mass and `_end_exchange` did not, and `_find_exchange` completed a request. | `_commit_difference` and `_match_reply` |
+| A `Delivery` on an upload channel credits nothing. | A docstring: it asks for an outcome. |
+| `ByteBudget` has nothing to do with `Budget`. | A docstring; the name remains. |
+
+| Written more than once | Outcome |
+|---|---|
+| The constructors of over 20 components took and stored the same writer, clock, connections, counters and random source. | `PeerContext`, about 180 lines fewer. The cost is that a signature no longer shows whether a component writes to the disk. |
+| `is_estimate_unverified` was in two objects, and the mixer assigned both. | Only `LateMass` has it. |
+| The lookup of a connection to one incarnation, three times; "host:port", twice | `Connections.get_by_contact`; `join_address` |
+
+Vulture found no dead function in the runtime, and a scan for repeated expressions found only fragments of one or two lines.
+So the runtime will get much shorter only by losing a mechanism or a feature. Each change left the counters of 24 simulated seeds equal.
+
+Left open:
+
+- `GroupMixer` has about 30 attributes and `ProtocolNode` 28, many of them components. Nothing explains the order of the calls in
+  `GroupMixer.advance`.
+- `LocalMass.changed_stripes` is one set that the ledger, the uploader and the pairwise mixer all change. `Uploader.install_publish`
+  undoes one of the ledger's writes to it.
+- `Connection` is a record whose fields four modules assign.
+- `PeerState.holding` is a `LocalMass`, and variables named `protocol` hold a `ProtocolNode`.
+- "Batch" means both one step of the driver and a set of masked uploads.
