@@ -23,6 +23,16 @@ The threshold is 3, because one of two contributors can subtract its own value. 
 of 8 with one seed that records nothing. A window's own peer count cannot decide what a trial swarm is, since two phones that are
 cut off together would look like one. So each peer also flags its mass if its history has a window of 8 peers.
 
+These are the worst peers of `benchmarks/fleet_metrics.py --nat --peers 300 --churn-per-hour 2`, with seeds 0 to 3. The second row
+also has the [rule for mass that returns late](fleet-metrics.md), and the two were not measured apart. Every window was reported.
+
+| | Error of the mean, % | Error of the peer count, % | Bytes a round |
+|---|---|---|---|
+| Before | 0.13, 1.03, 0.15, 0.23 | 0.7, 1.0, 1.0, 0.7 | 919 to 923 |
+| After | 0.19, 0.99, 0.19, 0.31 | 4.0, 1.7, 1.3, 0.7 | 941 to 951 |
+
+The cause of the worse peer counts is not known. With 1,000 peers and 16 names, a peer sends at most 1,938 bytes.
+
 ## The neighbor: why not additive blinding
 
 The obvious design splits a phone's weighted sum and count into two random parts for two neighbors. But a killed peer loses the
