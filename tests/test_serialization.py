@@ -31,7 +31,7 @@ MEMBER_NAMES = {
         ForwardedDelivery PieceInventory PieceRequest PieceReply UploadOffer UploadInvitation MaskedUpload
         UploadOutcome
         ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage
-        ReleaseRequest ReleaseReply PairOffer PairReply Keepalive KeepaliveReply""",
+        ReleaseRequest ReleaseReply PairOffer PairReply Keepalive KeepaliveReply DocumentInventory DocumentDelivery""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged
@@ -89,7 +89,7 @@ def create_value(annotation, rng):
     if annotation in VALIDATED_VALUES:
         return VALIDATED_VALUES[annotation]
     if dataclasses.is_dataclass(annotation) or annotation is Channel:
-        return annotation(*(create_value(each, rng) for each in typing.get_type_hints(annotation).values()))
+        return annotation(**{name: create_value(each, rng) for name, each in typing.get_type_hints(annotation).items()})
     if isinstance(annotation, enum.EnumType):
         return rng.choice(list(annotation))
     choices = {int: [0, 1, -1, 2**70], float: [0.0, 0.1, -1e300], str: ["", 'ö"\ud800'], bool: [False, True]}
