@@ -72,6 +72,7 @@ One marked *partly replaced* was written for it, and some of its decisions still
 | | [Running on phones](phone-platforms.md) | What do Android and iOS lack? |
 | | [Rolling upgrades](rolling-upgrades.md) | How does a fleet change its protocol over weeks? |
 | | [Sockets on a phone](phone-sockets.md) | Which assumptions does a phone's system break? |
+| | [Metric privacy](metric-privacy.md) | Who can still see one phone's metric? |
 | | [Secret randomness](secret-randomness.md) | What does the system's random source cost? |
 | | [Format libraries](format-libraries.md) | Why do signed documents keep their own DER reader? |
 | Evidence | [Simulator](simulator.md), *partly replaced* | What did seeded faults find? |

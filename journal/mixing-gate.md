@@ -49,3 +49,18 @@ After these steps, 100 of 100 seeded fault runs passed.
   and an update on each peer in each of 6 rounds, it took 0.45% of the time.
 - Fleet metrics also count peers, but that count is the divisor of their own push-sum mass and must describe the same mass.
   The estimator in `mixing/owner/swarm_size.py` is low on purpose and also gives the weight. Neither can replace the other.
+
+## A regression, and the whole restructuring's cost
+
+The gate changed one of 24 simulated runs, and nobody traced that. A later search of 4,000 seeds found an update that counted 49 times: the early
+return for uploads had moved into the gate, so an owner kept half of a stale upload instead of returning it. Trace every changed run.
+
+`pushsum simulate --parameters 16384 --tracking-rounds 0` with seeds 0 to 2, at 47e9c60 and at 96e311f, side by side on one idle machine:
+
+| Flags | MB before | MB after | Rounds before | Rounds after |
+|---|---|---|---|---|
+| `--peers 32` | 20.64, 20.06, 21.36 | 20.64, 20.06, 21.36 | 3, 3, 3 | 3, 3, 3 |
+| `--peers 128` | 23.45, 22.17, 23.87 | 23.35, 22.09, 23.89 | 4, 3, 4 | 4, 3, 4 |
+| `--peers 128 --slow-fraction 0.1` | 43.7, 42.7, 46.2 | 43.1, 39.9, 44.8 | 17, 16, 19 | 16, 15, 18 |
+
+At 128 peers the simulator's CPU time rose by 7 to 29%. That includes its oracle, and the cause was not traced.

@@ -74,3 +74,12 @@ that this is the safe way to upgrade, since it leaves no share in doubt. But it 
   That is the wait for late mass in a group that is lighter than the heaviest peer. It protects the Same model promise, and ends within 30 rounds.
 
 The guide's order, with half of the public peers first, has not been measured.
+
+After the core was restructured (96e311f and later), six runs on idle 8-core machines gave these stalls. No receipt was miscounted, and every audit balanced.
+
+| Flags | Receipts | Longest stall in rounds: old side, new side |
+|---|---|---|
+| None, `--seed 2`, `--seed 4` | 9,499; 10,156; 9,302 | 4.2, 6.5; 4.0, 5.2; 3.0, 7.9 |
+| `--seed 3 --as-steps` | 9,742 | 4.0, 6.6 |
+| `--seed 1 --stop-methods suspend suspend terminate suspend` | 10,821 | 2.4, 7.3 |
+| The same with `--as-steps` | 12,024 | 2.5, **17.6**, with 55 withheld publishes |

@@ -27,6 +27,18 @@ The cost is in the uploads (`pushsum simulate --peers N`, one seed):
 | 32 peers: MB to 1e-3, of which uploads | 16.5, 9.9 | 19.9, 13.3 |
 | 300 peers: error after rounds 2, 3 and 4 | 0.053, 1.7e-3, 4.7e-4 | 0.12, 0.012, 3.7e-4 |
 
+On real peers it is larger than the prototype's 23 to 30%. With these rules, `gemline-reference.toml` on 20 machines took 28.8 MB and 7.9 rounds,
+with 18.6 MB of uploads. Two causes are likely, and neither was measured alone. A masked batch has one step, which its lightest member now sets.
+And the peers made 40,017 uploads of their 32,000 stripes. These were the figures of 7888a9b, all but the last without masks:
+
+| Scenario | Seed | Machines | MB sent per peer | Rounds | Busiest peer's bytes over the median | Peak RSS, MB |
+|---|---|---|---|---|---|---|
+| `gemline-reference.toml` | 0 | 125 of 2 cores | 13.5 | 4.1 | 1.7 | 167 |
+| | 1 | 20 of 8 cores | 13.2 | 4.4 | 1.5 | 166 |
+| | 2 | 20 of 8 cores | 11.9 | 4.9 | 1.5 | 171 |
+| `gemline-slow.toml` | 0 | 125 of 2 cores | 26.3 | 14.6 | 2.0 | 161 |
+| `gemline-reference.toml`, masked | 0 | 20 of 8 cores | 17.8 | 5.7 | 1.8 | 184 |
+
 ## One weight for the pending mass
 
 The prototype withheld a heavy peer's remainder by a threshold on its RMS, in two branches of the upload. That could not also let
