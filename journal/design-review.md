@@ -103,9 +103,9 @@ their packages, so it knew more than a reader of the code alone. No person has r
 | `PeerCore` and `ProtocolNode` seemed to have one job, and `_set_time` returns the node and may close connections. | Docstrings |
 | Handlers were said to "only record", but they credit shares and answer gossip. | Corrected |
 | `LocalMass` said that only a rebase changes the estimate, which leaves an update no way in. | Corrected |
-| `Uploader._upload_stripe` has three routes, and takes an invitation that no owner has sent. | Left. It is the hardest function on the path. |
+| `Uploader._upload_stripe` has three routes, and takes an invitation that no owner has sent. | A docstring. It is still the hardest function on the path. |
 | An update never enters the table of a stripe's upload, which is for rebases. | The architecture page says so. |
-| "Merge" meant joining a group, publishing alone, and uploading a rebase's difference. | Left. |
+| "Merge" meant joining a group, publishing alone, and uploading a rebase's difference. | The last is `is_rebase_uploaded` and `is_rebase_published`. Two meanings remain. |
 | Three methods named `handle_share` called each other. | `handle_share`, `route_share`, which states where each kind goes, and `record_share` |
 | In gossip, `_finish_exchange` moved the mass and `_end_exchange` did not, and `_find_exchange` completed a request. | `_commit_difference` and `_match_reply` |
 | A `Delivery` on an upload channel credits nothing. | A docstring: it asks for an outcome. |

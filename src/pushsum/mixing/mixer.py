@@ -195,7 +195,7 @@ class GroupMixer(Component):
         self.formation.advance(
             self._describe_self(),
             self.replica.unreachable_owner_ids,
-            may_send_weight=self.uploader.is_merge_published,
+            may_send_weight=self.uploader.is_rebase_published,
         )
         self.uploader.track_held_weight()
         self._apply_configuration()
@@ -244,7 +244,7 @@ class GroupMixer(Component):
 
     def is_update_published(self, update_index: int) -> bool:
         # A rebase on an owner that missed a publish makes published updates pending mass again.
-        return self.publication.is_published(update_index) and self.uploader.is_merge_published
+        return self.publication.is_published(update_index) and self.uploader.is_rebase_published
 
     def drain(self, *, has_unsettled_updates: bool) -> str | None:
         if not self._drain.is_leaving:
@@ -386,7 +386,9 @@ class GroupMixer(Component):
     def _advance_merge_stage(self) -> None:
         if self._merge_stage is _MergeStage.SYNCING and self.replica.is_synced:
             self._merge_stage = _MergeStage.UPLOADING
-        if self._merge_stage is _MergeStage.UPLOADING and (self.uploader.has_merged or self.gate.is_waiting_for_weight):
+        if self._merge_stage is _MergeStage.UPLOADING and (
+            self.uploader.is_rebase_uploaded or self.gate.is_waiting_for_weight
+        ):
             owners = map(self._group.get_owner, range(self._state.stripe_count))
             if not any(map(self._transfers.count_unacknowledged, owners)):
                 self._merge_stage = _MergeStage.MERGED

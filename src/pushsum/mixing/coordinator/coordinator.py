@@ -5,15 +5,13 @@ owner never counts weight twice or not at all while it moves.
 """
 
 import math
-import random
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from pushsum.base import tuning
 from pushsum.mixing.coordinator.weight_sender import WeightSender
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
-from pushsum.overlay.writer import StateWriter
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.wire.configuration import (
     GROUP_ID_BIT_COUNT,
     Capability,
@@ -56,35 +54,30 @@ class _Entry:
     unreachable_since: float = math.inf
 
 
-class Coordinator:
+class Coordinator(Component):
     def __init__(
         self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
+        context: PeerContext,
         weight_sender: WeightSender,
-        rng: random.Random,
         max_size: int,
         others: Sequence[Member],
         owner_ids: Sequence[int | None],
     ) -> None:
-        self._writer = writer
-        self._clock = clock
-        self._connections = connections
+        super().__init__(context)
         self._weight_sender = weight_sender
-        self._rng = rng
         self._max_size = max_size
-        self._group_id = rng.getrandbits(GROUP_ID_BIT_COUNT)
+        self._group_id = self._rng.getrandbits(GROUP_ID_BIT_COUNT)
         self._entries = {
-            each.contact.peer_id: _Entry(self._add_outflow(each, -1), clock.now, clock.now) for each in others
+            each.contact.peer_id: _Entry(self._add_outflow(each, -1), self._clock.now, self._clock.now)
+            for each in others
         }
         self._owner_ids = list(owner_ids)
         self._configuration: GroupConfiguration | None = None
         self._sender = ConfigurationSender()
         self._own: tuple[OwnStatus, bool] | None = None
         self._is_changed = True
-        self._rebuild_at = self._check_at = self._shed_at = clock.now
-        self._rotate_at = clock.now + tuning.ROTATION_ROUNDS * clock.period_s
+        self._rebuild_at = self._check_at = self._shed_at = self._clock.now
+        self._rotate_at = self._clock.now + tuning.ROTATION_ROUNDS * self._clock.period_s
         self._demoted_until: dict[int, float] = {}
         self._ineligible_since: float | None = None
         self._split_at: float | None = None

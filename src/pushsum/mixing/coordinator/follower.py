@@ -5,32 +5,22 @@ from dataclasses import replace
 from pushsum.base import tuning
 from pushsum.ledger.shares import Contact
 from pushsum.mixing.coordinator.weight_sender import WeightSender
-from pushsum.overlay.clock import Clock
-from pushsum.overlay.connections import Connection, Connections
-from pushsum.overlay.writer import StateWriter
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
 from pushsum.wire.configuration import Capability, GroupConfiguration, GroupSummary, Member
 from pushsum.wire.messages import LeaveGroup, MemberReport
 
 REPORT_REQUEST = "report"
 
 
-class Follower:
+class Follower(Component):
     """Reports to `coordinator`. `Formation` creates one for each coordinator that it tries."""
 
-    def __init__(
-        self,
-        writer: StateWriter,
-        clock: Clock,
-        connections: Connections,
-        weight_sender: WeightSender,
-        coordinator: Contact,
-    ) -> None:
-        self._writer = writer
-        self._clock = clock
-        self._connections = connections
+    def __init__(self, context: PeerContext, weight_sender: WeightSender, coordinator: Contact) -> None:
+        super().__init__(context)
         self._weight_sender = weight_sender
         self.coordinator = coordinator
-        self._started_at = self.answered_at = self._report_at = clock.now
+        self._started_at = self.answered_at = self._report_at = self._clock.now
         # The description and the group id in the last report.
         self._reported: tuple[Member, int] | None = None
         # Of the coordinator's estimate. None until it has answered.

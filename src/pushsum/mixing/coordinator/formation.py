@@ -153,7 +153,7 @@ class Formation(Component):
 
     def _follow(self, coordinator: Contact) -> Follower:
         self._apply_event(RoleEvent.REDIRECTED)
-        follower = Follower(self._writer, self._clock, self._connections, self._weight_sender, coordinator)
+        follower = Follower(self._context, self._weight_sender, coordinator)
         self._replace_role_state(follower)
         self._search.discard_candidate()
         return follower
@@ -162,9 +162,7 @@ class Formation(Component):
         """Coordinate a new group of `own` and `others`, whose stripes stay with `owner_ids` where possible."""
         writer = self._writer
         owner_ids = owner_ids or [None] * writer.state.stripe_count
-        coordinator = Coordinator(
-            writer, self._clock, self._connections, self._weight_sender, self._rng, self._max_size, others, owner_ids
-        )
+        coordinator = Coordinator(self._context, self._weight_sender, self._max_size, others, owner_ids)
         self._replace_role_state(coordinator)
         self._search.restart()
         self.configuration = coordinator.advance(own, may_send_weight=False)

@@ -72,12 +72,13 @@ class Uploader(MixingComponent):
         return math.ldexp(1.0, math.frexp(to_float(self._pending_weight.units))[1] - 1)
 
     @property
-    def has_merged(self) -> bool:
+    def is_rebase_uploaded(self) -> bool:
         """Whether the differences that rebases have left are all committed to owners."""
         return all(each.state in (UploadState.IDLE, UploadState.SENT) for each in self._stripes)
 
     @property
-    def is_merge_published(self) -> bool:
+    def is_rebase_published(self) -> bool:
+        """Whether the differences that rebases have left are all in the estimate again."""
         return all(each.state is UploadState.IDLE for each in self._stripes)
 
     @property
@@ -97,6 +98,7 @@ class Uploader(MixingComponent):
         self._due_round = None
 
     def start_turn(self) -> None:
+        """Start this peer's own round, in which each stripe may upload one update."""
         self._turns.start_turn()
         if not self._is_streaming:
             self._queue_coarse_remainders()
@@ -132,6 +134,7 @@ class Uploader(MixingComponent):
             )
 
     def record_update(self) -> None:
+        """Queue all stripes for an upload, because an update has been saved."""
         self._changed.update(range(len(self._stripes)))
         self._turns.record_update()
 
@@ -293,12 +296,16 @@ class Uploader(MixingComponent):
         return ShareKind.COARSE_UPDATE if self._is_streaming else ShareKind.UPDATE
 
     def _upload_stripe(self, stripe: Stripe, invitation: UploadInvitation) -> list[MixingEvent]:
+        """Move the pending mass of `stripe` to its owner. Do nothing unless the owner is known to be alive.
+
+        If this peer is the owner, the mass enters its sum directly. Otherwise it is masked if `invitation` has a
+        `batch_id`, and else an ordinary share. `advance` makes up the `invitation` of a stripe that needs no offer.
+        """
         state, uploads, owner = self._state, self._stripes[stripe.index], self._group.get_owner(stripe.index)
         is_own = owner.peer_id == state.ledger.peer_id
-        connection = self._connections.get_by_peer_id(owner.peer_id)
+        connection = self._connections.get_by_contact(owner)
         # A commit is final, so it must not go to an owner that has vanished since it was last heard.
-        is_connected = connection is not None and connection.contact.incarnation == owner.incarnation
-        if not is_own and not (connection is not None and is_connected and self._connections.confirm_alive(connection)):
+        if not is_own and (connection is None or not self._connections.confirm_alive(connection)):
             return []
         events: list[MixingEvent] = []
         kind, fraction = self._choose_share_kind(stripe.index), self._take_upload_fraction(uploads)

@@ -160,6 +160,7 @@ class Publisher(MixingComponent):
         self._connections.send(connection, self._build_report(connection.contact, None, data))
 
     def _publish_round(self) -> list[Reported]:
+        """Commit each owned stripe's sum to the members by weight, and return the reports for this peer itself."""
         state, configuration, events = self._state, self._group.configuration, []
         swarm_weight, swarm_size = self._gossip.measure_swarm()
         needs_gossip = self._gate.start_publish_round() and not self._gossip.lacks_partners(1)
