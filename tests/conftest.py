@@ -1,6 +1,7 @@
 """Fixtures shared by all test packages."""
 
 import itertools
+import logging
 import signal
 import socket
 
@@ -56,3 +57,10 @@ def swarm(swarm_factory):
 @pytest.fixture
 def credentials_path(swarm):
     return swarm.enroll_device()
+
+
+@pytest.fixture(autouse=True)
+def restore_training_log_level():
+    """`pushsum run` raises this level for the rest of its process, which would hide warnings from later tests."""
+    yield
+    logging.getLogger("pushsum.training").setLevel(logging.NOTSET)
