@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from pushsum.base.arrays import Buffer
+from pushsum.base.arrays import Buffer, Float64Array
 from pushsum.codec.vectors import decode_vector
 from pushsum.ledger import records
 from pushsum.ledger.channels import Channel
@@ -47,6 +47,8 @@ class BatchAccountant:
         self.has_estimated_debt = False
         self.oldest_mass_share_age_s = 0.0
         self.credited_mass_shares: list[CommittedShare] = []
+        # The estimate itself may move again within the batch of an adoption.
+        self._adopted_stripes: list[Float64Array] = []
         self.debits: list[Amount] = []
 
     def apply_record(self, record: records.Record) -> None:
@@ -96,6 +98,8 @@ class BatchAccountant:
                 version.change_count += 1
             case records.RestartConfirmed():
                 version.chain = (*version.chain[:-1], version.chain[-1]._replace(is_confirmed=True))
+            case records.StripeRebased() if not version.has_joined:
+                self._adopted_stripes.append(self._decode_stripe(record.stripe_index, record.data, 1.0).mass)
             case records.Adopted():
                 self._adopt_model(record.has_estimate)
             case records.JoinsReplicated():
@@ -133,7 +137,7 @@ class BatchAccountant:
     def _adopt_model(self, has_estimate: bool) -> None:
         values, generation = self._client.model, None
         if has_estimate:
-            values, generation = self._state.holding.estimate, self._version.held.generation
+            values, generation = np.concatenate(self._adopted_stripes), self._version.held.generation
         require(not self._version.has_joined, "weight", f"{self._name} joined twice")
         self._oracle.check_markers(self._name, values)
         self._version.held.add(
