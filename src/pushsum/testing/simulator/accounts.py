@@ -89,6 +89,8 @@ class BatchAccountant:
                 version.change_count += 1
                 delta = self._client.updates[receipt.update_id].astype(np.float64) * receipt.scale
                 version.held.add(Amount(0, delta, 0, self._client.weight, version.held.generation))
+                # The same batch may upload the update, which was held all the same.
+                self._oracle.magnitude = max(self._oracle.magnitude, float(np.abs(version.held.mass).max()))
                 # A step of a peer that lacks its weight is scaled down only because less weight shares it.
                 is_scaled_down = record.is_step and version.held.weight < self._client.units
                 self._oracle.record_update(delta / min(1.0, receipt.scale) if is_scaled_down else delta)
