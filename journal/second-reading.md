@@ -30,3 +30,20 @@ Reading found two more, also fixed. At the departure timeout, an update of one t
 its stripe, for an error of 0.17. A lone peer that held its partners' weight counted a heavy step 2.9 times.
 
 One guess was not confirmed: a light peer's step with a scale of 15,002 was not magnified in 11 runs that killed the heavy peers.
+
+## Later commits, up to 58bbca6
+
+Another model, which wrote none of them, read these. It skipped renames, new tests and the recorded wire schemas.
+
+| Commits | Verdict |
+|---|---|
+| c93165c, c4053cd, 4953abc, ae21907, 1ef0cbb | Stricter than before. |
+| 80d9a1c, f3f9d7d, c7edd39, f251e25, b6f223b, d777e45, 8760da4 | As strict, for the changed behavior. |
+| 3a66cf8 | As strict, and more independent: the adopted model comes from the records, not from the product's estimate. |
+| 58bbca6 | Raises the mass tolerance, with reason: rounding error follows the largest mass held, also within a batch. The factor stays 1e-12. |
+| da5905c | As strict overall. Two transport tests now call `cut_revoked_connections` themselves, but a test in `test_device_held_keys.py` fails if `BatchLoop` omits that call. |
+| 58082c7 | Justified. The doubled budget is for new cases in pairs, as documented. The residue test's old workload no longer causes a copy, and still gives the expected value. Its tolerance went from 1.2% to 4% of the update's effect. |
+| b511f91 | As strict for groups. The three tests no longer cover pairs. They passed once in pairs, with `PairOffer` for `GossipOffer` and a fixed peer for the owner. |
+| 1290fff | Wider than needed: one expired outbox ends the check for every peer of the run. The exemptions of 1ef0cbb also apply to the whole run. |
+| 96e311f | Looser: `is_withholding_mass` is already false right after the share is committed. Without the fix of 1322f82 the test still fails, in the `settlement` check. |
+| a6e17a8 | Looser: a marker passes if any earlier estimate of the disk had it, even one that was not current. That fits `docs/guarantees.md`, which promises a later publish of each stripe. It does not fit the docstrings of `has_mixed` and the driver's `wait_for_estimate`, which say that the estimate has the update. |
