@@ -43,3 +43,27 @@ cannot lose 90% and keep two survivors, so heavy peers join first.
 
 - A handover with slow peers has a deadline of 60 rounds, which outlasts the faults. Only the last phases check it.
 - The exemption for a share to its own sender reads the share's scale, which the sender chooses.
+
+## The remaining failures
+
+At eb028f7, 44 of the 10,010 seeds from 900000 failed. None of them had guided a fix.
+
+| Check | Seeds | Note |
+|---|---|---|
+| `convergence` | 900487 900881 901377 903056 904146 904288 905380 905837 906432 908287 | Not traced. |
+| `handover during faults` | 900270 900677 901309 904576 906395 907865 908440 909937 | Not traced. |
+| `published update` | 900740 902220 906030 906131 906471 906489 908416 | Not traced. See below. |
+| `publication progress` | 902082 902207 902403 903805 905468 906141 908761 | Not traced. |
+| `progress` | 901117 907003 909159 | Not traced. |
+| `mass` | 901927 908087 | Both were errors of the oracle, and pass since it was corrected. |
+| `stale share` | 903209 907534 | Not traced. |
+| `current` | 905476 908672 | The peer took itself for the last one after another had left. Not traced further. |
+| `stability` | 902630 | 1.05 times the limit, from pending mass that a survivor uploaded after a mass kill. |
+| `handover progress` | 903727 | Not traced. |
+| `stale share rate` | 909987 | Not traced. |
+
+In earlier searches, nearly all late seeds had [saturated links](saturated-links.md), and the stale shares followed a wall clock that was set back, or reached a leaver.
+
+The dominant-peer search failed 9 of seeds 0 to 1039 (97, 289, 533, 602, 697, 849, 919, 956, 1024), all with `published update` and none with `same model`.
+In four of five that were traced, a member uploaded and restarted, and no part of the sum came back to it. Two of them held no weight. The update was
+with its former owner's group, and gossip had not brought it to the member's new one.
