@@ -263,3 +263,16 @@ def test_a_report_that_a_batch_outcome_has_overtaken_does_not_publish_the_upload
 )
 def test_an_update_that_is_not_in_the_estimate_is_not_reported_as_published(seed):
     assert not run_seed(seed).failures
+
+
+def test_a_doubt_ends_although_the_member_missed_its_owners_departure():
+    swarm = create_swarm("abcde", size=400, upload_mode="plain")
+    member, owner = swarm.devices[find_non_owner(swarm)], swarm.devices[list_owners(swarm)[0]]
+    receipt = submit_update(swarm, member.name, 5.0)
+    wait_until(swarm, lambda: owner.get_status().staged_share_count)
+    member.stop()
+    swarm.run_rounds(3)
+    complete_handover(swarm, owner.name, is_permanent=True)
+    member.start()
+    wait_until(swarm, lambda: is_published(member, receipt), max_rounds=20)
+    assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)

@@ -86,7 +86,7 @@ class SumRelease(MixingComponent):
     def _send_request(self, owner_id: int, doubts: dict[int, list[Doubt]]) -> ReleaseReply | None:
         """Ask whoever answers for `owner_id` about `doubts`, by stripe index. Return any reply of this peer itself."""
         ledger, clock, attempts = self._state.ledger, self._clock, self._attempts[owner_id]
-        holder_id = self._follow_successors(owner_id)
+        holder_id = self._find_holder(owner_id)
         if attempts.request_id is None:
             attempts.request_id = next(self._request_ids)
         request = ReleaseRequest(
@@ -159,6 +159,18 @@ class SumRelease(MixingComponent):
             if ShareKind.SUM in kinds or (ShareKind.RETURN in kinds and needs_returns):
                 return False
         return True
+
+    def _find_holder(self, owner_id: int) -> int:
+        """Return the id of the peer that answers for `owner_id`.
+
+        A peer that has missed a departure learns of the successor only as the new receiver of its shares to the leaver.
+        """
+        peer_id = self._follow_successors(owner_id)
+        known = self._state.ledger.observations.get(peer_id)
+        for channel, outbox in self._state.outboxes.items():
+            if known and channel.receiver == known.contact.incarnation and outbox.receiver.peer_id != peer_id:
+                return self._follow_successors(outbox.receiver.peer_id)
+        return peer_id
 
     def _follow_successors(self, peer_id: int) -> int:
         observations, visited_ids = self._state.ledger.observations, set()
