@@ -250,7 +250,7 @@ class PeerCore:
         return self._build_estimate(self.state.holding.estimate, round_index, self._protocol.is_current)
 
     def has_mixed(self, update_index: int, now: float) -> bool:
-        """Return whether the estimate is current and has all of that update; 0 stands for no update."""
+        """Return whether the estimate is current and that update is published; 0 stands for no update."""
         self._set_time(now).refresh_estimate()
         return self.is_serving_update(update_index)
 
