@@ -10,6 +10,7 @@ import pytest
 from pushsum.base import tuning
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.state import PeerState
+from pushsum.mixing.gate import MixingGate
 from pushsum.mixing.member.upload import Uploader
 from pushsum.mixing.mixer import GroupMixer
 from pushsum.testing.simulator.faults import FaultSchedule
@@ -117,7 +118,7 @@ def test_wasted_bytes_and_a_reported_wait_for_weight_extend_no_deadline(run_chec
     add_peer(swarm, "heavy", weight=10.0)
     wait_for_convergence(swarm)
     swarm.destroy_disk("heavy")
-    monkeypatch.setattr(GroupMixer, "is_waiting_for_weight", property(lambda mixer: run_check is wait_for_convergence))
+    monkeypatch.setattr(MixingGate, "is_waiting_for_weight", property(lambda mixer: run_check is wait_for_convergence))
     swarm.network.links = replace(swarm.network.links, model_scale=1e8)
     submit_update(swarm, "a", 3.0)
     start_time = swarm.scheduler.now

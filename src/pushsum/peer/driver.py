@@ -166,7 +166,7 @@ class PeerDriver:
         return await self._batches.submit_call(lambda core, _: core.get_checkpoint())
 
     async def wait_for_estimate(self, *, mixed_after: Receipt | str | None = None, timeout_s: float) -> Estimate:
-        """Return the estimate once it is current and `mixed_after` is published, the receipt or id of an update of this peer.
+        """Return the estimate once it is current and `mixed_after`, a receipt or id of this peer, is published.
 
         Raise StaleUpdateError if that update's generation has been replaced, before or during the wait.
         """
