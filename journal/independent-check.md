@@ -366,12 +366,15 @@ At e446255, a first run of 24 cases at once saturated its cores and was stopped;
 stripe, a case with equal weights was added, failures that 34 can explain got a label of their own, and finding 42 is counted instead of
 failing its case. At b0273e5, two cases ran and passed.
 
-### The last run
+### The last two runs
 
-At f14901a, after the last change of the protocol, 16 of the 25 cases passed. All nine failures are of Published updates, and no case failed one of the seven promises.
+At f14901a, 16 of the 25 cases passed. All nine failures are of Published updates, and no case failed one of the seven promises.
 
 | Cases | Failure |
 |---|---|
 | 7 | Finding 34: a light update is rounded away until the fine publish. |
 | `two_groups_loaded_kill_90_percent` | Finding 35: 33 waits returned early. The first had -0.01 and 0.81 of its update in two stripes. |
 | `settled_pause_99_percent` | Two updates stayed unpublished although every owner had returned. |
+
+At 0dc7eda, after the last change of the protocol, 15 passed. Seven cases failed with finding 34, and two with finding 35 (`two_groups_loaded_kill_90_percent` and
+`random_faults_equal_weights`). `settled_pause_99_percent` failed Same model with finding 40: a dominant peer's masked update counted 1.24 times.

@@ -67,3 +67,17 @@ In earlier searches, nearly all late seeds had [saturated links](saturated-links
 The dominant-peer search failed 9 of seeds 0 to 1039 (97, 289, 533, 602, 697, 849, 919, 956, 1024), all with `published update` and none with `same model`.
 In four of five that were traced, a member uploaded and restarted, and no part of the sum came back to it. Two of them held no weight. The update was
 with its former owner's group, and gossip had not brought it to the member's new one.
+
+In all seven `publication progress` seeds, the former owner had left and the member did not know its successor. Six pass since it takes the successor from its outbox.
+After that fix, at 946bf34, 42 of the 10,000 seeds from 1000000 failed. None was traced.
+
+| Check | Seeds |
+|---|---|
+| `convergence` | 1001924 1002112 1002437 1002912 1003086 1003235 1003912 1004704 1005227 1006216 1006881 1007696 1008907 |
+| `published update` | 1001820 1002179 1002666 1002746 1002981 1003758 1004728 1005392 1007868 1009415 |
+| `handover during faults` | 1001612 1003067 1004048 1006351 1007251 1008555 |
+| `stale share` | 1001335 1002761 1004755 1009471 1009789 |
+| `publication progress` | 1003432 1007703 1007984 |
+| `handover progress` | 1007308 1007798 1009549 |
+| `progress` | 1000111 |
+| `negative update` | 1008949 |
