@@ -2,8 +2,10 @@ import numpy as np
 import pytest
 
 from pushsum.errors import InvalidInputError
-from pushsum.tensors.checkpoints import fill_template, match_names, read_checkpoint
+from pushsum.tensors.checkpoints import Ties, fill_template, match_names, read_checkpoint
 from pushsum.tensors.safetensors_io import write_safetensors
+
+TIED = Ties(tie_word_embeddings=True)
 
 
 def create_tensors(*names, value=1):
@@ -23,7 +25,7 @@ def create_tensors(*names, value=1):
 def test_names_match_in_both_directions(names):
     for name, expected in (names, names[::-1]):
         checkpoint = create_tensors("bias", "frozen.weight", expected)
-        assert match_names(create_tensors("bias", name), checkpoint) == {"bias": "bias", name: expected}
+        assert match_names(create_tensors("bias", name), checkpoint, TIED) == {"bias": "bias", name: expected}
 
 
 @pytest.mark.parametrize(
@@ -40,13 +42,13 @@ def test_names_match_in_both_directions(names):
 )
 def test_a_missing_or_ambiguous_tensor_is_not_guessed(model_names, checkpoint_names):
     with pytest.raises(InvalidInputError, match=f"missing tensors .*{model_names[-1]}"):
-        match_names(create_tensors(*model_names), create_tensors(*checkpoint_names))
+        match_names(create_tensors(*model_names), create_tensors(*checkpoint_names), TIED)
 
 
 def test_a_template_gets_a_tied_weight_under_each_of_its_names():
     template = create_tensors("wte.weight", "lm_head.weight", "frozen") | create_tensors("other_embedding", value=2)
     expected = template | create_tensors("wte.weight", "lm_head.weight", value=3)
-    np.testing.assert_equal(fill_template(create_tensors("lm_head.weight", value=3), template), expected)
+    np.testing.assert_equal(fill_template(create_tensors("lm_head.weight", value=3), template, TIED), expected)
 
 
 def test_a_directory_must_hold_exactly_one_checkpoint(tmp_path):

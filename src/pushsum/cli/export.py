@@ -1,6 +1,5 @@
 """`pushsum export`."""
 
-import mmap
 from pathlib import Path
 
 import click
@@ -12,8 +11,8 @@ from pushsum.errors import InvalidInputError
 from pushsum.peer.api_formats import build_estimate_metadata
 from pushsum.peer.client import Client
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
-from pushsum.tensors.checkpoints import fill_template, read_checkpoint
-from pushsum.tensors.safetensors_io import decode_safetensors, write_safetensors
+from pushsum.tensors.checkpoints import fill_template, read_checkpoint, read_ties
+from pushsum.tensors.safetensors_io import read_metadata, write_safetensors
 
 # transformers 4 and accelerate refuse a file that has metadata but no format.
 _DEFAULT_METADATA = {"format": "pt"}
@@ -54,7 +53,7 @@ def command(
     if output_path.exists() and not overwrite:
         raise InvalidInputError(f"{output_path} already exists; pass --overwrite to replace it")
     metadata = _DEFAULT_METADATA | (_read_metadata(metadata_from) if metadata_from else {})
-    template = read_checkpoint(template_path) if template_path else None
+    template = (read_checkpoint(template_path), read_ties(template_path)) if template_path else None
     if credentials_path:
         # The network stack is imported only if it is needed.
         estimate = pushsum.fetch_estimate(credentials=credentials_path, seeds=seeds, timeout_s=timeout_s)
@@ -63,15 +62,13 @@ def command(
         estimate = client.wait_for_estimate(timeout_s=timeout_s) if wait else client.get_estimate()
     if not estimate.is_current:
         click.echo("Warning: the estimate is not current; pass --wait to wait until it is.", err=True)
-    tensors = estimate.tensors if template is None else fill_template(estimate.tensors, template)
+    tensors = estimate.tensors if template is None else fill_template(estimate.tensors, *template)
     write_safetensors(output_path, tensors, metadata | build_estimate_metadata(estimate))
     print_result({"path": output_path, "round_index": estimate.round_index, "is_current": estimate.is_current})
 
 
 def _read_metadata(path: Path) -> dict[str, str]:
     try:
-        with path.open("rb") as file:
-            # Mapped, so that only the header is read.
-            return decode_safetensors(memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)))[1]
-    except (OSError, ValueError) as error:
-        raise InvalidInputError(f"cannot read --metadata-from {path}: {error}") from error
+        return read_metadata(path)
+    except InvalidInputError as error:
+        raise InvalidInputError(f"cannot read --metadata-from {path}: {error.__cause__}") from error

@@ -14,7 +14,7 @@ from pushsum.errors import InvalidInputError
 from pushsum.identity.authority import open_authority
 from pushsum.ledger.generations import encode_generation_file, encode_model
 from pushsum.peer.client import Client
-from pushsum.tensors.checkpoints import extract_model, match_names, read_checkpoint
+from pushsum.tensors.checkpoints import extract_model, match_names, read_checkpoint, read_ties
 from pushsum.tensors.safetensors_io import read_safetensors
 from pushsum.tensors.schema import format_names
 
@@ -58,7 +58,7 @@ def command(
     names = {name: name for name in checkpoint}
     if (swarm_model := _read_swarm_model(schema_path, socket_path, allow_schema_change)) is not None:
         try:
-            names = match_names(swarm_model, checkpoint)
+            names = match_names(swarm_model, checkpoint, read_ties(model_path))
             model = extract_model(swarm_model, checkpoint, names)
         except InvalidInputError as error:
             raise InvalidInputError(f"{model_path}: {error}; pass --allow-schema-change if that is intended") from error

@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import json
 import math
+import mmap
 import os
 import re
 import struct
@@ -84,6 +85,16 @@ def read_safetensors(path: str | os.PathLike[str]) -> Tensors:
                 entries, _ = _parse_header(file.read(header_end - _HEADER_LENGTH.size), size - header_end)
                 return _decode_tensors(entries, np.fromfile(file, np.uint8).data)
     except (OSError, ValueError, MemoryError) as error:
+        raise InvalidInputError(f"cannot read {path}: {error}") from error
+
+
+def read_metadata(path: str | os.PathLike[str]) -> dict[str, str]:
+    """Return the metadata of the file at `path`."""
+    try:
+        with open(path, "rb") as file:
+            # Mapped, so that only the header is read.
+            return decode_safetensors(memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)))[1]
+    except (OSError, ValueError) as error:
         raise InvalidInputError(f"cannot read {path}: {error}") from error
 
 
