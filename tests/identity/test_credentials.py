@@ -9,7 +9,7 @@ import pytest
 import tomli_w
 from cryptography import x509
 
-from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, parse_document
+from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, compute_name_serial_number, parse_document
 from pushsum.errors import CredentialsError, InvalidInputError
 from pushsum.identity import authority as authority_module
 from pushsum.identity.authority import create_swarm, enroll_device, open_authority
@@ -105,6 +105,7 @@ def test_concurrent_revocations_are_all_kept(swarm):
 
     with ThreadPoolExecutor(4) as executor:
         serial_numbers = set(executor.map(enroll_and_revoke, range(12)))
+    serial_numbers |= {compute_name_serial_number(f"phone-{index}") for index in range(12)}
     data = (swarm.directory / "revocations.crl").read_bytes()
     document = parse_document(DocumentKind.REVOCATION_LIST, data)
     assert (document.number, document.serial_numbers) == (12, serial_numbers)
@@ -141,6 +142,7 @@ def test_renewal_carries_edited_settings_and_revocation_covers_old_certificates(
     old_credentials = load_credentials(path)
     (swarm.directory / "swarm.toml").write_text("max_update_norm = 2.5")
     with open_authority(swarm.directory) as authority:
+        authority.sign_settings()
         authority.renew_devices({"phone": path})
         new_credentials = load_credentials(path)
         revocation_list = authority.revoke_devices(["phone"])
@@ -148,8 +150,9 @@ def test_renewal_carries_edited_settings_and_revocation_covers_old_certificates(
         with pytest.raises(CredentialsError, match="revoked"):
             authority.renew_devices({"phone": path})
     assert new_credentials.settings == SwarmSettings(max_update_norm=2.5)
-    assert revocation_list.serial_numbers == {c.identity.serial_number for c in (old_credentials, new_credentials)}
-    assert len(revocation_list.serial_numbers) == 2
+    serial_numbers = {c.identity.serial_number for c in (old_credentials, new_credentials)}
+    assert revocation_list.serial_numbers == serial_numbers | {compute_name_serial_number("phone")}
+    assert len(revocation_list.serial_numbers) == 3
     assert load_credentials(swarm.enroll_device()).revocation_list == revocation_list
 
 

@@ -58,7 +58,7 @@ def test_device_joins_renews_and_is_revoked_among_running_peers(swarm, tmp_path)
             wait_for_average([laptop, phone], 3)
             with open_authority(swarm.directory) as authority:
                 revocation_list = authority.revoke_devices(["phone"])
-            assert len(revocation_list.serial_numbers) == 3
+            assert len(revocation_list.serial_numbers) == 4  # Three certificates and the name.
             laptop.install_revocation_list(revocation_list.data)
             wait_until(lambda: "(phone) is revoked" in (laptop.get_status().last_refusal or ""))
     secret_line = (tmp_path / "new-key").read_bytes().splitlines()[2]

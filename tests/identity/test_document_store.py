@@ -109,7 +109,8 @@ def test_document_applies_after_a_failed_save_and_is_saved_later(credentials, se
 def test_document_is_installed_after_the_credentials_file_is_gone(credentials, sender, kind, tmp_path):
     credentials.path.unlink()
     DocumentStore(credentials, tmp_path).install_received(kind, sender.newest[kind].data)
-    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {kind.file_name: sender.newest[kind].data}
+    expected = {each.file_name: sender.newest[each].data for each in (kind, DocumentKind.SETTINGS)}
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == expected
 
 
 def test_fuzzed_data_never_installs_another_document(credentials, sender, kind, tmp_path):
