@@ -9,12 +9,14 @@ signature; `Credentials.verify_document` checks that.
 """
 
 import enum
+import hashlib
 import struct
 from dataclasses import dataclass, field
+from datetime import datetime
 
 from pushsum.errors import CredentialsError
 
-# About 28,000 revoked certificates.
+# About 14,000 revoked devices with one certificate each.
 MAX_DOCUMENT_SIZE_BYTES = 2**20
 # Exact in JSON and as a Prometheus gauge.
 MAX_DOCUMENT_NUMBER = 2**53
@@ -47,7 +49,7 @@ class DocumentKind(enum.IntEnum):
 
 @dataclass(frozen=True, slots=True)
 class SignedDocument:
-    """It replaces every document of its kind that has a lower `number`."""
+    """It replaces the documents of its kind that have a lower `number`, except that revocation lists add up."""
 
     kind: DocumentKind
     number: int
@@ -57,6 +59,15 @@ class SignedDocument:
     serial_numbers: frozenset[int]
     # DER encoding. Signatures are random, so equal documents may differ in it.
     data: bytes = field(compare=False)
+    # In seconds since the epoch. A swarm directory from a backup repeats numbers, but not times.
+    signed_at: int = field(default=0, compare=False)
+    # A 64-bit hash of the signed part of `data`.
+    digest: int = field(default=0, compare=False)
+
+
+def compute_name_serial_number(device_name: str) -> int:
+    """Return the entry of a revocation list that revokes every certificate of `device_name`."""
+    return int.from_bytes(hashlib.sha256(device_name.encode()).digest()[:15])
 
 
 def parse_document(kind: DocumentKind, data: bytes) -> SignedDocument:
@@ -66,20 +77,29 @@ def parse_document(kind: DocumentKind, data: bytes) -> SignedDocument:
     try:
         (signed_list,) = _split_elements(data)
         body, _algorithm, _signature = _split_elements(signed_list)
-        _version, _algorithm, _issuer, _this_update, _next_update, *entries, wrapper = _split_elements(body)
+        _version, _algorithm, _issuer, this_update, _next_update, *entries, wrapper = _split_elements(body)
         extensions = {
             parts[0]: parts[-1] for parts in map(_split_elements, _split_elements(_split_elements(wrapper)[0]))
         }
+        signed_at, digest = _parse_time(this_update), int.from_bytes(hashlib.sha256(body).digest()[:8])
         if kind is DocumentKind.REVOCATION_LIST:
             (number,) = map(int.from_bytes, _split_elements(extensions[_CRL_NUMBER_OID_DER]))
             serial_numbers = [_split_elements(entry)[0] for entry in _split_elements(b"".join(entries))]
-            return SignedDocument(kind, number, b"", frozenset(map(int.from_bytes, serial_numbers)), data)
+            return SignedDocument(
+                kind, number, b"", frozenset(map(int.from_bytes, serial_numbers)), data, signed_at, digest
+            )
         signed_kind, number = DOCUMENT_ID.unpack_from(value := extensions[_CONTENT_OID_DER])
         if signed_kind != kind:
             raise ValueError(f"it is a {DocumentKind(signed_kind).label}")
-        return SignedDocument(kind, number, value[DOCUMENT_ID.size :], frozenset(), data)
+        return SignedDocument(kind, number, value[DOCUMENT_ID.size :], frozenset(), data, signed_at, digest)
     except (ValueError, LookupError, struct.error) as error:
         raise CredentialsError(f"the data is not a {kind.label} from `{kind.command}`: {error!r}") from error
+
+
+def _parse_time(data: bytes) -> int:
+    """Return the seconds since the epoch of a GeneralizedTime, or of a UTCTime, which has no century."""
+    date, time_of_day = data[:-7].decode("ascii"), data[-7:].decode("ascii")
+    return int(datetime.fromisoformat(f"{'20' * (len(date) == 6)}{date:.9}T{time_of_day}").timestamp())
 
 
 def _split_elements(data: bytes) -> list[bytes]:

@@ -1,7 +1,7 @@
 """Spreads signed documents from peer to peer, on every connection, so also between peers that cannot mix.
 
     holder <- DocumentInventory -- receiver     on a new connection, and in reply to the holder's inventory
-    holder -- DocumentDelivery --> receiver     each document whose number is higher than the receiver's
+    holder -- DocumentDelivery --> receiver     each document with a higher number, or else with an unlisted digest
     holder <- DocumentInventory -- receiver     to all partners, once the document is installed
 
 The core neither verifies nor stores a document. The driver takes each delivery, and reports those that it installs.
@@ -17,15 +17,16 @@ from pushsum.wire.messages import DocumentDelivery, DocumentInventory
 
 # Room for the kinds of later releases.
 _MAX_KIND_COUNT = 16
-_NO_NUMBERS = (0,) * len(DocumentKind)
+_EMPTY_INVENTORY = DocumentInventory((0,) * len(DocumentKind))
 
 
 class DocumentGossip:
     def __init__(self, connections: Connections) -> None:
         self._connections = connections
-        self._installed: dict[DocumentKind, SignedDocument] = {}
-        # By connection id, the numbers in the last inventory.
-        self._remote_numbers: dict[int, tuple[int, ...]] = {}
+        # Newest first.
+        self._installed: list[SignedDocument] = []
+        # By connection id, the last inventory.
+        self._remote_inventories: dict[int, DocumentInventory] = {}
         self._unverified: list[tuple[int, DocumentDelivery]] = []
 
     def take_unverified(self) -> list[tuple[int, DocumentDelivery]]:
@@ -35,10 +36,12 @@ class DocumentGossip:
 
     def record_installed(self, documents: Iterable[SignedDocument]) -> list[SignedDocument]:
         """Return those of the verified `documents` that are new, and announce them to all partners."""
-        if new_documents := [each for each in documents if each.number > self._get_number(each.kind)]:
-            self._installed |= {each.kind: each for each in new_documents}
+        installed = [each for each in documents if each.number]
+        known_keys = set(map(_get_key, self._installed))
+        if new_documents := [each for each in installed if _get_key(each) not in known_keys]:
+            self._installed = installed
             for connection in self._connections:
-                self._send_inventory(connection, needs_reply=self._has_other_numbers(connection))
+                self._send_inventory(connection, needs_reply=self._has_other_documents(connection))
         return new_documents
 
     def handle_connected(self, connection: Connection) -> None:
@@ -48,19 +51,25 @@ class DocumentGossip:
 
     def start_round(self) -> None:
         """Forget closed connections, and repeat the inventory to partners that differ, in case a message was lost."""
-        self._remote_numbers = {key: each for key, each in self._remote_numbers.items() if self._connections.get(key)}
-        for connection in filter(self._has_other_numbers, self._connections):
+        self._remote_inventories = {
+            key: each for key, each in self._remote_inventories.items() if self._connections.get(key)
+        }
+        for connection in filter(self._has_other_documents, self._connections):
             self._send_inventory(connection, needs_reply=True)
 
     def handle_inventory(self, connection: Connection, inventory: DocumentInventory) -> None:
         """Deliver the documents that `inventory` lacks. At most one of each kind is in transit on `connection`."""
         if len(inventory.numbers) > _MAX_KIND_COUNT:
             raise ProtocolError(f"an inventory has at most {_MAX_KIND_COUNT} numbers, got {len(inventory.numbers)}")
-        self._remote_numbers[connection.connection_id] = inventory.numbers
+        self._remote_inventories[connection.connection_id] = inventory
         for kind, number in zip(DocumentKind, inventory.numbers, strict=False):
-            if (document := self._installed.get(kind)) is None or number >= document.number:
+            if (document := self._find_missing_document(kind, inventory)) is None:
                 self._connections.complete_request(connection, kind.label)
-            elif kind.label not in connection.requests:
+                continue
+            if kind is DocumentKind.GENERATION and number == document.number:
+                # Each end reads the other's inventory before any share, and the delivery then reports the conflict.
+                connection.has_generation_conflict, connection.can_mix = True, False
+            if kind.label not in connection.requests:
                 self._connections.send_request(connection, DocumentDelivery(kind, document.data), kind.label)
         if inventory.needs_reply or (any(inventory.numbers) and not self._installed):
             self._send_inventory(connection, needs_reply=False)
@@ -72,12 +81,30 @@ class DocumentGossip:
         self._unverified.append((connection.connection_id, delivery))
 
     def _get_number(self, kind: DocumentKind) -> int:
-        return self._installed[kind].number if kind in self._installed else 0
+        return max((each.number for each in self._installed if each.kind is kind), default=0)
 
-    def _has_other_numbers(self, connection: Connection) -> bool:
-        numbers = self._remote_numbers.get(connection.connection_id, _NO_NUMBERS)
-        return any(number != self._get_number(kind) for kind, number in zip(DocumentKind, numbers, strict=False))
+    def _list_digests(self) -> tuple[int, ...]:
+        return tuple(each.digest for each in self._installed)
+
+    def _find_missing_document(self, kind: DocumentKind, inventory: DocumentInventory) -> SignedDocument | None:
+        """Return a document of `kind` that the sender of `inventory` lacks. If its number is higher, return None."""
+        number, own_number = inventory.numbers[kind], self._get_number(kind)
+        if number > own_number or (number == own_number and not inventory.digests):
+            return None
+        documents = (each for each in self._installed if each.kind is kind)
+        return next((each for each in documents if number < own_number or each.digest not in inventory.digests), None)
+
+    def _has_other_documents(self, connection: Connection) -> bool:
+        inventory = self._remote_inventories.get(connection.connection_id, _EMPTY_INVENTORY)
+        return any(
+            number != self._get_number(kind) or self._find_missing_document(kind, inventory)
+            for kind, number in zip(DocumentKind, inventory.numbers, strict=False)
+        )
 
     def _send_inventory(self, connection: Connection, *, needs_reply: bool) -> None:
-        inventory = DocumentInventory(tuple(map(self._get_number, DocumentKind)), needs_reply)
+        inventory = DocumentInventory(tuple(map(self._get_number, DocumentKind)), needs_reply, self._list_digests())
         self._connections.send(connection, inventory, resets_idle_time=False)
+
+
+def _get_key(document: SignedDocument) -> tuple[DocumentKind, int, int]:
+    return document.kind, document.number, document.digest

@@ -3,12 +3,13 @@
 A swarm directory holds `swarm.toml` (editable settings), `authority.pem` (the key and certificate),
 the last signed document of each kind, and `devices/NAME` with the serial number of every certificate issued to that
 name. A serial number is saved before its certificate, so every certificate that exists can be revoked. `keys/HASH`
-names the device of each requested public key, so that a revoked key cannot return under another name.
+names the device of each certified public key, so that a revoked key cannot return under another name.
 """
 
 import contextlib
 import fcntl
 import hashlib
+import logging
 import os
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -28,6 +29,7 @@ from pushsum.base.documents import (
     MAX_DOCUMENT_SIZE_BYTES,
     DocumentKind,
     SignedDocument,
+    compute_name_serial_number,
     parse_document,
 )
 from pushsum.base.private_files import create_private_directory, read_small_file, write_private_file
@@ -43,6 +45,7 @@ from pushsum.identity.certificate_requests import (
 )
 from pushsum.identity.credentials import (
     AUTHORITY_FILE_NAME,
+    SETTINGS_VERSION_URI_PREFIX,
     CredentialsContent,
     compute_swarm_id,
     format_credentials,
@@ -72,7 +75,7 @@ _AUTHORITY_KEY_USAGE = x509.KeyUsage(
     decipher_only=False,
 )
 _SETTINGS_TEMPLATE = """\
-# `pushsum configure`, `pushsum enroll` and `pushsum renew` sign this file. Peers pass the newest version to each other.
+# `pushsum configure` and the first `pushsum enroll` sign this file. Peers pass the newest version to each other.
 
 {}
 # The application's own values go last, in this table.
@@ -80,6 +83,8 @@ _SETTINGS_TEMPLATE = """\
 # learning_rate = 0.01
 """
 _DER, _PEM = serialization.Encoding.DER, serialization.Encoding.PEM
+
+_logger = logging.getLogger(__name__)
 
 StrPath = str | os.PathLike[str]
 
@@ -212,10 +217,7 @@ class Authority:
     ) -> tuple[bytes, datetime]:
         """Return a certificate file and its expiry. An enrollment may be repeated with the same key."""
         public_key = verify_certificate_request(request)
-        key_hash = hashlib.sha256(
-            public_key.public_bytes(serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint)
-        )
-        key_record_path = self._directory / _KEYS_DIRECTORY_NAME / key_hash.hexdigest()
+        key_record_path = self._get_key_record_path(public_key)
         owner = key_record_path.read_text("ascii", "replace") if key_record_path.exists() else None
         if owner not in (None, name):
             raise InvalidInputError(f"the key in the request belongs to device {owner!r}; create a new key")
@@ -226,24 +228,26 @@ class Authority:
             )
         if is_enrolled or is_renewal:
             self._check_renewable(name)
-        expires_at, settings = _compute_expiry(validity_days), self.sign_settings()
-        create_directory(key_record_path.parent)
-        write_private_file(key_record_path, [name.encode()], overwrite=True)
+        expires_at, settings = _compute_expiry(validity_days), self._select_settings()
         content = self._issue_certificate(name, public_key, expires_at, settings, is_renewal=is_enrolled)
         comment = f"Public pushsum certificate of device {name}, valid until {expires_at}."
         return format_credentials(content, comment).encode(), expires_at
 
     def revoke_devices(self, names: Sequence[str]) -> SignedDocument:
-        """Add every certificate ever issued to `names` to `revocations.crl`, and return the list."""
-        serial_numbers = self.revocation_list.serial_numbers.union(*map(self._read_serial_numbers, names))
+        """Add every certificate ever issued to `names` to `revocations.crl`, and return the list.
+
+        The names are listed too, since a swarm directory from a backup lacks the certificates that were issued later.
+        """
+        serial_numbers = self.revocation_list.serial_numbers.union(
+            *map(self._read_serial_numbers, names), map(compute_name_serial_number, names)
+        )
         if serial_numbers != self.revocation_list.serial_numbers:
             self.revocation_list = self._issue_document(DocumentKind.REVOCATION_LIST, None, b"", serial_numbers)
         return self.revocation_list
 
     def sign_settings(self, number: int | None = None) -> SignedDocument:
         """Return the signed `swarm.toml`. Without `number`, it is a new version only if its values have changed."""
-        path = self._directory / SETTINGS_FILE_NAME
-        content = encode_settings(parse_settings_file(read_toml(path), path))
+        content = self._read_settings_file()
         previous = self._find_document(DocumentKind.SETTINGS)
         if number is None and previous is not None and previous.content == content:
             return previous
@@ -252,6 +256,27 @@ class Authority:
     def sign_generation(self, content: bytes, number: int | None = None) -> SignedDocument:
         """Return a new generation, also for the model of the previous one, which rolls back to it again."""
         return self._issue_document(DocumentKind.GENERATION, number, content)
+
+    def _read_settings_file(self) -> bytes:
+        path = self._directory / SETTINGS_FILE_NAME
+        return encode_settings(parse_settings_file(read_toml(path), path))
+
+    def _select_settings(self) -> SignedDocument:
+        """Return the settings for new credentials. Once devices exist, an edit may be a draft and is not signed."""
+        signed = self._find_document(DocumentKind.SETTINGS)
+        if signed is None or not any((self._directory / _DEVICES_DIRECTORY_NAME).iterdir()):
+            return self.sign_settings()
+        if decode_settings(replace(signed, content=self._read_settings_file())) != decode_settings(signed):
+            _logger.warning(
+                "%s was edited; the credentials get settings version %d until `pushsum configure` signs the edit",
+                self._directory / SETTINGS_FILE_NAME,
+                signed.number,
+            )
+        return signed
+
+    def _get_key_record_path(self, public_key: ec.EllipticCurvePublicKey) -> Path:
+        point = public_key.public_bytes(serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint)
+        return self._directory / _KEYS_DIRECTORY_NAME / hashlib.sha256(point).hexdigest()
 
     def _read_document(self, kind: DocumentKind) -> SignedDocument:
         return parse_document(kind, read_small_file(self._directory / kind.file_name, MAX_DOCUMENT_SIZE_BYTES))
@@ -270,7 +295,8 @@ class Authority:
             return previous
         if type(number) is not int or not next_number <= number <= MAX_DOCUMENT_NUMBER:
             raise InvalidInputError(f"number must be from {next_number} to {MAX_DOCUMENT_NUMBER}, got {number!r:.100}")
-        document = _sign_document(self._key, self._certificate, kind, number, content, serial_numbers)
+        min_signed_at = previous.signed_at if previous else 0
+        document = _sign_document(self._key, self._certificate, kind, number, content, serial_numbers, min_signed_at)
         write_private_file(self._directory / kind.file_name, [document.data], overwrite=True)
         return document
 
@@ -292,7 +318,7 @@ class Authority:
             raise CredentialsError(f"{path} is damaged: {error}") from error
 
     def _issue_credentials(self, paths: dict[str, Path], validity_days: int, *, is_renewal: bool) -> list[Enrollment]:
-        expires_at, settings = _compute_expiry(validity_days), self.sign_settings()
+        expires_at, settings = _compute_expiry(validity_days), self._select_settings()
         for directory in {path.parent for path in paths.values()}:
             create_directory(directory)
         for name, path in paths.items():
@@ -305,6 +331,7 @@ class Authority:
             except InvalidInputError:
                 if not is_renewal and not os.path.lexists(path):
                     self._get_record_path(name).unlink()
+                    self._get_key_record_path(key.public_key()).unlink()
                 raise
         return [Enrollment(name, path, expires_at) for name, path in paths.items()]
 
@@ -317,11 +344,16 @@ class Authority:
         *,
         is_renewal: bool,
     ) -> CredentialsContent:
-        """Sign a certificate, and save its serial number."""
+        """Sign a certificate, and save its key's hash and its serial number."""
+        key_record_path = self._get_key_record_path(public_key)
+        create_directory(key_record_path.parent)
+        write_private_file(key_record_path, [name.encode()], overwrite=True)
+        version_uri = x509.UniformResourceIdentifier(f"{SETTINGS_VERSION_URI_PREFIX}{settings.number}")
         purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         certificate = (
             _start_certificate(build_name(name), self._certificate.subject, public_key, expires_at)
             .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
+            .add_extension(x509.SubjectAlternativeName([version_uri]), critical=False)
             .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key()), critical=False)
             .sign(self._key, hashes.SHA256())
         )
@@ -367,8 +399,10 @@ def _sign_document(
     number: int,
     content: bytes = b"",
     serial_numbers: Collection[int] = (),
+    min_signed_at: int = 0,
 ) -> SignedDocument:
-    now = datetime.now(UTC)
+    # Peers take a higher number with an earlier time for a conflict, so the time must not follow a clock backwards.
+    now = max(datetime.now(UTC), datetime.fromtimestamp(min_signed_at, UTC))
     entries = [x509.RevokedCertificateBuilder(serial_number, now).build() for serial_number in sorted(serial_numbers)]
     extension: x509.ExtensionType = x509.CRLNumber(number)
     if kind is not DocumentKind.REVOCATION_LIST:

@@ -27,6 +27,8 @@ from pushsum.settings import SwarmSettings
 
 FORMAT_VERSION = 1
 AUTHORITY_FILE_NAME = "authority.pem"
+# A certificate's alternative name, followed by the version of the settings that it was issued with.
+SETTINGS_VERSION_URI_PREFIX = "pushsum:settings-version:"
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
 _KEYS = ("format_version", "authority", "revocation_list", "signed_settings", "certificate", "private_key", "settings")
 _PEM_PATTERN = re.compile(r"-----BEGIN [A-Z ]+-----[\w+/=\s]+-----END [A-Z ]+-----", re.ASCII)
@@ -46,6 +48,8 @@ class Identity:
     serial_number: int
     valid_from: datetime
     expires_at: datetime
+    # That of the settings in its credentials file, or 0 if the certificate names none.
+    settings_version: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -226,7 +230,11 @@ def get_remote_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> Identity:
     valid_from, expires_at = (
         datetime.fromtimestamp(ssl.cert_time_to_seconds(certificate[key]), UTC) for key in ("notBefore", "notAfter")
     )
-    return Identity(certificate["subject"][0][0][1], int(certificate["serialNumber"], 16), valid_from, expires_at)
+    uris = [uri for _, uri in certificate.get("subjectAltName", ()) if uri.startswith(SETTINGS_VERSION_URI_PREFIX)]
+    version = int(uris[0].removeprefix(SETTINGS_VERSION_URI_PREFIX)) if uris else 0
+    return Identity(
+        certificate["subject"][0][0][1], int(certificate["serialNumber"], 16), valid_from, expires_at, version
+    )
 
 
 def _parse_document(kind: DocumentKind, base64_text: str) -> SignedDocument:

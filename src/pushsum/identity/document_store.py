@@ -2,21 +2,35 @@
 
 import logging
 import os
+import time
+from collections.abc import Iterable
 from pathlib import Path
 
-from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument, parse_document
+from pushsum.base.documents import (
+    MAX_DOCUMENT_SIZE_BYTES,
+    DocumentKind,
+    SignedDocument,
+    compute_name_serial_number,
+    parse_document,
+)
 from pushsum.base.private_files import read_small_file, write_private_file
 from pushsum.errors import CredentialsError, InvalidInputError, StorageError
 from pushsum.fleet.signed_settings import SignedSettings, decode_settings
 from pushsum.identity.credentials import Credentials, Identity, check_validity_period
 from pushsum.ledger.generations import decode_generation
 
+# The revocation lists with entries that the newest one lacks. A swarm directory from a backup signs such lists.
+_OTHER_LIST_PATTERN = "revocations-*.crl"
+# A signing time that is further ahead of this peer's clock is wrong, and says nothing about the order of documents.
+_MAX_CLOCK_SKEW_S = 3600
+
 _logger = logging.getLogger(__name__)
 
 
 class DocumentStore:
-    """The newest verified document of each kind. Without a `directory`, as in a client, nothing is saved.
+    """The newest verified document of each kind, and every other revocation list that revokes a further device.
 
+    Without a `directory`, as in a client, nothing is saved.
     A saved document that cannot be verified is an error, since ignoring it could admit revoked devices.
     One thread at a time may install, while any thread reads.
     """
@@ -25,45 +39,80 @@ class DocumentStore:
         self._credentials = credentials
         self._directory = directory and directory.absolute()
         documents = [each for each in (credentials.revocation_list, credentials.signed_settings) if each]
+        # By file name, what `directory` holds.
+        self._saved: dict[str, SignedDocument] = {}
         if directory is not None:
             for document in documents:
                 if document.number:
                     self.verify_document(document)
-            paths = {kind: directory / kind.file_name for kind in DocumentKind}
-            documents += [self._load_document(kind, path) for kind, path in paths.items() if os.path.lexists(path)]
-        self.newest = {each.kind: each for each in sorted(documents, key=lambda each: each.number)}
-        self._unsaved_kinds: set[DocumentKind] = set()
+            kinds = {directory / kind.file_name: kind for kind in DocumentKind}
+            kinds |= dict.fromkeys(directory.glob(_OTHER_LIST_PATTERN), DocumentKind.REVOCATION_LIST)
+            self._saved = {
+                path.name: self.load_document(kind, path) for path, kind in kinds.items() if os.path.lexists(path)
+            }
+        self._use_documents([*documents, *self._saved.values()])
         if reason := self.describe_revocation(credentials.identity):
             raise CredentialsError(reason)
+
+    def list_documents(self) -> list[SignedDocument]:
+        """Return the documents in use. The newest of each kind comes first."""
+        return self._documents
 
     def get_number(self, kind: DocumentKind) -> int:
         """Return the number of the newest document of `kind`, or 0."""
         return self.newest[kind].number if kind in self.newest else 0
 
+    def check_document(self, document: SignedDocument) -> None:
+        """Raise unless the operator's `document` is signed, and either takes effect or has been replaced."""
+        self.verify_document(document)
+        newest = self.newest.get(document.kind)
+        if newest is None or document.kind is DocumentKind.REVOCATION_LIST or document.number > newest.number:
+            return
+        if (document.number == newest.number and document != newest) or _is_signed_later(document, newest):
+            raise _create_conflict_error(document, newest)
+
     def install_document(self, document: SignedDocument) -> None:
         """Use `document` if it is signed and newer, and save it. It applies even if the save fails."""
-        self.verify_document(document)
-        kind, number = document.kind, document.number
-        if number == self.get_number(kind) and document != self.newest.get(kind):
-            raise InvalidInputError(
-                f"the peer already has another {kind.label} {number}, so the swarm directory is an old copy"
-            )
-        self._unsaved_kinds.add(kind)
-        if number > self.get_number(kind):
-            self.newest[kind] = document
-            _logger.info("installed %s %d", kind.label, number, extra={f"{kind.name.lower()}_number": number})
+        self.check_document(document)
+        if self._is_new(document):
+            self._add_document(document)
         self.save_documents()
 
     def install_received(self, kind: DocumentKind, data: bytes) -> None:
-        """Install the document of `kind` in `data`. One that is not newer is ignored, and costs no verification."""
-        if (document := parse_document(kind, data)).number > self.get_number(kind):
-            self.install_document(document)
+        """Install the document of `kind` in `data`. One that is not newer is ignored, and costs no verification.
+
+        Raise InvalidInputError if it and this peer's document come from different copies of the swarm directory.
+        """
+        if not self._is_new(document := parse_document(kind, data)):
+            return
+        self.verify_document(document)
+        if (newest := self.newest.get(kind)) is not None and kind is not DocumentKind.REVOCATION_LIST:
+            # Receipts and estimates name a generation by its number, so one cannot replace another of that number.
+            is_same_number = document.number == newest.number
+            if kind is DocumentKind.GENERATION if is_same_number else _is_signed_later(newest, document):
+                raise _create_conflict_error(document, newest)
+        self._add_document(document)
+        self.save_documents()
 
     def save_documents(self) -> None:
-        """Save the documents that are in use but not yet saved, or raise StorageError."""
-        for kind in sorted(self._unsaved_kinds):
-            self._save_document(self.newest[kind])
-            self._unsaved_kinds.remove(kind)
+        """Save the documents in use that are not yet saved, the credentials' included, or raise StorageError."""
+        if self._directory is None:
+            return
+        # A list that is no longer the newest gets its own file before the newest one overwrites it.
+        documents = {self._get_file_name(each): each for each in reversed(self._documents) if each.number}
+        for file_name, document in documents.items():
+            if (saved := self._saved.get(file_name)) is None or saved.digest != document.digest:
+                _save_document(self._directory / file_name, document)
+                self._saved[file_name] = document
+
+    def check_settings_version(self) -> None:
+        """Raise CredentialsError if the settings are older than those that the certificate was issued with."""
+        version, issued_version = self.get_number(DocumentKind.SETTINGS), self._credentials.identity.settings_version
+        if version < issued_version:
+            raise CredentialsError(
+                f"{self._credentials.path} was edited: it was issued with settings version {issued_version}, but has "
+                f"version {version}; the peer takes no update until another peer has sent it the settings"
+            )
 
     def get_settings(self) -> SignedSettings:
         document = self.newest.get(DocumentKind.SETTINGS)
@@ -79,12 +128,18 @@ class DocumentStore:
 
     def describe_revocation(self, remote_identity: Identity) -> str | None:
         """Return why a connection with `remote_identity` is forbidden, or None if it is allowed."""
-        serial_numbers = self.newest[DocumentKind.REVOCATION_LIST].serial_numbers
-        if self._credentials.identity.serial_number in serial_numbers:
+        if self.find_revocation_list(self._credentials.identity):
             return f"this peer's certificate ({self._credentials.name}) is revoked"
-        if remote_identity.serial_number in serial_numbers:
+        if self.find_revocation_list(remote_identity):
             return f"the remote peer's certificate ({remote_identity.name}) is revoked"
         return None
+
+    def find_revocation_list(self, *identities: Identity) -> SignedDocument | None:
+        """Return a list that revokes the certificate or the name of one of `identities`."""
+        entries = {
+            number for each in identities for number in (each.serial_number, compute_name_serial_number(each.name))
+        }
+        return next((each for each in self._documents if entries & each.serial_numbers), None)
 
     def verify_document(self, document: SignedDocument) -> None:
         """Raise CredentialsError unless the authority signed `document`, or StorageError if that cannot be checked."""
@@ -97,16 +152,7 @@ class DocumentStore:
         elif document.kind is DocumentKind.GENERATION:
             decode_generation(document.number, document.content)
 
-    def _save_document(self, document: SignedDocument) -> None:
-        try:
-            if self._directory is not None:
-                write_private_file(self._directory / document.kind.file_name, [document.data], overwrite=True)
-        except InvalidInputError as error:
-            raise StorageError(
-                f"{document.kind.label} {document.number} is in use but not yet saved: {error}"
-            ) from error
-
-    def _load_document(self, kind: DocumentKind, path: Path) -> SignedDocument:
+    def load_document(self, kind: DocumentKind, path: Path) -> SignedDocument:
         try:
             document = parse_document(kind, read_small_file(path, MAX_DOCUMENT_SIZE_BYTES))
             self.verify_document(document)
@@ -116,3 +162,51 @@ class DocumentStore:
                 f"replace a damaged file with the authority's {kind.file_name}: {error}"
             ) from error
         return document
+
+    def _get_file_name(self, document: SignedDocument) -> str:
+        is_newest = document is self.newest[document.kind]
+        return document.kind.file_name if is_newest else _OTHER_LIST_PATTERN.replace("*", f"{document.digest:016x}")
+
+    def _is_new(self, document: SignedDocument) -> bool:
+        """Return whether `document` changes those in use, or is another generation with the newest one's number."""
+        if document.kind is DocumentKind.GENERATION and document.number == self.get_number(document.kind):
+            return all(each.digest != document.digest for each in self._documents)
+        return any(each is document for each in _select_documents([*self._documents, document]))
+
+    def _add_document(self, document: SignedDocument) -> None:
+        self._use_documents([*self._documents, document])
+        kind, number = document.kind, document.number
+        _logger.info("installed %s %d", kind.label, number, extra={f"{kind.name.lower()}_number": number})
+
+    def _use_documents(self, documents: Iterable[SignedDocument]) -> None:
+        self._documents = _select_documents(documents)
+        self.newest = {each.kind: each for each in reversed(self._documents)}
+
+
+def _select_documents(documents: Iterable[SignedDocument]) -> list[SignedDocument]:
+    """Return, newest first, those of `documents` that no newer one replaces."""
+    selected: list[SignedDocument] = []
+    for document in sorted(documents, key=lambda each: (each.kind, -each.number, -each.signed_at, each.digest)):
+        if not any(each.kind is document.kind and each.serial_numbers >= document.serial_numbers for each in selected):
+            selected.append(document)
+    return selected
+
+
+def _is_signed_later(document: SignedDocument, other: SignedDocument) -> bool:
+    return other.signed_at < document.signed_at <= time.time() + _MAX_CLOCK_SKEW_S
+
+
+def _create_conflict_error(document: SignedDocument, installed: SignedDocument) -> InvalidInputError:
+    kind = document.kind
+    return InvalidInputError(
+        f"{kind.label} {document.number} conflicts with the peer's {kind.label} {installed.number}, because one was "
+        f"signed in an old copy of the swarm directory; repeat `{kind.command}` with "
+        f"--number {max(document.number, installed.number) + 1}"
+    )
+
+
+def _save_document(path: Path, document: SignedDocument) -> None:
+    try:
+        write_private_file(path, [document.data], overwrite=True)
+    except InvalidInputError as error:
+        raise StorageError(f"{document.kind.label} {document.number} is in use but not yet saved: {error}") from error

@@ -14,7 +14,6 @@ import time
 from collections.abc import Callable, Sequence
 
 from pushsum.base.arrays import Buffer
-from pushsum.base.documents import DocumentKind
 from pushsum.base.hosts import join_address
 from pushsum.errors import ProtocolError
 from pushsum.identity.credentials import Identity, get_remote_identity
@@ -331,14 +330,13 @@ class TlsConnection:
         documents = self._link.documents
         if self.remote_name in self._link.blocked_names:
             self.abort()
-        elif reason := documents.describe_revocation(self._remote_identity):
+        elif document := documents.find_revocation_list(self._link.identity, self._remote_identity):
             # A revoked device gets none of the queued frames, only the list that tells it why.
             self._writer = FrameWriter()
-            document = documents.newest[DocumentKind.REVOCATION_LIST]
             # The list may exceed the limit of a first frame.
             for message in (DocumentInventory((document.number,)), DocumentDelivery(document.kind, document.data)):
                 self._writer.add_frame(MESSAGE_SERIALIZER.encode(message))
-            self._refuse(reason)
+            self._refuse(str(documents.describe_revocation(self._remote_identity)))
         elif not self._is_closing:
             self._is_reported = True
             self._link.emit_event(

@@ -54,6 +54,8 @@ class Connection:
     is_incompatible: bool = False
     # False if the other end has another generation or round period; see `handshake.restrict_message`.
     can_mix: bool = True
+    # Whether the two ends have different generations with one number.
+    has_generation_conflict: bool = False
     # Request key -> when it was sent.
     requests: dict[Hashable, float] = field(default_factory=dict)
     ping_number: int = 0

@@ -100,7 +100,7 @@ class Handshake:
     def record_compatibility(self, connection: Connection, hello: Hello) -> None:
         """Record in `connection` the generation that `hello` names, and whether the two ends can mix."""
         connection.generation_number = hello.generation_number
-        connection.can_mix = self._can_mix(connection, hello)
+        connection.can_mix = self._can_mix(connection, hello) and not connection.has_generation_conflict
 
     def _can_mix(self, connection: Connection, hello: Hello) -> bool:
         """Swarm times in different round periods are not comparable, but nothing would reconcile unsigned settings."""

@@ -65,7 +65,8 @@ class RecordStore(Protocol):
 class VerifiedDocuments(Protocol):
     """The signed documents of a device."""
 
-    newest: dict[DocumentKind, SignedDocument]
+    def list_documents(self) -> list[SignedDocument]:
+        """Return the documents in use. The newest of each kind comes first."""
 
     def install_received(self, kind: DocumentKind, data: bytes) -> None:
         """Verify, use and save the document of `kind` in `data` if it is newer. Raise InvalidInputError if forged."""
@@ -113,7 +114,7 @@ class BatchProcessor:
         """
         refused_ids: list[int] = []
         self.core.record_bytes_sent(bytes_sent)
-        has_new_documents = self.core.apply_documents(self._documents.newest.values(), now)
+        has_new_documents = self.core.apply_documents(self._documents.list_documents(), now)
         events.reverse()
         while events:
             # Popping frees each frame as soon as the core is done with it.
@@ -123,7 +124,7 @@ class BatchProcessor:
                     self._documents.install_received(delivery.kind, bytes(delivery.data))
                 except (InvalidInputError, StorageError) as error:
                     self._refuse_connection(connection_id, str(error), refused_ids, now)
-                has_new_documents |= self.core.apply_documents(self._documents.newest.values(), now)
+                has_new_documents |= self.core.apply_documents(self._documents.list_documents(), now)
         self.core.apply_throttle(throttle, now)
         if now >= self._get_round_deadline():
             self.core.start_round(now)

@@ -1,20 +1,30 @@
 """Installs the signed documents that the application gives to a running peer."""
 
+import asyncio
+from pathlib import Path
+
 from pushsum.base.arrays import Buffer
-from pushsum.base.documents import DocumentKind, parse_document
-from pushsum.errors import InvalidInputError
+from pushsum.base.documents import DocumentKind, SignedDocument, parse_document
+from pushsum.base.private_files import write_private_file
+from pushsum.errors import InvalidInputError, StorageError
 from pushsum.identity.document_store import DocumentStore
-from pushsum.ledger.generations import Generation, decode_generation_file
+from pushsum.ledger.generations import Generation, decode_generation, decode_generation_file
+from pushsum.ledger.state import PeerState
 from pushsum.node.core import PeerCore
 from pushsum.peer.batch import PENDING, Pending
 from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.worker import Worker
 
+# The document of a generation while its model is being saved. Peers that got it earlier could wait for a lost model.
+_STAGED_FILE_NAME = "generation.staged"
+
 
 class DocumentInstaller:
     """Used only on the peer's event loop. Each `install_` method returns the newest number of that kind."""
 
-    def __init__(self, documents: DocumentStore, batches: BatchLoop, worker: Worker) -> None:
+    def __init__(self, documents: DocumentStore, batches: BatchLoop, worker: Worker, data_directory: Path) -> None:
+        self._staged_path = data_directory.absolute() / _STAGED_FILE_NAME
+        self._generation_lock = asyncio.Lock()
         self._documents = documents
         self._batches = batches
         self._worker = worker
@@ -29,17 +39,42 @@ class DocumentInstaller:
     async def install_generation(self, data: Buffer, allow_schema_change: bool) -> int:
         self._batches.check_running()
         document, generation, pieces = await self._worker.run(decode_generation_file, data)
-        self._documents.verify_document(document)
+        self._documents.check_document(document)
         if not allow_schema_change:
             await self._batches.submit_call(lambda core, now: _check_same_schema(core, generation))
-        await self.install_document(document.kind, document.data)
+        await asyncio.shield(self._switch_generation(document, generation, pieces))
+        return self._documents.get_number(DocumentKind.GENERATION)
+
+    async def _switch_generation(
+        self, document: SignedDocument, generation: Generation, pieces: tuple[Buffer, ...]
+    ) -> None:
+        """Save `pieces` before `document` can spread. After a crash, `recover_staged_generation` finishes that."""
 
         def poll(core: PeerCore, now: float) -> Pending | None:
             core.announce_generation(generation, now, pieces)
             return PENDING if core.state.download and core.state.download.generation == generation else None
 
-        await self._batches.submit_call(poll)
-        return self._documents.get_number(DocumentKind.GENERATION)
+        async with self._generation_lock:
+            await self._worker.run(self._stage_document, document)
+            await self._batches.submit_call(poll)
+            await self.install_document(document.kind, document.data)
+            self._staged_path.unlink(missing_ok=True)
+
+    def _stage_document(self, document: SignedDocument) -> None:
+        try:
+            write_private_file(self._staged_path, [document.data], overwrite=True)
+        except InvalidInputError as error:
+            raise StorageError(f"generation {document.number} is not installed: {error}") from error
+
+
+def recover_staged_generation(documents: DocumentStore, state: PeerState, data_directory: Path) -> None:
+    """Install the document of an interrupted `install_generation` if `state` has its model, and otherwise drop it."""
+    if (path := data_directory / _STAGED_FILE_NAME).exists():
+        document = documents.load_document(DocumentKind.GENERATION, path)
+        is_newer = document.number > documents.get_number(document.kind)
+        if is_newer and decode_generation(document.number, document.content) == state.get_newest_generation():
+            documents.install_document(document)
+        path.unlink()
 
 
 def _check_same_schema(core: PeerCore, generation: Generation) -> None:

@@ -36,7 +36,7 @@ from pushsum.peer.batch_encoder import BatchEncoder
 from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.budget_tracker import BudgetTracker
 from pushsum.peer.config import PeerConfig
-from pushsum.peer.document_installer import DocumentInstaller
+from pushsum.peer.document_installer import DocumentInstaller, recover_staged_generation
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.operations import Operation
 from pushsum.peer.system_clock import read_clock
@@ -136,6 +136,7 @@ class PeerDriver:
         `delta_buffer` is memory that holds `delta` and never changes. Passing it can save a copy.
         """
         self._batches.check_running()
+        self.documents.check_settings_version()
         schema = self.schema
         model_check.check_delta(self._core.state.generation_number, schema, delta)
         flat_delta = await self._worker.run(schema.flatten, delta, delta_buffer)
@@ -280,6 +281,7 @@ class PeerDriver:
             release_on_fork(listener)
             self.address = startup.get_advertised_address(config.advertise, listener)
         state = await run(startup.load_state, config, credentials, schema, store)
+        await run(recover_staged_generation, self.documents, state, data_directory)
         self._is_new = (state.is_joining or not state.ledger.chain) and not state.receipts.count
         settings, shaping, now = self.documents.get_settings(), config.shaping or Shaping(), read_clock()
         core = self._core = await run(
@@ -323,7 +325,7 @@ class PeerDriver:
         if self.schema.size <= MAX_INLINE_PARAMETER_COUNT:
             self._worker.stop_thread()
         self._batches = BatchLoop(encoder, self._transport, self._worker, wakeup, self._release_resources)
-        self._installer = DocumentInstaller(self.documents, self._batches, self._worker)
+        self._installer = DocumentInstaller(self.documents, self._batches, self._worker, data_directory)
         _logger.info("opened %s as %s, address %s", data_directory, credentials.name, self.address or "dial-only")
 
     async def _wait_for_join(self, config: PeerConfig) -> None:

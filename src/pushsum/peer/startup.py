@@ -7,6 +7,7 @@ import os
 import socket
 from pathlib import Path
 
+from pushsum.base.documents import DocumentKind
 from pushsum.base.hosts import join_address
 from pushsum.base.private_files import sync_path
 from pushsum.errors import InvalidInputError, PeerStateError
@@ -78,7 +79,7 @@ def discard_join(data_directory: Path) -> None:
     """Delete the files of a join that was never acknowledged. The directory and its other files stay."""
     try:
         # The marker goes first: without the state file, it would make the directory corrupt.
-        for name in (MARKER_NAME, STATE_NAME, _PORT_FILE_NAME):
+        for name in (MARKER_NAME, STATE_NAME, _PORT_FILE_NAME, *(kind.file_name for kind in DocumentKind)):
             (data_directory / name).unlink(missing_ok=True)
             sync_path(data_directory)
     except OSError as error:

@@ -21,6 +21,9 @@ class SimulatedDocuments:
 
     newest: dict[DocumentKind, SignedDocument] = field(default_factory=dict)
 
+    def list_documents(self) -> list[SignedDocument]:
+        return list(self.newest.values())
+
     def install_received(self, kind: DocumentKind, data: bytes) -> None:
         """Install the document of `kind` in `data` if it is newer. Raise CredentialsError if `data` was altered."""
         _, number = DOCUMENT_ID.unpack_from(data)

@@ -21,6 +21,8 @@ class DocumentInventory:
     # Indexed by `DocumentKind`. A kind that only one end lists is ignored.
     numbers: tuple[int, ...]
     needs_reply: bool = False
+    # Those of all the sender's documents, which tell two of one number apart. Empty if it compares only numbers.
+    digests: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

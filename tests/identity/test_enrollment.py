@@ -1,0 +1,28 @@
+"""What an enrollment signs."""
+
+import tomllib
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+
+from pushsum import InvalidInputError, sign_certificate_request, sign_settings
+from pushsum.identity.certificate_requests import build_name
+from pushsum.identity.credentials import load_credentials
+
+
+def test_a_generated_key_is_not_signed_under_a_second_name(swarm):
+    pem = tomllib.loads(swarm.enroll_device("first").read_text())["private_key"]
+    key = serialization.load_pem_private_key(pem.encode(), None)
+    request = x509.CertificateSigningRequestBuilder(build_name("second")).sign(key, hashes.SHA256())
+    with pytest.raises(InvalidInputError, match="belongs to device 'first'"):
+        sign_certificate_request(swarm.directory, "second", request.public_bytes(serialization.Encoding.PEM))
+
+
+def test_only_the_first_enrollment_signs_an_edit(swarm, caplog):
+    for group_size in (12, 24):
+        (swarm.directory / "swarm.toml").write_text(f"group_size = {group_size}")
+        assert load_credentials(swarm.enroll_device()).settings.group_size == 12
+    assert "until `pushsum configure` signs the edit" in caplog.text
+    sign_settings(swarm.directory)
+    assert load_credentials(swarm.enroll_device()).settings.group_size == 24
