@@ -8,8 +8,9 @@ import numpy as np
 
 from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
-from pushsum.training.roles import TensorRole, create_initial_state, infer_roles
+from pushsum.training.roles import TensorRole, create_initial_state, infer_roles, is_initialization_flag
 from pushsum.training.selection import TensorSelection
+from pushsum.training.weight_copies import is_weight_copy, match_state_names, move_weight_copy
 
 
 class ModelAdapter(abc.ABC):
@@ -29,12 +30,41 @@ class ModelAdapter(abc.ABC):
         """Return the current values as float32 or float64. The result may alias the model."""
 
     @abc.abstractmethod
+    def sample_tensor(self, name: str, indexes: Array) -> Array:
+        """Return the values at the flat `indexes`, modulo the tensor's size, without a copy of the whole tensor."""
+
+    @abc.abstractmethod
+    def list_flag_names(self) -> list[str]:
+        """Return the names of the scalars in which a layer may record that it has initialized itself."""
+
+    def read_flag(self, name: str) -> bool:
+        return bool(self.read_tensor(name).any())
+
+    @abc.abstractmethod
     def write_tensor(self, name: str, values: Array) -> None:
         """Overwrite the tensor, in place if it is mutable, rounding `values` to its dtype."""
 
     @abc.abstractmethod
     def reset_optimizer_state(self) -> None:
         """Reset the optimizer state that is reachable from the model."""
+
+    def prepare_load(self, weights: Tensors, *, is_reset: bool) -> Tensors:
+        """Call before writing `weights`. Return the optimizer's copies of them, to be written with them.
+
+        If `is_reset`, a copy does not keep its offset from the weights.
+        """
+        roles, copies = self.get_roles(), {}
+        state_shapes = {name: self.get_shape(name) for name in roles if roles[name] is TensorRole.OPTIMIZER_STATE}
+        parameter_shapes = {name: self.get_shape(name) for name in weights if roles[name] is TensorRole.PARAMETER}
+        for key, names in match_state_names(state_shapes, parameter_shapes).items():
+            if is_weight_copy(key, ((self.read_tensor(name), self.read_tensor(names[name])) for name in names)):
+                for name, parameter_name in names.items():
+                    copy, old_weights = self.read_tensor(name), self.read_tensor(parameter_name)
+                    copies[name] = move_weight_copy(key, copy, old_weights, weights[parameter_name], is_new=is_reset)
+        return copies
+
+    def prepare_replacement(self) -> None:  # noqa: B027
+        """Call before the application replaces the weights."""
 
     def compute_constants(self) -> dict[str, str]:
         """Return a digest of each frozen tensor's values, by name."""
@@ -56,6 +86,17 @@ def create_unsupported_error(name: str, reason: str) -> InvalidInputError:
 def widen_values(values: Array) -> Array:
     """Return `values` as float32 or float64, without a copy if they already are."""
     return np.asarray(values, dtype=np.float64 if values.dtype.itemsize > 4 else np.float32)
+
+
+def sample_values(values: Array, indexes: Array) -> Array:
+    return widen_values(values.flat[indexes % values.size]) if values.size else np.zeros(indexes.size)
+
+
+def is_flag(name: str, value: object) -> bool:
+    """Return whether `value` is an array of one element that is boolean, or is named like a flag."""
+    return getattr(value, "size", 0) == 1 and (
+        str(getattr(value, "dtype", "")) == "bool" or is_initialization_flag(name)
+    )
 
 
 def clip_values(values: Array, dtype: np.dtype[Any]) -> Array:
@@ -147,6 +188,14 @@ class NumpyAdapter(ModelAdapter):
 
     def read_tensor(self, name: str) -> Array:
         return widen_values(self._tensors[name])
+
+    def sample_tensor(self, name: str, indexes: Array) -> Array:
+        return sample_values(np.asarray(self._tensors.get(name, ())), indexes)
+
+    def list_flag_names(self) -> list[str]:
+        roles = infer_roles(self._tensors)
+        names = [name for name, role in roles.items() if role is not TensorRole.OPTIMIZER_STATE]
+        return [name for name in names if is_flag(name, self._tensors[name])]
 
     def write_tensor(self, name: str, values: Array) -> None:
         tensor = self._tensors[name]

@@ -71,7 +71,7 @@ class BaseCallback:
         """Count no change of the weights as training until `_resume_training`, whichever callback makes it."""
         if self._pause is None:
             self._pause = contextlib.ExitStack()
-            self._pause.enter_context(self.trainer.replace_weights(updates_statistics=True))
+            self._pause.enter_context(self.trainer.replace_weights())
 
     def _resume_training(self) -> None:
         pause, self._pause = self._pause, None

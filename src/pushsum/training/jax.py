@@ -1,9 +1,12 @@
 """The JAX front end. It needs the `jax` extra."""
 
+import contextlib
+from collections.abc import Iterator
 from typing import Any
 
 import jax
 
+from pushsum.base.arrays import Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.jax_adapter import JaxAdapter
 from pushsum.training.selection import TensorSelection
@@ -15,8 +18,10 @@ class JaxTrainer(BaseTrainer[Any]):
 
     _adapter: JaxAdapter
     _has_assigned_params = False
-    # The tree after the last `step`, until the next `synchronize`.
-    _stepped_tree: Any = None
+    # The tree before the first assignment since the last `step`, `synchronize` or `replace_weights` block.
+    _previous_tree: Any = None
+    # The progress before that assignment, once a block has followed it.
+    _previous_progress: Tensors | None = None
 
     @staticmethod
     def create_adapter(model: Any, selection: TensorSelection) -> JaxAdapter:
@@ -34,7 +39,10 @@ class JaxTrainer(BaseTrainer[Any]):
                 "params has changed since it was last read, and this assignment would undo the swarm's progress; "
                 "start each training step from trainer.params"
             )
+        previous_tree = self._adapter.create_tree({})
         self._adapter.set_tree(tree)
+        if self._previous_tree is None and self.step_count and not self._replacements.is_replacing:
+            self._previous_tree = previous_tree
         self._has_assigned_params = True
 
     def step(self) -> None:
@@ -43,19 +51,44 @@ class JaxTrainer(BaseTrainer[Any]):
             raise InvalidInputError("assign the updated pytree to trainer.params before each step()")
         self._has_assigned_params = False
         super().step()
-        self._stepped_tree = self._adapter.create_tree({})
 
     def get_mixed_params(self) -> Any:
         """Return `mixed_estimate` as a pytree like `params`, which supplies the leaves that are not averaged."""
         return self._adapter.create_tree(self._local_model.select_valid_values(self.mixed_estimate.tensors))
 
+    @contextlib.contextmanager
+    def replace_weights(self, *, updates_statistics: bool = False) -> Iterator[None]:
+        # Only the next `step` or `synchronize` shows whether the assignments before the block were training.
+        with self._undo_assignments() as is_undone:
+            if is_undone and self._previous_progress is None:
+                self._previous_progress = self._replacements.compute_trained_progress()
+        with super().replace_weights(updates_statistics=updates_statistics):
+            yield
+
     def _detect_replacement(self, *, is_step: bool) -> None:
         """In a loop that calls `step`, an assignment without one is a replacement, unless its input was donated."""
-        stepped_tree, self._stepped_tree = self._stepped_tree, None
-        if is_step or stepped_tree is None or not self._has_assigned_params:
+        progress, self._previous_progress = self._previous_progress, None
+        if is_step or progress:
+            self._previous_tree = None
+        if progress and not is_step:
+            self._replacements.replace_since(progress)
+        with self._undo_assignments() as is_undone:
+            if is_undone:
+                self._replacements.begin_replacement()
+        if is_undone:
+            self._replacements.end_replacement()
+
+    @contextlib.contextmanager
+    def _undo_assignments(self) -> Iterator[bool]:
+        """Put `_previous_tree` back during the block, and forget it. Yield False if it is unset or donated."""
+        previous_tree, self._previous_tree = self._previous_tree, None
+        leaves = jax.tree.leaves(previous_tree)
+        if not leaves or any(isinstance(leaf, jax.Array) and leaf.is_deleted() for leaf in leaves):
+            yield False
             return
-        if not any(isinstance(leaf, jax.Array) and leaf.is_deleted() for leaf in jax.tree.leaves(stepped_tree)):
-            assigned_tree = self._adapter.get_tree()
-            self._adapter.set_tree(stepped_tree)
-            with self.replace_weights():
-                self._adapter.set_tree(assigned_tree)
+        assigned_tree = self._adapter.get_tree()
+        try:
+            self._adapter.set_tree(previous_tree)
+            yield True
+        finally:
+            self._adapter.set_tree(assigned_tree)

@@ -8,7 +8,14 @@ import numpy as np
 
 from pushsum.base.arrays import Array
 from pushsum.errors import InvalidInputError
-from pushsum.training.adapters import ModelAdapter, clip_values, create_unsupported_error, widen_values
+from pushsum.training.adapters import (
+    ModelAdapter,
+    clip_values,
+    create_unsupported_error,
+    is_flag,
+    sample_values,
+    widen_values,
+)
 from pushsum.training.jax_roles import infer_leaf_roles
 from pushsum.training.roles import TensorRole, create_initial_state
 from pushsum.training.selection import TensorSelection, format_names
@@ -57,11 +64,18 @@ class JaxAdapter(ModelAdapter):
         return tuple(np.shape(self._leaves[name]))
 
     def read_tensor(self, name: str) -> Array:
-        leaf = self._leaves[name]
-        if isinstance(leaf, jax.Array) and leaf.is_deleted():
-            raise InvalidInputError(f"tensor {name!r} was donated or deleted; assign its replacement to params")
         # A copy, because JAX cannot donate a buffer that NumPy references.
-        return widen_values(np.array(leaf))
+        return widen_values(np.array(self._get_leaf(name)))
+
+    def sample_tensor(self, name: str, indexes: Array) -> Array:
+        leaf = self._get_leaf(name) if name in self._leaves else ()
+        if isinstance(leaf, jax.Array) and leaf.size:
+            return widen_values(np.array(_take_values(leaf.addressable_data(0), indexes)))
+        return sample_values(np.array(leaf), indexes)
+
+    def list_flag_names(self) -> list[str]:
+        names = [name for name, role in self._structural_roles.items() if role is not TensorRole.OPTIMIZER_STATE]
+        return [name for name in names if is_flag(name, self._leaves[name])]
 
     def write_tensor(self, name: str, values: Array) -> None:
         self._leaves[name] = self._create_leaf(name, values)
@@ -75,6 +89,12 @@ class JaxAdapter(ModelAdapter):
         """Return a tree like the current one, with the values of `tensors` in the leaves that they name."""
         leaves = self._leaves | {name: self._create_leaf(name, values) for name, values in tensors.items()}
         return jax.tree_util.tree_unflatten(self._structure, leaves.values())
+
+    def _get_leaf(self, name: str) -> Any:
+        leaf = self._leaves[name]
+        if isinstance(leaf, jax.Array) and leaf.is_deleted():
+            raise InvalidInputError(f"tensor {name!r} was donated or deleted; assign its replacement to params")
+        return leaf
 
     def _create_leaf(self, name: str, values: Array) -> Any:
         leaf = self._leaves[name]
@@ -95,6 +115,11 @@ class JaxAdapter(ModelAdapter):
         if isinstance(leaf, jax.Array) and not leaf.is_fully_addressable:
             raise create_unsupported_error(name, "it is sharded over several processes")
         return self._structural_roles[name]
+
+
+@jax.jit
+def _take_values(leaf: jax.Array, indexes: jax.Array) -> jax.Array:
+    return leaf.take(indexes, mode="wrap")
 
 
 def _is_numeric_array(leaf: object) -> bool:

@@ -33,6 +33,10 @@ class LazyBuffers:
             if not np.array_equal(self._adapter.read_tensor(name), initial_values):
                 self._filled_values[name] = np.array(self._adapter.read_tensor(name))
 
+    def is_unfilled(self, name: str) -> bool:
+        """Return whether, before the first step, the estimate has only a placeholder for the buffer `name`."""
+        return name in self._initial_values and _is_placeholder(self._initial_values[name])
+
     def is_filled(self, name: str) -> bool:
         """Return whether `name` is a buffer that was filled and has not changed again."""
         values = self._filled_values.get(name)

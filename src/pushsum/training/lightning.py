@@ -4,6 +4,7 @@ import math
 from typing import Any
 
 from lightning.pytorch import Callback, LightningModule, Trainer
+from lightning.pytorch.utilities.exceptions import SIGTERMException
 
 from pushsum.training.callback import BaseCallback
 
@@ -12,6 +13,8 @@ class LightningCallback(BaseCallback, Callback):
     """Trains the module with the swarm during `fit()`."""
 
     _global_step = 0
+    # The framework's `min_epochs` and `min_steps`, while an interrupt overrides them.
+    _minimums: tuple[int | None, int | None] | None = None
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         # The first hook that always follows the restore of a checkpoint, which would otherwise count as progress.
@@ -26,11 +29,13 @@ class LightningCallback(BaseCallback, Callback):
     def on_train_batch_end(
         self, trainer: Trainer, pl_module: LightningModule, outputs: Any, batch: Any, batch_idx: int
     ) -> None:
-        # A batch that only accumulates gradients is not a step.
-        if trainer.global_step != self._global_step and self._pause is None:
+        # A batch that only accumulates gradients is not a step. `global_step` omits an unwrapped optimizer's steps.
+        is_manual_step = not pl_module.automatic_optimization and self.trainer.has_unreported_step()
+        if (trainer.global_step != self._global_step or is_manual_step) and self._pause is None:
             self._global_step = trainer.global_step
             self.trainer.step()
-            trainer.should_stop |= self.trainer.is_interrupted
+            if self.trainer.is_interrupted:
+                self._stop_fit(trainer)
         # In any later hook, a callback that is listed before this one could already have replaced the weights.
         if _is_last_consecutive_batch(trainer, batch_idx + 1):
             self._pause_training()
@@ -43,10 +48,25 @@ class LightningCallback(BaseCallback, Callback):
         self._pause_training()
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        self._restore_minimums(trainer)
         self._finish_training()
 
     def on_exception(self, trainer: Trainer, pl_module: LightningModule, exception: BaseException) -> None:
-        self.close()
+        self._restore_minimums(trainer)
+        # Lightning raises this one only between batches, so no optimizer step is half done.
+        if isinstance(exception, SIGTERMException) and self._trainer:
+            self._finish_training()
+        else:
+            self.close()
+
+    def _stop_fit(self, trainer: Trainer) -> None:
+        self._minimums = self._minimums or (trainer.min_epochs, trainer.min_steps)
+        trainer.fit_loop.min_epochs = trainer.fit_loop.epoch_loop.min_steps = None
+        trainer.should_stop = True
+
+    def _restore_minimums(self, trainer: Trainer) -> None:
+        if self._minimums:
+            (trainer.fit_loop.min_epochs, trainer.fit_loop.epoch_loop.min_steps), self._minimums = self._minimums, None
 
 
 def _is_last_consecutive_batch(trainer: Trainer, batch_count: int) -> bool:

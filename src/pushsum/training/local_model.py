@@ -5,15 +5,21 @@ recomputed from the values that the model really holds after each write, so roun
 never mistaken for progress, and progress is never lost to that rounding.
 """
 
+import math
+from typing import NamedTuple
+
 import numpy as np
 
 from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.adapters import ModelAdapter
+from pushsum.training.completion import run_to_completion
+from pushsum.training.initialization import InitializationFlags
 from pushsum.training.lazy_buffers import LazyBuffers
 from pushsum.training.model_guard import ModelGuard
 from pushsum.training.roles import TensorRole
 from pushsum.training.rounding import compute_total_norm, round_tensor
+from pushsum.training.step_history import StepHistory
 
 # A statistic of any name is non-negative if it has this many local values and none is negative, unless the estimate
 # has a negative value above this fraction of its RMS.
@@ -21,9 +27,19 @@ _MIN_SIGN_SAMPLE_SIZE = 32
 _MAX_NOISE_RATIO = 0.1
 
 
+class _Write(NamedTuple):
+    """Values to write, and the progress that the model has afterwards. Applying it again has no further effect."""
+
+    values: Tensors
+    progress: Tensors
+    saved_progress: Tensors
+
+
 class LocalModel:
-    def __init__(self, adapter: ModelAdapter, estimate: Tensors) -> None:
-        """Check that the model matches the peer's `estimate`, then load it."""
+    def __init__(
+        self, adapter: ModelAdapter, estimate: Tensors, *, max_step_ratio: float = math.inf, has_trained: bool = False
+    ) -> None:
+        """Check that the model matches the peer's `estimate`, then load it. See `InitializationFlags`."""
         self._guard = ModelGuard(adapter, estimate)
         self._adapter = adapter
         roles = adapter.get_roles()
@@ -33,6 +49,15 @@ class LocalModel:
         statistics = {name: estimate[name] for name, role in self._roles.items() if role is not TensorRole.PARAMETER}
         self.lazy_buffers = LazyBuffers(adapter, statistics)
         self._origin: Tensors = dict(statistics)
+        self.parameter_names = {name for name, role in self._roles.items() if role is TensorRole.PARAMETER}
+        sizes = {name: estimate[name].size for name in sorted(self.parameter_names)}
+        self.history = StepHistory(adapter, sizes, max_step_ratio)
+        averaged = {name: estimate[name] for name in self._roles}
+        self._flags = InitializationFlags(adapter, averaged, has_trained=has_trained)
+        # The part of the progress that is from saved steps: a rounding remainder, or deferred progress.
+        self._saved_progress: Tensors = {}
+        self._held_change: Tensors = {}
+        self._unfinished_write: _Write | None = None
         self.optimizer_reset_count = 0
         self.load_estimate(estimate, keep_progress=False)
 
@@ -42,21 +67,38 @@ class LocalModel:
         `offset` moves the parameters until the next load, and is not progress.
         """
         self._guard.check_structure()
+        self.finish_write()
         progress = self.compute_progress() if keep_progress else {}
+        if not keep_progress:
+            self._held_change = {}
+        weights = {}
         for name, role in self._select_roles().items():
             current = self._adapter.read_tensor(name)
             base = np.asarray(estimate[name], dtype=current.dtype)
-            values = base + progress[name] if keep_progress else base
+            values = base + progress.setdefault(name, np.zeros((), base.dtype))
             if offset and role is TensorRole.PARAMETER:
                 values = values + offset[name]
             if role is not TensorRole.PARAMETER:
                 values = _repair_statistic(role, values, base, current)
                 # A repair counts as progress, so that the next step applies it to the estimate.
                 progress[name] = values - base
-            self._adapter.write_tensor(name, np.asarray(values))
+            weights[name] = np.asarray(values + self._held_change[name] if name in self._held_change else values)
+        self._write_weights(_Write(weights, progress, self._saved_progress if keep_progress else {}), not keep_progress)
+
+    def finish_write(self) -> None:
+        """Complete a write that an exception has interrupted. Until then, `model - origin` is not the progress."""
+        if (write := self._unfinished_write) is None:
+            return
+        for name, values in write.values.items():
+            self._adapter.write_tensor(name, values)
         # Read back only after every write, because tied names share storage.
-        for name in self._select_roles():
-            self._origin[name] = self._adapter.read_tensor(name) - progress.get(name, 0)
+        for name, values in write.progress.items():
+            self._origin[name] = self._adapter.read_tensor(name) - values
+        self._saved_progress = write.saved_progress
+        if write.values:
+            self.history.end_write()
+        self.history.restart_hashes()
+        self._unfinished_write = None
 
     def select_valid_values(self, estimate: Tensors) -> Tensors:
         """Return the averaged tensors of `estimate`, with the local value where a variance is not positive."""
@@ -76,14 +118,43 @@ class LocalModel:
         self._guard.check_constants()
 
     def compute_progress(self) -> Tensors:
+        self.finish_write()
         return {name: np.asarray(self._adapter.read_tensor(name) - self._origin[name]) for name in self._select_roles()}
 
     def set_progress(self, progress: Tensors) -> None:
         """Make `progress` the progress since the last step, without changing the model."""
-        for name in progress.keys() & self._select_roles().keys():
-            current = self._adapter.read_tensor(name)
-            if not np.array_equal(current - self._origin[name], progress[name]):
-                self._origin[name] = current - progress[name]
+        current = self.compute_progress() if progress else {}
+        names = [name for name in progress.keys() & current.keys() if not np.array_equal(current[name], progress[name])]
+        if names:
+            self._apply_write(_Write({}, {name: progress[name] for name in names}, self._saved_progress))
+
+    def get_saved_progress(self) -> Tensors:
+        """Return the progress that remains if the steps since the last update are discarded."""
+        return {name: np.zeros_like(self._origin[name]) for name in self._select_roles()} | self._saved_progress
+
+    def subtract_saved_progress(self, progress: Tensors) -> Tensors:
+        return {name: np.asarray(values - self._saved_progress.get(name, 0)) for name, values in progress.items()}
+
+    def hold_change(self, change: Tensors) -> bool:
+        """Keep `change`, which is in the model but is not progress, across loads. Return whether one was held."""
+        previous, self._held_change = self._held_change, change
+        return bool(previous)
+
+    def accept_held_change(self) -> None:
+        """Add the change of `hold_change` to the progress."""
+        change, self._held_change = self._held_change, {}
+        if change:
+            self.set_progress({name: each + change.get(name, 0) for name, each in self.compute_progress().items()})
+
+    def undo_initialization(self, *, is_step: bool) -> set[str]:
+        """Undo the unsaved progress of the trained tensors that a layer has just initialized again, and return them."""
+        if names := self._flags.pop_initialized_names(is_step=is_step):
+            names = {name for name in names & self._select_roles().keys() if not self.lazy_buffers.is_unfilled(name)}
+        if names:
+            progress = {name: values for name, values in self.get_saved_progress().items() if name in names}
+            weights = {name: np.asarray(self._origin[name] + progress[name]) for name in names}
+            self._write_weights(_Write(weights, progress, self._saved_progress))
+        return names
 
     def measure_progress(self) -> float:
         """Return the L2 norm of the progress since the last step."""
@@ -97,18 +168,25 @@ class LocalModel:
         return progress_norm, compute_total_norm({name: self._origin[name] for name in names})
 
     def reset_optimizer_state(self) -> None:
+        weights = {name: self._adapter.read_tensor(name) for name in self.parameter_names}
+        copies = self._adapter.prepare_load(weights, is_reset=True)
         self._adapter.reset_optimizer_state()
+        for name, values in copies.items():
+            self._adapter.write_tensor(name, values)
         self.optimizer_reset_count += 1
 
     def round_progress(self, step_ratio: float) -> Tensors:
-        """Return the progress with its parameters rounded, or raise InvalidInputError if it is not finite."""
-        return self._round_parameters(self._compute_finite_progress(), step_ratio)
+        """Return the progress to save, with its parameters rounded, or raise InvalidInputError if it is not finite."""
+        self._saved_progress = self._compute_finite_progress()
+        return self._round_parameters(self._saved_progress, step_ratio)
 
     def add_progress(self, progress: Tensors) -> None:
         """Move the model as training would. The tensors of `progress` may be flat."""
-        for name in progress.keys() & self._select_roles().keys():
-            origin = self._origin[name]
-            self._adapter.write_tensor(name, np.asarray(origin + progress[name].reshape(origin.shape), origin.dtype))
+        origins = {name: self._origin[name] for name in progress.keys() & self._select_roles().keys()}
+        if origins:
+            progress = {name: progress[name].reshape(each.shape).astype(each.dtype) for name, each in origins.items()}
+            weights = {name: np.asarray(each + progress[name]) for name, each in origins.items()}
+            self._write_weights(_Write(weights, progress, progress))
 
     def take_step(self, scale: float, step_ratio: float) -> Tensors:
         """Return `scale` times the progress as a delta for the peer. What rounding takes off stays as progress.
@@ -119,8 +197,8 @@ class LocalModel:
         if scale != 1:
             progress = {name: np.asarray(scale * values) for name, values in progress.items()}
         step = self._round_parameters(progress, step_ratio)
-        for name in self._select_roles():
-            self._origin[name] = self._adapter.read_tensor(name) - (progress[name] - step[name])
+        remainder = {name: np.asarray(progress[name] - step[name]) for name in step}
+        self._apply_write(_Write({}, remainder, remainder))
         return self._add_local_zeros(step)
 
     def compute_difference(self, target: Tensors, estimate: Tensors, scale: float) -> Tensors:
@@ -134,6 +212,18 @@ class LocalModel:
 
     def create_zero_delta(self) -> Tensors:
         return self._add_local_zeros({name: np.zeros(each.shape, each.dtype) for name, each in self._origin.items()})
+
+    def _write_weights(self, write: _Write, is_reset: bool = False) -> None:
+        copies = self._adapter.prepare_load(write.values, is_reset=is_reset)
+        self.history.begin_write()
+        self._apply_write(write._replace(values=write.values | copies))
+
+    def _apply_write(self, write: _Write) -> None:
+        def start_write() -> None:
+            self._unfinished_write = write
+            self.finish_write()
+
+        run_to_completion(start_write)
 
     def _round_parameters(self, tensors: Tensors, step_ratio: float) -> Tensors:
         return {

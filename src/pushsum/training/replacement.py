@@ -1,23 +1,71 @@
 """Separates a replacement of the weights, such as a restored checkpoint or a moving average, from training.
 
-Older weights lack the progress that other peers have made since, so submitting the difference would undo it. A
-replacement can therefore only reduce this peer's own unsubmitted progress. See journal/weight-replacement.md.
+Older weights lack the progress that other peers have made since, so submitting the difference would undo it. No part of
+a replacement is submitted. Consecutive replacements count as one, which decides only which unsaved steps remain:
+
+- Those up to the step whose values it restores, if no estimate was loaded and no update taken since that step.
+- Otherwise none, if it returns the model to about where they began, as after a loss spike.
+- Otherwise all of them, scaled if the replacement is an interpolation between their start and their end.
+
+See journal/weight-replacement.md.
 """
 
 import contextlib
+import enum
 import logging
+import math
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
 from pushsum.base.arrays import Tensors
-from pushsum.errors import PeerStateError
+from pushsum.errors import InvalidInputError, PeerStateError
 from pushsum.training.adapters import ModelAdapter
+from pushsum.training.completion import run_to_completion
 from pushsum.training.local_model import LocalModel
-from pushsum.training.roles import TensorRole
+from pushsum.training.rounding import compute_total_norm
+from pushsum.training.step_history import StepKind, StepStart
 
 _logger = logging.getLogger(__name__)
+
+# In a loop that trains by loading, a first step above this multiple of the second includes a restored checkpoint.
+_MAX_FIRST_LOAD_RATIO = 10.0
+# A replacement that ends over this multiple of the unsaved progress from its start is not a reaction to that progress.
+_MAX_UNDO_DISTANCE_RATIO = 10.0
+_COLLINEAR_TOLERANCE = 1e-7
+
+
+class Snapshot(NamedTuple):
+    progress: Tensors
+    start: StepStart
+
+
+@dataclass(slots=True)
+class _Replacement:
+    """Replacements with no training of a parameter between them, so that a swap cancels."""
+
+    # The progress before the first, and when the last began or ended.
+    trained: Tensors
+    replaced: Tensors
+    start: StepStart
+    is_load: bool
+    # The parameters whose replaced values are those of an earlier step from the same origin.
+    rewound_names: set[str] = field(default_factory=set)
+
+
+class _LoopKind(enum.Enum):
+    """Whether the loop trains by loading, as one does that trains a copy of the model."""
+
+    NO_STEP = enum.auto()
+    # No step has changed a parameter, other than by a load.
+    UNKNOWN = enum.auto()
+    # The same, and the last step directly followed a load. That load is training if the next step follows one too.
+    LOADED_ONCE = enum.auto()
+    LOADING = enum.auto()
+    IN_PLACE = enum.auto()
 
 
 class ReplacementTracker:
@@ -26,84 +74,251 @@ class ReplacementTracker:
     def __init__(self, adapter: ModelAdapter, local_model: LocalModel, counters: Counter[str]) -> None:
         self._adapter = adapter
         self._local_model = local_model
+        self._history = local_model.history
         self._counters = counters
-        self._depth = 0
-        # The progress before the first and after the last replacement since the last step, so that swaps cancel.
-        self._trained_progress: Tensors = {}
-        self._replaced_progress: Tensors = {}
-        # True as long as every step has directly followed a load, as in a loop that trains a copy of the model.
-        self._can_train_by_loading = True
+        # `updates_statistics` of each open replacement.
+        self._open_blocks: list[bool] = []
+        self._replacement: _Replacement | None = None
+        self._loop_kind = _LoopKind.NO_STEP
+        # Whether a parameter has changed outside a replacement since the last step.
+        self._has_trained = False
+        # The norm of the unsaved progress at the step of LOADED_ONCE, including its load.
+        self._first_load_norm = 0.0
 
-    def begin_replacement(self, *, is_load: bool = False) -> None:
-        """`is_load` means that the caller has only observed a load, which may also be the loop's way to train."""
-        self._trained_progress = self._trained_progress or self._local_model.compute_progress()
-        self._can_train_by_loading &= is_load
-        self._depth += 1
+    @property
+    def is_replacing(self) -> bool:
+        return bool(self._open_blocks)
 
-    def end_replacement(self, *, updates_statistics: bool = False) -> None:
-        """If `updates_statistics`, the changes of the statistics count as training."""
-        self._depth -= 1
-        self._replaced_progress = self._local_model.compute_progress()
-        if updates_statistics:
-            for name, role in self._adapter.get_roles().items():
-                if role in (TensorRole.STATISTIC, TensorRole.VARIANCE):
-                    self._replaced_progress.pop(name, None)
+    def take_snapshot(self) -> Snapshot:
+        """Return the `snapshot` for a `begin_replacement` that is only called after the model has changed."""
+        self._has_trained |= self._history.begin_write()
+        return Snapshot(self._local_model.compute_progress(), self._history.start)
+
+    def begin_replacement(
+        self, *, is_load: bool = False, updates_statistics: bool = False, snapshot: Snapshot | None = None
+    ) -> None:
+        """`is_load` means that the caller has only observed a load, which may also be the loop's way to train.
+
+        If `updates_statistics`, changes of the statistics count as training, except in nested replacements.
+        """
+        if self._open_blocks:
+            self._record_changes()
+        else:
+            progress, start = snapshot or self.take_snapshot()
+            self._history.set_start(start)
+            self._adapter.prepare_replacement()
+            self._replacement = self._extend_replacement(progress, start, is_current=snapshot is None)
+            self._replacement.is_load &= is_load
+        self._open_blocks.append(updates_statistics)
+
+    def end_replacement(self) -> None:
+        try:
+            run_to_completion(self._record_changes)
+        finally:
+            self._open_blocks.pop()
+
+    def compute_trained_progress(self) -> Tensors:
+        self._remove_replacement()
+        return self._local_model.compute_progress()
+
+    def replace_since(self, progress: Tensors) -> None:
+        """Count every change since `compute_trained_progress` returned `progress` as one replacement."""
+        self._history.end_write()
+        replaced = self._local_model.compute_progress()
+        self._replacement = _Replacement(progress, replaced, self._history.start, is_load=False)
 
     def record_step(self) -> None:
-        """Remove finished replacements from the progress. Call it before a step reads or writes the model."""
-        if self._depth:
+        """Remove finished replacements from the progress. Call it before a step reads or writes the model.
+
+        Raises InvalidInputError, and discards the unsaved progress, if the step has undone the last load.
+        """
+        if self._open_blocks:
             raise PeerStateError("step() cannot be called inside replace_weights()")
-        self._can_train_by_loading = (
-            self._can_train_by_loading
-            and bool(self._replaced_progress)
-            and not _list_changed_names(self._replaced_progress, self._local_model.compute_progress())
-        )
-        if self._can_train_by_loading:
-            self._replaced_progress = {}
-        self._remove_replacements()
+        self._local_model.finish_write()
+        replacement, kind = self._replacement, self._loop_kind
+        if kind is not _LoopKind.IN_PLACE and replacement and replacement.is_load and self._is_last_change(replacement):
+            self._record_load_step(replacement)
+        elif kind is not _LoopKind.IN_PLACE:
+            self._discard_first_load()
+            if self._has_trained or self._history.is_trained():
+                self._loop_kind = _LoopKind.IN_PLACE
+            elif kind is not _LoopKind.LOADING:
+                self._loop_kind = _LoopKind.UNKNOWN
+        self._has_trained = False
+        self._remove_replacement()
+        self._check_step(is_step=True)
 
     @contextlib.contextmanager
     def exclude_replacements(self) -> Iterator[None]:
         """Let the block submit the progress and load an estimate. The values of an open replacement are put back."""
-        local_model = self._local_model
-        if not self._depth:
-            self._remove_replacements()
+        local_model, replacement = self._local_model, self._replacement
+        local_model.finish_write()
+        self._discard_first_load()
+        if not (self._open_blocks and replacement):
+            self._remove_replacement()
+            self._check_step(is_step=False)
             yield
             return
-        names = _list_changed_names(self._trained_progress, local_model.compute_progress())
+        self._record_changes()
+        names = _list_changed_names(replacement.trained, replacement.replaced)
         replaced_values = {name: np.array(self._adapter.read_tensor(name)) for name in names}
-        local_model.set_progress(self._trained_progress)
+        progress: Tensors = {}
+
+        def restore_values() -> None:
+            progress.update(progress or local_model.compute_progress())
+            replacement.trained = progress
+            for name, values in replaced_values.items():
+                self._adapter.write_tensor(name, values)
+            replacement.replaced = local_model.compute_progress()
+
+        self._keep_progress(replacement)
         try:
             yield
         finally:
-            self._trained_progress = local_model.compute_progress()
-            for name, values in replaced_values.items():
-                self._adapter.write_tensor(name, values)
+            run_to_completion(restore_values)
 
     @contextlib.contextmanager
     def preserve_progress(self) -> Iterator[None]:
         """Let no change that the block makes to the model add to the progress or reduce it."""
-        if not self._depth:
-            self._remove_replacements()
-        progress = self._trained_progress or self._local_model.compute_progress()
+        if not self._open_blocks:
+            self._remove_replacement()
+        self.begin_replacement()
         try:
             yield
         finally:
-            self._local_model.set_progress(progress)
-            if not self._depth:
-                self._trained_progress, self._replaced_progress = {}, {}
+            self.end_replacement()
+            if self._replacement:
+                self._keep_progress(self._replacement)
 
-    def _remove_replacements(self) -> None:
-        trained, replaced = self._trained_progress, self._replaced_progress
-        self._trained_progress, self._replaced_progress = {}, {}
-        if not (names := _list_changed_names(trained, replaced)):
+    def _extend_replacement(self, progress: Tensors, start: StepStart, *, is_current: bool) -> _Replacement:
+        """Return the replacement that a change from `progress` belongs to. Training since the last one ends that."""
+        if replacement := self._replacement:
+            trained_names = set(_list_changed_names(replacement.replaced, progress))
+            if trained_names.isdisjoint(self._local_model.parameter_names):
+                for name in trained_names.difference(_list_changed_names(replacement.trained, replacement.replaced)):
+                    replacement.trained[name] = progress[name]
+                replacement.replaced = progress
+                return replacement
+            progress = progress | self._remove_replacement(progress)
+            if is_current:
+                # Moving the origin has rounded it, and a block that changes nothing must leave `progress` equal.
+                progress = self._local_model.compute_progress()
+        return _Replacement(progress, dict(progress), start, is_load=True)
+
+    def _record_changes(self) -> None:
+        """Attribute the changes since a replacement last began or ended to the innermost open one."""
+        assert self._replacement is not None
+        replacement, progress = self._replacement, self._local_model.compute_progress()
+        if self._open_blocks[-1]:
+            for name in set(_list_changed_names(replacement.replaced, progress)) - self._local_model.parameter_names:
+                replacement.trained[name] = progress[name]
+        replacement.replaced = progress
+        self._history.end_write()
+        replacement.rewound_names = set(self._history.list_rewound_names())
+
+    def _is_last_change(self, replacement: _Replacement) -> bool:
+        return not _list_changed_names(replacement.replaced, self._local_model.compute_progress())
+
+    def _record_load_step(self, replacement: _Replacement) -> None:
+        """Count the loads of `replacement` as training. The first ones wait for the next step to confirm that."""
+        local_model = self._local_model
+        norm = compute_total_norm(local_model.subtract_saved_progress(replacement.replaced))
+        if self._loop_kind in (_LoopKind.NO_STEP, _LoopKind.UNKNOWN):
+            self._loop_kind, self._first_load_norm = _LoopKind.LOADED_ONCE, norm
+            kept = self._compute_kept_progress(replacement)
+            local_model.hold_change({name: replacement.replaced[name] - values for name, values in kept.items()})
+            self._finish_replacement(kept)
+        else:
+            if self._first_load_norm <= _MAX_FIRST_LOAD_RATIO * norm:
+                local_model.accept_held_change()
+            self._discard_first_load()
+            self._loop_kind = _LoopKind.LOADING
+            self._history.set_start(replacement.start)
+            self._replacement = None
+
+    def _discard_first_load(self) -> None:
+        if self._local_model.hold_change({}):
+            self._count_replacement()
+
+    def _check_step(self, *, is_step: bool) -> None:
+        """Remove the changes since the last step that no hook has reported, but that are not training."""
+        local_model = self._local_model
+        if names := local_model.undo_initialization(is_step=is_step):
+            _logger.warning("undid the initialization of tensors that the swarm has trained: %s", sorted(names))
+            self._counters["weight_replacements"] += 1
+        kind = self._history.record_step(can_overwrite=is_step and self._loop_kind is not _LoopKind.LOADED_ONCE)
+        if kind is StepKind.TRAINING:
             return
-        progress = self._local_model.compute_progress()
-        for name in progress.keys() & names:
-            # `fmin` and `fmax` ignore NaN, so that a checkpoint can undo a step that has produced one.
-            kept = np.clip(replaced[name], np.fmin(trained[name], 0), np.fmax(trained[name], 0))
-            progress[name] = kept + (progress[name] - replaced[name])
-        self._local_model.set_progress(progress)
+        local_model.set_progress(local_model.get_saved_progress())
+        self._count_replacement()
+        self._counters["reverted_updates"] += 1
+        if kind is StepKind.OVERWRITE:
+            raise InvalidInputError(
+                "a training step has overwritten the weights that were last loaded, which would undo other peers' "
+                "updates, so the steps since the last update are not submitted; if the optimizer or the loop keeps its "
+                "own copy of the weights, refresh that copy from the model after the join and after each step(), and "
+                "restore weights only inside replace_weights(); max_step_ratio=math.inf turns this check off"
+            )
+
+    def _remove_replacement(self, progress: Tensors | None = None) -> Tensors:
+        """Move the origin so that the finished replacement is not progress.
+
+        Return the new values of the tensors that this changes in `progress`, which was computed since the replacement.
+        """
+        if (replacement := self._replacement) is None:
+            return {}
+        kept = self._compute_kept_progress(replacement)
+
+        def remove_change(tensors: Tensors) -> Tensors:
+            names = _list_changed_names({name: replacement.replaced[name] for name in kept}, tensors)
+            return kept | {name: kept[name] + (tensors[name] - replacement.replaced[name]) for name in names}
+
+        if kept:
+            self._count_replacement()
+        self._finish_replacement(remove_change(self._local_model.compute_progress()) if kept else {})
+        return remove_change(progress) if progress else {}
+
+    def _finish_replacement(self, progress: Tensors) -> None:
+        def set_progress() -> None:
+            self._local_model.set_progress(progress)
+            self._replacement = None
+
+        run_to_completion(set_progress)
+
+    def _keep_progress(self, replacement: _Replacement) -> None:
+        """Move the origin so that `replacement` has changed no progress so far."""
+
+        def set_progress() -> None:
+            self._local_model.set_progress(replacement.trained)
+            replacement.trained = self._local_model.compute_progress()
+            replacement.replaced = dict(replacement.trained)
+
+        run_to_completion(set_progress)
+
+    def _compute_kept_progress(self, replacement: _Replacement) -> Tensors:
+        """Return the progress that remains of `replacement.trained`, for the tensors that `replacement` has changed."""
+        local_model = self._local_model
+        names = set(_list_changed_names(replacement.trained, replacement.replaced))
+        trained = {name: replacement.trained[name] for name in names}
+        replaced = {name: replacement.replaced[name] for name in names}
+        parameter_names = names & local_model.parameter_names
+        if not names or (parameter_names and parameter_names <= replacement.rewound_names):
+            return replaced
+        unsaved, remaining = map(local_model.subtract_saved_progress, (trained, replaced))
+        # The distances of the model from where the unsaved steps began, and from where they ended.
+        deciding_names = parameter_names or names
+        start_distance = compute_total_norm({name: remaining[name] for name in deciding_names})
+        end_distance = compute_total_norm({name: remaining[name] - unsaved[name] for name in deciding_names})
+        norm = compute_total_norm({name: unsaved[name] for name in deciding_names})
+        is_undone = start_distance < min(end_distance, _MAX_UNDO_DISTANCE_RATIO * norm)
+        if is_undone or not math.isfinite(compute_total_norm(unsaved)):
+            self._counters["reverted_updates"] += 1
+            return {name: values for name, values in local_model.get_saved_progress().items() if name in names}
+        if start_distance + end_distance <= norm * (1 + _COLLINEAR_TOLERANCE):
+            return {name: np.asarray(trained[name] - end_distance / norm * unsaved[name]) for name in names}
+        return trained
+
+    def _count_replacement(self) -> None:
         if not self._counters["weight_replacements"]:
             _logger.warning("the weights were replaced outside a training step, and that change is not submitted")
         self._counters["weight_replacements"] += 1

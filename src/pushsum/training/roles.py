@@ -24,6 +24,7 @@ _VARIANCE_KEY_PATTERN = re.compile(r"(.*_)?(var|variance|std|stddev)(_ema)?")
 # The accumulators of gradients in Optax and PyTorch.
 _MOMENT_KEYS = {"trace", "mu", "nu", "nu_max", "ema", "e_g", "e_x", "acc_grads", "grad_acc", "sum_of_squares"}
 _MOMENT_KEYS |= {"m", "v", "v_row", "v_col", "exp_avg", "exp_avg_sq", "max_exp_avg_sq", "momentum_buffer"}
+_FLAG_KEY_PATTERN = re.compile(r"(.*_)?(un)?init(ted|ed|iali[sz]ed)?(_done|_flag)?")
 
 
 class TensorRole(enum.Enum):
@@ -48,7 +49,7 @@ def infer_roles(names: Collection[str]) -> dict[str, TensorRole]:
 
     The siblings of a subtree named "params" are not parameters: they are Flax collections or fields of a train state.
     """
-    paths = {name: _split_name(name) for name in names}
+    paths = {name: split_name(name) for name in names}
     all_paths = set(paths.values())
     state_paths = {path[: path.index("params")] for path in all_paths if "params" in path[:-1]}
 
@@ -65,9 +66,17 @@ def infer_roles(names: Collection[str]) -> dict[str, TensorRole]:
 
 def get_statistic_role(name: str) -> TensorRole:
     """Return VARIANCE or STATISTIC for a tensor that is known not to be a parameter."""
-    path = _split_name(name)
+    path = split_name(name)
     is_variance = _VARIANCE_KEY_PATTERN.fullmatch(path[-1]) and "log" not in path[-1].split("_")
     return TensorRole.VARIANCE if is_variance or "var_ema" in path else TensorRole.STATISTIC
+
+
+def is_moment(name: str) -> bool:
+    return not _MOMENT_KEYS.isdisjoint(split_name(name))
+
+
+def is_initialization_flag(name: str) -> bool:
+    return bool(_FLAG_KEY_PATTERN.fullmatch(split_name(name)[-1]))
 
 
 def create_initial_state(name: str, values: Array) -> Array:
@@ -75,12 +84,12 @@ def create_initial_state(name: str, values: Array) -> Array:
 
     A moment is zero even if it was restored from a checkpoint. Other state may be a hyperparameter, and keeps `values`.
     """
-    if _MOMENT_KEYS.intersection(_split_name(name)) or not values.any():
+    if is_moment(name) or not values.any():
         # This view allocates one element.
         return np.broadcast_to(np.zeros((), values.dtype), values.shape)
     return np.array(values)
 
 
-def _split_name(name: str) -> tuple[str, ...]:
+def split_name(name: str) -> tuple[str, ...]:
     # Flax NNX wraps each leaf in a variable.
     return tuple(re.split(r"[./]", name.removesuffix(".value")))

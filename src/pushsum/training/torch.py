@@ -17,6 +17,8 @@ class TorchTrainer(BaseTrainer[torch.nn.Module]):
     """Trains a `torch.nn.Module` with the swarm. Call `step()` after each `optimizer.step()`."""
 
     _adapter: TorchAdapter
+    # The number of optimizer steps as of the last `step`.
+    _reported_step_count = 0
 
     @staticmethod
     def create_adapter(model: torch.nn.Module, selection: TensorSelection) -> TorchAdapter:
@@ -45,15 +47,23 @@ class TorchTrainer(BaseTrainer[torch.nn.Module]):
             except RuntimeError as error:
                 raise InvalidInputError(f"module refused the estimate: {error}") from error
 
+    def has_unreported_step(self) -> bool:
+        """Return whether an optimizer has stepped, or the parameters have changed, since the last `step`."""
+        return (
+            self._adapter.optimizers.step_count != self._reported_step_count or self._local_model.history.is_trained()
+        )
+
     def close(self) -> None:
         self._load_hooks.remove_hooks()
         super().close()
 
     def _watch_model(self) -> None:
-        self._load_hooks = LoadHooks(self._adapter.module, self._replacements)
+        self._load_hooks = LoadHooks(self._adapter, self._replacements, self._local_model.history)
 
     def _detect_replacement(self, *, is_step: bool) -> None:
-        self._load_hooks.end_load()
+        self._load_hooks.detect_in_place_load()
+        if is_step:
+            self._reported_step_count = self._adapter.optimizers.step_count
 
     def _convert_mixed_estimate(self, destination: dict[str, Any]) -> dict[str, torch.Tensor]:
         """Return the averaged tensors under each of their plain names, in the dtypes of `destination`."""

@@ -5,15 +5,22 @@ from collections.abc import Collection
 import numpy as np
 import torch
 
-from pushsum.base.arrays import Array
+from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.tensors.schema import MAX_MAGNITUDE
 from pushsum.training.adapters import ModelAdapter, create_unsupported_error, list_shared_names
-from pushsum.training.roles import TensorRole, get_statistic_role, infer_roles
+from pushsum.training.roles import TensorRole, get_statistic_role, infer_roles, is_initialization_flag
 from pushsum.training.selection import TensorSelection
 from pushsum.training.torch_names import Naming, has_pretrained_format, map_checkpoint_names, map_plain_names
-from pushsum.training.torch_optimizers import reset_optimizers
-from pushsum.training.torch_tensors import compute_digest, describe_unsupported, is_dense, read_values, write_values
+from pushsum.training.torch_optimizers import ModuleOptimizers
+from pushsum.training.torch_tensors import (
+    compute_digest,
+    describe_unsupported,
+    is_dense,
+    read_sample,
+    read_values,
+    write_values,
+)
 
 
 class TorchAdapter(ModelAdapter):
@@ -22,6 +29,9 @@ class TorchAdapter(ModelAdapter):
     def __init__(self, module: torch.nn.Module, selection: TensorSelection, naming: Naming = Naming.CHECKPOINT) -> None:
         check_module("model", module)
         self.module = module
+        self.optimizers = ModuleOptimizers(module)
+        # Whether the call of `state_dict` in progress is the adapter's own.
+        self.is_scanning = False
         self._selection = selection
         self._naming = naming
         self._scan_module()
@@ -69,11 +79,45 @@ class TorchAdapter(ModelAdapter):
         write_values(self._get_tensor(name), values)
 
     def reset_optimizer_state(self) -> None:
-        reset_optimizers(self.module)
+        self.optimizers.reset_state()
+
+    def sample_tensor(self, name: str, indexes: Array) -> Array:
+        tensor = self._get_value(name)
+        return read_sample(tensor, indexes) if isinstance(tensor, torch.Tensor) else np.zeros(indexes.size)
+
+    def list_flag_names(self) -> list[str]:
+        names = [
+            name
+            for name in self._paths
+            if is_dense(tensor := self._get_tensor(name))
+            and tensor.numel() == 1
+            and (tensor.dtype == torch.bool or is_initialization_flag(name))
+        ]
+        return names + [
+            f"{prefix}.{attribute}".removeprefix(".")
+            for prefix, path in self._layer_paths.items()
+            for attribute, value in vars(_resolve_path(self.module, path)).items()
+            if isinstance(value, bool) and is_initialization_flag(attribute) and attribute != "_is_hf_initialized"
+        ]
+
+    def read_flag(self, name: str) -> bool:
+        prefix, _, attribute = name.rpartition(".")
+        return bool(_resolve_path(self.module, self._paths.get(name, f"{self._layer_paths.get(prefix)}.{attribute}")))
+
+    def prepare_load(self, weights: Tensors, *, is_reset: bool) -> Tensors:
+        self.optimizers.prepare_write()
+        return {}
+
+    def prepare_replacement(self) -> None:
+        self.optimizers.prepare_write()
 
     def _scan_module(self) -> None:
         module = self.module
-        state = module.state_dict(keep_vars=True)
+        try:
+            self.is_scanning = True
+            state = module.state_dict(keep_vars=True)
+        finally:
+            self.is_scanning = False
         # The base class's methods, because wrappers override them to return names that are not attribute paths.
         parameters = dict(torch.nn.Module.named_parameters(module))
         registered = parameters | dict(torch.nn.Module.named_buffers(module))
@@ -100,6 +144,7 @@ class TorchAdapter(ModelAdapter):
         # For each name that the peer uses, the name without wrapper prefixes.
         self.plain_names = {names[key]: plain_name for plain_name, key in keys.items()}
         self._paths = {name: paths[key] for key, name in names.items() if key in paths}
+        self._layer_paths = {name.rpartition(".")[0]: path.rpartition(".")[0] for name, path in self._paths.items()}
         # Entries that `state_dict` computes, such as extra state and packed weights. They cannot be written in place.
         self._computed_values = {name: state[key] for key, name in names.items() if key not in paths}
 
@@ -140,7 +185,7 @@ def check_module(argument: str, module: object) -> None:
 
 
 def _resolve_path(owner: object, path: str) -> object:
-    for attribute in path.split("."):
+    for attribute in filter(None, path.split(".")):
         owner = getattr(owner, attribute, None)
     return owner
 

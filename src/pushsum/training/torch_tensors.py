@@ -13,7 +13,7 @@ from torch.utils.dlpack import from_dlpack
 
 from pushsum.base.arrays import Array
 from pushsum.tensors.schema import resolve_dtype
-from pushsum.training.adapters import clip_values, widen_values
+from pushsum.training.adapters import clip_values, sample_values, widen_values
 
 _NUMPY_FLOAT_DTYPES = (torch.float16, torch.bfloat16, torch.float32, torch.float64)
 
@@ -46,6 +46,13 @@ def describe_unsupported(tensor: torch.Tensor) -> str | None:
 def read_values(tensor: torch.Tensor) -> Array:
     """Return the values as float32 or float64. The result may alias `tensor`."""
     return widen_values(_view_as_array(tensor.detach().float() if _is_float8(tensor) else tensor))
+
+
+def read_sample(tensor: torch.Tensor, indexes: Array) -> Array:
+    """Return the values at the flat `indexes`, modulo the size of `tensor`."""
+    if (tensor.is_cpu and not _is_float8(tensor)) or not tensor.numel():
+        return sample_values(_view_as_array(tensor), indexes)
+    return read_values(tensor.detach().reshape(-1)[torch.from_numpy(indexes % tensor.numel())])
 
 
 def write_values(tensor: torch.Tensor, values: Array) -> None:

@@ -80,7 +80,12 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._weight = checkpoint.weight or self._monitor.status.joined_weight
         estimate = self._monitor.estimate
         self._adapter = select_adapter(self.create_adapter(model, TensorSelection(include, exclude)), estimate.tensors)
-        self._local_model = LocalModel(self._adapter, estimate.tensors)
+        self._local_model = LocalModel(
+            self._adapter,
+            estimate.tensors,
+            max_step_ratio=self.settings.max_step_ratio,
+            has_trained=self.step_count > 0,
+        )
         self._replacements = ReplacementTracker(self._adapter, self._local_model, self.counters)
         self._saver = UpdateSaver(
             peer,
@@ -248,11 +253,11 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
         With `updates_statistics`, the block runs forward passes, and its changes to the statistics are submitted.
         """
-        self._replacements.begin_replacement()
+        self._replacements.begin_replacement(updates_statistics=updates_statistics)
         try:
             yield
         finally:
-            self._replacements.end_replacement(updates_statistics=updates_statistics)
+            self._replacements.end_replacement()
 
     def interrupt(self) -> None:
         """End the current wait and skip later ones. Call it from any thread or from a signal handler.

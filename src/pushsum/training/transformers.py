@@ -15,10 +15,13 @@ class TransformersCallback(BaseCallback, TrainerCallback):
     ) -> None:
         self._join_swarm(kwargs["model"], args.world_size)
 
-    def on_pre_optimizer_step(
+    def on_step_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
-        # Not in `on_step_begin`, after which a schedule-free optimizer swaps its training weights back in.
+        # A schedule-free optimizer swaps its training weights back in. The framework does that after this hook.
+        if self._pause and callable(train := getattr(kwargs.get("optimizer"), "train", None)):
+            train()
+        # Not in `on_pre_optimizer_step`, because some optimizers step during the backward pass.
         self._resume_training()
 
     def on_step_end(self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any) -> None:

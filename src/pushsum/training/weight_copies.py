@@ -1,0 +1,60 @@
+"""Identifies optimizer state that is a copy of the weights, such as master weights or a schedule-free iterate.
+
+Such a copy must move with each load of an estimate. Otherwise later steps return to it, and undo other peers' updates.
+"""
+
+import re
+from collections.abc import Iterable
+
+import numpy as np
+
+from pushsum.base.arrays import Array
+from pushsum.training.roles import is_moment, split_name
+
+_COPY_KEY_PATTERN = re.compile(r"z|x0|p0|(.*_)?(master|slow|fp32|cached_params?)(_.*)?")
+# The point from which an optimizer measures its accumulated steps, as in MADGRAD. It keeps its offset from the weights.
+_ORIGIN_KEYS = {"x0", "p0"}
+# State of any other name is a copy if its distance from the weights is under this fraction of their norm.
+_MAX_DISTANCE_RATIO = 0.25
+
+
+def is_weight_copy(key: str, pairs: Iterable[tuple[Array, Array]]) -> bool:
+    """Return whether the optimizer state `key` is a copy. `pairs` has its values and the weights, by parameter."""
+    if is_moment(key):
+        return False
+    if any(map(_COPY_KEY_PATTERN.fullmatch, split_name(key))):
+        return True
+    return (
+        sum(_sum_squares(copy - weights) - _MAX_DISTANCE_RATIO**2 * _sum_squares(weights) for copy, weights in pairs)
+        < 0
+    )
+
+
+def move_weight_copy(key: str, copy: Array, old_weights: Array, new_weights: Array, *, is_new: bool) -> Array:
+    """Return the new values of `copy`. `is_new` means that it may come from other weights, as from a checkpoint."""
+    if (is_new and _ORIGIN_KEYS.isdisjoint(split_name(key))) or not np.isfinite(copy - old_weights).all():
+        return new_weights
+    return np.asarray(new_weights + (copy - old_weights))
+
+
+def match_state_names(
+    state_shapes: dict[str, tuple[int, ...]], parameter_shapes: dict[str, tuple[int, ...]]
+) -> dict[str, dict[str, str]]:
+    """Return, by subtree, the parameter of each optimizer state leaf: the one with the longest common path suffix."""
+    paths = {name: split_name(name) for name in state_shapes | parameter_shapes}
+    subtrees: dict[str, dict[str, str]] = {}
+    for name, shape in state_shapes.items():
+        path, length = paths[name], 0
+        matches = [other for other, other_shape in parameter_shapes.items() if other_shape == shape]
+        while length < len(path) - 1 and (
+            longer := [other for other in matches if paths[other][-length - 1 :] == path[-length - 1 :]]
+        ):
+            matches, length = longer, length + 1
+        if matches and (length or len(matches) == 1):
+            subtree = subtrees.setdefault(".".join(path[: len(path) - length]), {})
+            subtree[name] = min(matches, key=lambda other: len(paths[other]))
+    return subtrees
+
+
+def _sum_squares(values: Array) -> float:
+    return float(np.square(values, dtype=np.float64).sum())

@@ -1,0 +1,55 @@
+"""Late assignments to `JaxTrainer.params`, and copies of the weights in Optax state."""
+
+import numpy as np
+import pytest
+
+import pushsum
+
+jax = pytest.importorskip("jax")
+optax = pytest.importorskip("optax")
+jnp = jax.numpy
+
+
+@pytest.mark.parametrize("has_new_trainer", [False, True])
+@pytest.mark.parametrize("has_block", [False, True])
+def test_an_assignment_after_synchronize_is_not_submitted(join_trainer, has_new_trainer, has_block):
+    trainer = join_trainer(best_params := jnp.zeros(1), trainer_class=pushsum.JaxTrainer)
+    trainer.peer.submit_update({"params": np.full(1, 5.0)}, update_id="remote")
+    trainer.params += 1
+    trainer.step()
+    trainer.synchronize()
+    if has_new_trainer:
+        trainer = pushsum.JaxTrainer(trainer.peer, best_params)
+    for _ in range(2):
+        trainer.params = jnp.minimum(trainer.params, best_params)
+        if has_block:
+            with trainer.replace_weights():
+                trainer.params += 2
+        assert trainer.synchronize()
+        assert trainer.get_mixed_params().item() == 6
+
+
+def train_schedule_free(trainer, optimizer, gradient):
+    for _ in range(10):
+        params, state = trainer.params
+        updates, state = optimizer.update({"w": jnp.array(gradient)}, state, params)
+        trainer.params = optax.apply_updates(params, updates), state
+        trainer.step()
+    assert trainer.synchronize()
+    return trainer.mixed_estimate.tensors["0.w"]
+
+
+@pytest.mark.parametrize("is_rollback", [False, True])
+def test_a_schedule_free_optimizer_keeps_what_the_trainer_loads(swarm, join_trainer, is_rollback):
+    optimizer, params = optax.contrib.schedule_free_sgd(0.1), {"w": jnp.zeros(2)}
+    trainer = join_trainer((params, optimizer.init(params)), trainer_class=pushsum.JaxTrainer)
+    train_schedule_free(trainer, optimizer, [1.0, 0.0])
+    values = {"0.w": np.array([0, 5], np.float32)}
+    if is_rollback:
+        trainer.peer.install_generation(pushsum.sign_generation(swarm.directory, values))
+    else:
+        trainer.peer.submit_update(values, update_id="remote")
+    trainer.synchronize()
+    actual = train_schedule_free(trainer, optimizer, [0.0, 0.0])
+    assert actual[1] == pytest.approx(5, abs=1e-3)
+    assert actual[0] == pytest.approx(0, abs=1e-3) if is_rollback else actual[0] < -0.5

@@ -1,0 +1,152 @@
+"""No part of a replacement is submitted, and it removes no step that it has not undone."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from tests.training.torch_support import nn, shift_parameters, torch
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+SIZE = 10_000
+
+
+@pytest.fixture
+def module():
+    return nn.ParameterDict({"w": torch.ones(SIZE)})
+
+
+@pytest.fixture
+def checkpoint(module):
+    return copy.deepcopy(module.state_dict())
+
+
+@pytest.fixture
+def trainer(join_trainer, module, checkpoint):
+    """A trainer whose estimate another peer has moved from the checkpoint's 1 to 3."""
+    trainer = join_trainer(module)
+    trainer.peer.submit_update({"w": np.full(SIZE, 2.0)}, update_id="remote")
+    trainer.synchronize()
+    return trainer
+
+
+def take_steps(trainer, module, offsets):
+    for offset in offsets:
+        shift_parameters(module, offset)
+        trainer.step()
+
+
+def assert_submits(trainer, expected):
+    assert trainer.synchronize()
+    np.testing.assert_allclose(trainer.peer.get_estimate().tensors["w"] - 3, expected, atol=1e-4)
+
+
+@pytest.mark.parametrize("offsets", [[0], [0, 0, 0.25], [0, 0.125, 0.25]])
+def test_a_load_before_a_step_of_zero_is_not_training(trainer, module, checkpoint, offsets):
+    module.load_state_dict(checkpoint)
+    take_steps(trainer, module, offsets)
+    assert_submits(trainer, sum(offsets))
+    assert trainer.counters["weight_replacements"] == 1
+
+
+@pytest.mark.parametrize("scale", [1, 5, 100])
+def test_a_restore_after_a_loss_spike_submits_neither(trainer, module, checkpoint, scale):
+    take_steps(trainer, module, [scale * torch.randn(SIZE, generator=torch.Generator().manual_seed(0))])
+    module.load_state_dict(checkpoint)
+    assert_submits(trainer, 0)
+    assert trainer.counters["reverted_updates"] == 1
+
+
+def test_a_much_older_checkpoint_keeps_the_steps_before_it(trainer, module, checkpoint):
+    take_steps(trainer, module, [0.01] * 3)
+    module.load_state_dict(checkpoint)
+    assert_submits(trainer, 0.03)
+
+
+def test_a_spike_that_passes_the_checkpoint_does_not_submit_the_return_to_it(trainer, module, checkpoint):
+    take_steps(trainer, module, [-100])
+    module.load_state_dict(checkpoint)
+    assert_submits(trainer, 0)
+
+
+@pytest.mark.parametrize("spike", [-0.125, 7, np.nan])
+def test_undoing_one_step_keeps_the_steps_before_it(trainer, module, spike):
+    # An interrupted trainer loads no estimate in `step`.
+    trainer.interrupt()
+    take_steps(trainer, module, [0.25, 0.25])
+    snapshot = copy.deepcopy(module.state_dict())
+    take_steps(trainer, module, [spike])
+    module.load_state_dict(snapshot)
+    assert_submits(trainer, 0.5)
+
+
+@pytest.mark.parametrize("method", ["block", "two_loads", "lasting"])
+def test_training_between_replacements_is_submitted(trainer, module, checkpoint, method):
+    for _ in range(5):
+        shift_parameters(module, 0.25)
+        if method == "two_loads":
+            for state in (checkpoint, copy.deepcopy(module.state_dict())):
+                module.load_state_dict(state)
+        else:
+            with trainer.replace_weights():
+                shift_parameters(module, 8 * (method == "lasting"))
+    assert_submits(trainer, 1.25)
+
+
+@pytest.mark.parametrize("is_refreshed", [False, True])
+def test_a_loop_that_trains_a_copy_submits_every_load(trainer, module, is_refreshed):
+    duplicate = copy.deepcopy(module)
+    for index in range(4):
+        if is_refreshed:
+            duplicate.load_state_dict(module.state_dict())
+        if index != 2:
+            shift_parameters(duplicate, 0.25)
+            module.load_state_dict(duplicate.state_dict())
+        trainer.step()
+    assert_submits(trainer, 0.75)
+
+
+def test_a_loop_that_trains_a_copy_from_a_checkpoint_does_not_submit_the_checkpoint(trainer, module, checkpoint):
+    for _ in range(3):
+        checkpoint["w"] += 0.125
+        module.load_state_dict(checkpoint)
+        trainer.step()
+    assert_submits(trainer, 0.25)
+
+
+@pytest.mark.parametrize("later_offsets", [[], [0.01]])
+def test_an_unmarked_copy_of_earlier_weights_is_not_training(trainer, module, checkpoint, later_offsets):
+    take_steps(trainer, module, [0.01] * 3)
+    assert_submits(trainer, 0.03)
+    module["w"].data.copy_(checkpoint["w"])
+    take_steps(trainer, module, later_offsets)
+    assert_submits(trainer, 0.03)
+    assert trainer.counters["weight_replacements"] == 1
+
+
+@pytest.mark.parametrize("step_index", [0, 2, 4])
+@pytest.mark.parametrize("is_stateful", [False, True])
+def test_a_distributed_checkpoint_is_a_replacement(trainer, module, tmp_path, step_index, is_stateful):
+    from torch.distributed import checkpoint as distributed_checkpoint
+
+    distributed_checkpoint.save({"model": {"w": torch.full((SIZE,), 4.0)}}, checkpoint_id=tmp_path / "checkpoint")
+    optimizer = torch.optim.SGD(module.parameters(), lr=0.01)
+    module["w"].grad = -torch.ones(SIZE)
+    for index in range(5):
+        if index == step_index:
+            state = {"model": module if is_stateful else module.state_dict()}
+            distributed_checkpoint.load(state, checkpoint_id=tmp_path / "checkpoint")
+        if index < 4:
+            optimizer.step()
+            trainer.step()
+    assert_submits(trainer, 0.04)
+
+
+def test_a_load_inside_a_block_is_not_an_update_of_the_statistics(join_trainer):
+    trainer = join_trainer(module := nn.BatchNorm1d(1))
+    with trainer.replace_weights(updates_statistics=True):
+        module.running_mean += 2
+        module.load_state_dict({"running_mean": torch.tensor([9.0]), "running_var": torch.tensor([9.0])}, strict=False)
+    assert trainer.synchronize()
+    assert [trainer.mixed_estimate.tensors[name].item() for name in ("running_mean", "running_var")] == [2, 1]

@@ -1,0 +1,130 @@
+"""An optimizer with its own copy of the weights works or is refused, and never undoes another peer's update."""
+
+import copy
+import gc
+
+import numpy as np
+import pytest
+
+import pushsum
+from tests.training.torch_support import nn, torch
+
+SETTINGS = pushsum.TrainerSettings(steps_per_update=4, min_update_interval_rounds=0)
+
+
+class MasterWeightSGD(torch.optim.Optimizer):
+    """`location` is the key of the master weights in `state`, or "attribute" or "group" for a list."""
+
+    def __init__(self, parameters, location):
+        super().__init__(parameters, {})
+        self.location, [self.parameter] = location, self.param_groups[0]["params"]
+        if location == "attribute":
+            self.master_weights = [self.parameter.detach().clone()]
+        elif location == "group":
+            self.param_groups[0]["precise"] = [self.parameter.detach().clone()]
+
+    @torch.no_grad()
+    def step(self):
+        if self.location in ("attribute", "group"):
+            [master] = self.param_groups[0].get("precise") or self.master_weights
+        else:
+            master = self.state[self.parameter].setdefault(self.location, self.parameter.detach().clone())
+        self.parameter.copy_(master.sub_(self.parameter.grad))
+
+
+class Lookahead(torch.optim.Optimizer):
+    """Like most implementations, it does not call the base constructor, so its `step` runs no hook."""
+
+    def __init__(self, parameters):
+        self.optimizer = torch.optim.SGD(parameters, lr=2)
+        self.param_groups, self.step_count = self.optimizer.param_groups, 0
+        self.state = {each: {"cached_params": each.detach().clone()} for each in self.param_groups[0]["params"]}
+
+    @torch.no_grad()
+    def step(self):
+        self.optimizer.step()
+        self.step_count += 1
+        for parameter, state in self.state.items() if self.step_count % 2 == 0 else ():
+            parameter.copy_(state["cached_params"].lerp_(parameter, 0.5))
+
+
+@pytest.fixture
+def module():
+    module = nn.ParameterDict({"w": torch.ones(2)})
+    module["w"].grad = torch.tensor([-0.125, 0])
+    return module
+
+
+def take_steps(trainer, optimizer, step_count):
+    for _ in range(step_count):
+        optimizer.step()
+        trainer.step()
+
+
+def add_remote_update(trainer, update_id):
+    trainer.peer.submit_update({"w": np.array([0.0, 5.0])}, update_id=update_id)
+
+
+@pytest.mark.parametrize("location", ["master", "unknown_name", "attribute", "group", "lookahead"])
+def test_a_copy_in_the_optimizer_follows_the_join_and_each_load(join_trainer, module, location):
+    first = join_trainer(copy.deepcopy(module))
+    add_remote_update(first, "before")
+    parameters = module.parameters()
+    optimizer = Lookahead(parameters) if location == "lookahead" else MasterWeightSGD(parameters, location)
+    with pushsum.TorchTrainer(first.peer, module, SETTINGS) as trainer:
+        take_steps(trainer, optimizer, 8)
+        add_remote_update(trainer, "during")
+        take_steps(trainer, optimizer, 8)
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx([3, 11])
+
+
+def test_master_weights_from_a_checkpoint_are_not_submitted(join_trainer, module):
+    trainer, optimizer = join_trainer(module, settings=SETTINGS), MasterWeightSGD(module.parameters(), "master")
+    take_steps(trainer, optimizer, 4)
+    saved_state = copy.deepcopy(optimizer.state_dict())
+    add_remote_update(trainer, "remote")
+    take_steps(trainer, optimizer, 6)
+    optimizer.load_state_dict(saved_state)
+    take_steps(trainer, optimizer, 6)
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx([3, 6])
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
+@pytest.mark.parametrize("earlier_step_count", [0, 4])
+def test_a_copy_that_the_trainer_cannot_reach_is_refused(join_trainer, module, is_loaded, earlier_step_count):
+    trainer, master = join_trainer(module, settings=SETTINGS), torch.ones(2)
+
+    def train_master(step_count):
+        for _ in range(step_count):
+            master[0] += 0.125
+            module.load_state_dict({"w": master}) if is_loaded else module["w"].data.copy_(master)
+            trainer.step()
+
+    train_master(earlier_step_count)
+    with pytest.raises(pushsum.InvalidInputError, match="own copy of the weights"):
+        add_remote_update(trainer, "remote")
+        trainer.synchronize()
+        train_master(8)
+    assert trainer.synchronize()
+    assert trainer.mixed_estimate.tensors["w"][1] == pytest.approx(6)
+
+
+def test_a_moment_that_equals_the_weights_is_not_a_copy(join_trainer, module):
+    trainer, optimizer = join_trainer(module), torch.optim.SGD(module.parameters(), lr=0, momentum=1)
+    module["w"].grad = torch.ones(2)
+    take_steps(trainer, optimizer, 1)
+    add_remote_update(trainer, "remote")
+    trainer.synchronize()
+    take_steps(trainer, optimizer, 1)
+    assert optimizer.state[module["w"]]["momentum_buffer"].tolist() == [2, 2]
+
+
+def test_an_optimizer_that_gc_freeze_hides_is_reset(join_trainer, module):
+    trainer, optimizer = join_trainer(module), torch.optim.SGD(module.parameters(), lr=1e9, momentum=0.9)
+    gc.freeze()
+    try:
+        optimizer.step()
+        assert not trainer.synchronize()
+    finally:
+        gc.unfreeze()
+    assert not optimizer.state
