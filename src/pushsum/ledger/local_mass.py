@@ -1,8 +1,9 @@
 """The mass and weight on one disk.
 
-Invariant: mass = weight * estimate + pending + sums. A publish adds its mass to the estimate. A rebase replaces the
-estimate and moves the difference to `pending`, so it never changes the mass. `pending` is this peer's own unmixed mass.
-`sums` is unmixed mass that it keeps for its whole group, as the owner of a stripe. A debt is negative weight.
+Invariant: mass = weight * estimate + pending + sums + provisional_mass. A publish adds its mass to the estimate. A
+rebase replaces the estimate and moves the difference to `pending`, so it never changes the mass. `pending` is this
+peer's own unmixed mass. `sums` is unmixed mass that it keeps for its whole group, as the owner of a stripe. A debt is
+negative weight. `mixing/provisional_weight.py` explains the last term.
 """
 
 from dataclasses import dataclass, field
@@ -28,6 +29,13 @@ class LocalMass:
     sums: dict[int, Float64Array] = field(default_factory=dict)
     # A bit for each stripe whose pending mass has more than a fine remainder of one peer's updates.
     private_stripe_bits: int = 0
+    provisional_weight: int = 0
+    provisional_mass: dict[int, Float64Array] = field(default_factory=dict)
+
+    @property
+    def mixing_weight(self) -> int:
+        """The weight with which the estimate counts in a mean."""
+        return self.weight + self.provisional_weight
 
     @cached_property
     def changed_stripes(self) -> set[int]:
@@ -72,7 +80,8 @@ class LocalMass:
 
     def install(self, stripe: Stripe, change: Float64Array, grid_steps: Float64Array, counted_weight: int) -> None:
         """Credit `counted_weight * change`, and move the estimate by `change` and onto the grid."""
-        self.add_pending(stripe, change, to_float(counted_weight - self.weight))
+        self.add_pending(stripe, change, to_float(counted_weight - self.mixing_weight))
+        self._add_provisional_mass(stripe, change, 1)
         estimate, moved = stripe.select(self.estimate), np.empty_like(change)
         for (start, end), step in zip(pairwise(stripe.bounds), grid_steps.tolist(), strict=True):
             # The sum has no bits below `step`, a power of two, so the addition rounds to it. 0 rounds nothing.
@@ -93,14 +102,19 @@ class LocalMass:
         self.release_sum(stripe)
         self.clear_private_bit(stripe.index)
         if (pending := self.pending.get(stripe.index)) is not None:
-            self.rebase(stripe, stripe.select(self.estimate) + pending / to_float(self.weight))
+            self.rebase(stripe, stripe.select(self.estimate) + pending / to_float(self.mixing_weight))
 
     def _keep_excess(self, stripe: Stripe, previous: Float64Array) -> None:
         """Keep the mass constant after the stripe's estimate has replaced `previous`, which is overwritten."""
         self._digests.pop(stripe.index, None)
         previous -= stripe.select(self.estimate)
         if previous[0] or previous.any():
-            self.add_pending(stripe, previous, to_float(self.weight))
+            self.add_pending(stripe, previous, to_float(self.mixing_weight))
+            self._add_provisional_mass(stripe, previous, -1)
+
+    def _add_provisional_mass(self, stripe: Stripe, change: Float64Array, sign: int) -> None:
+        if self.provisional_weight:
+            _add_to_stripe(self.provisional_mass, stripe, change, sign * to_float(self.provisional_weight))
 
 
 def compute_digest(values: Array) -> int:

@@ -213,6 +213,7 @@ class PeerState:
         return (
             *(RawBlock(stripe.index, weight, stripe.select(holding.estimate)) for stripe in self.stripes if weight),
             *(RawBlock(index, 1.0, values) for index, values in (*holding.pending.items(), *holding.sums.items())),
+            *(RawBlock(index, 1.0, values) for index, values in holding.provisional_mass.items()),
         )
 
     def list_share_blocks(self, share: Share) -> tuple[Block, ...]:

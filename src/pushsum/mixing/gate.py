@@ -6,7 +6,7 @@ less weight than it was meant for, or reaches a mean by two paths. Each answer i
     reason          upload  gossip  publish  credit   longest wait
     NO_GROUP          x       x       x               until the peer has a group
     SYNCING           x       x       x               until all members have synced, or enough have merged
-    MISSING_WEIGHT    x                               departure_timeout_s
+    MISSING_WEIGHT    x                               MAX_WITHHOLDING_ROUNDS, or departure_timeout_s if that is less
     FORMER_OWNER      x                               MAX_WITHHOLDING_ROUNDS
     REGROUPING                x                       until the new coordinator answers
     STALE                     x                       MAX_STALE_ROUNDS while connected
@@ -183,9 +183,12 @@ class MixingGate(MixingComponent):
         if kind.is_upload:
             return {}
         # The configuration may still count weight that this peer has just handed over.
-        released_weight = max(0, self._group.own_member.weight - self._state.holding.weight)
+        released_weight = max(0, self._group.own_member.weight - self._state.holding.mixing_weight)
         group_weight = self._group.configuration.weight - released_weight
         is_withheld = kind is ShareKind.WITHHELD
+        if is_withheld and self._group.configuration.provisional_weight:
+            # It may be a leaver's provisional mass, which the estimate already reflects.
+            group_weight = 0
         if weight <= to_float(group_weight) * (1 if is_withheld and not is_overdue else MAX_MAGNIFICATION):
             return {}
         # This peer's own updates stay here, and its group merges to get their weight. No group seeks a leaver's.

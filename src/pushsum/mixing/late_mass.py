@@ -57,7 +57,7 @@ class LateMass(MixingComponent):
         super().__init__(context)
         state = self._state
         self._max_wait_s = tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
-        weight = abs(to_float(state.holding.weight))
+        weight = abs(to_float(state.holding.mixing_weight))
         sum_weight = abs(to_float(sum(each.weight for each in state.counted))) or weight
         late_weight = sum_weight * state.has_late_mass
         self._accounts = [
@@ -165,7 +165,7 @@ class LateMass(MixingComponent):
         A correction that is still pending becomes late, since it no longer starts from the estimate.
         """
         account = self._accounts[index]
-        account.pending += Correction(abs(to_float(counted_weight - self._state.holding.weight)))
+        account.pending += Correction(abs(to_float(counted_weight - self._state.holding.mixing_weight)))
         account.pending, account.is_corrected = account.pending.mark_late(), False
         self._save_flag(account.pending.late_weight)
 

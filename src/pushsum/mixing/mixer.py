@@ -46,6 +46,7 @@ from pushsum.mixing.owner.gossip import Gossip
 from pushsum.mixing.owner.masked_batches import BatchCollector
 from pushsum.mixing.owner.publish import Publisher
 from pushsum.mixing.precision import Precision
+from pushsum.mixing.provisional_weight import drop_provisional_weight, release_provisional_mass
 from pushsum.mixing.share_router import ShareRouter
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
@@ -192,6 +193,8 @@ class GroupMixer(Component):
         if self.is_current:
             self._late_mass.record_current_estimate()
         self._advance_merge_stage()
+        if self._drain.is_releasing:
+            drop_provisional_weight(self._writer)
         self.formation.advance(
             self._describe_self(),
             self.replica.unreachable_owner_ids,
@@ -200,7 +203,11 @@ class GroupMixer(Component):
         self.uploader.track_held_weight()
         self._apply_configuration()
         if self.gate.check_group() is None:
-            self.pending_weight.advance()
+            is_synced = self._merge_stage is not _MergeStage.SYNCING
+            self.pending_weight.advance(may_assume_weight=is_synced and not self._drain.is_releasing)
+        elif self._clock.is_stale:
+            # With it, the old estimate would pull the next group back.
+            drop_provisional_weight(self._writer)
         self.publish_if_alone()
         self.replica.advance()
         self._route_events(self.publisher.advance())
@@ -284,6 +291,7 @@ class GroupMixer(Component):
     def publish_if_alone(self) -> None:
         """Merge all pending mass into the estimate if this is the swarm's only peer, whose mean is the target."""
         if self._state.holding.weight > 0 and self._membership.is_alone:
+            release_provisional_mass(self._writer)
             if not self.uploader.is_idle or self._state.holding.sums:
                 self._writer.write(PendingMerged())
             self.uploader.record_merge()
@@ -404,7 +412,7 @@ class GroupMixer(Component):
         if not self._is_reachable or self._drain.is_leaving:
             capability = Capability.LEAVING if self._is_reachable else Capability.UNREACHABLE
         return self._build_member(
-            self._state.holding.weight,
+            self._state.holding.mixing_weight,
             0 if self._drain.is_releasing else self._state.joined_weight,
             capability,
             self._merge_stage is not _MergeStage.SYNCING,
@@ -413,6 +421,7 @@ class GroupMixer(Component):
             step_weight=0 if self._drain.is_leaving else self._steps.step_weight,
             pending_weight=pending_weight,
             connectivity=self._connectivity,
+            provisional_weight=self._state.holding.provisional_weight,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:

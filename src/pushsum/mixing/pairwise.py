@@ -22,7 +22,8 @@ from pushsum.base.arrays import Float64Array
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import Location, PendingCommitted, PendingMerged, StripeRebased
 from pushsum.ledger.shares import Contact, MassShare, PublishShare, ShareKind, WeightShare
-from pushsum.ledger.weights import to_float
+from pushsum.ledger.weights import MAX_PEER_UNITS, to_float
+from pushsum.mixing import provisional_weight
 from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.interface import MixerStatus, Withdrawal
 from pushsum.mixing.pair_coding import PairCodec
@@ -49,6 +50,8 @@ _MAX_REFERRAL_COUNT = 8
 _CONNECT_TIMEOUT_ROUNDS = 0.5
 # How long it repeats its offer to a busy partner. Choosing again at once would let idle peers mix only with each other.
 _BUSY_TIMEOUT_ROUNDS = 2
+# How long a peer without weight searches for some if its partner already mixes with provisional weight.
+_SHORT_WEIGHT_SEARCH_ROUNDS = 1
 _OFFER_KEY = "pair offer"
 
 
@@ -73,7 +76,19 @@ def compute_share_weight(sender: PairSummary, receiver: PairSummary) -> int:
     """Return the weight that `sender` commits to `receiver` in an exchange."""
     if receiver.is_leaving or _must_defer(sender, receiver):
         return 0
-    return max(0, sender.weight if sender.is_leaving else sender.weight // 2)
+    # Both ends add the same amount, so provisional weight averages the estimates and stays where it is.
+    provisional_part = min(sender.provisional_weight, receiver.provisional_weight) // 2
+    return max(0, sender.weight if sender.is_leaving else sender.weight // 2) + provisional_part
+
+
+def _have_similar_weights(first: PairSummary, second: PairSummary) -> bool:
+    """Return whether two peers whose estimates agree need no exchange."""
+    lighter, heavier = sorted((first.weight, second.weight))
+    if first.provisional_weight and second.provisional_weight and heavier <= 0:
+        return True
+    if first.provisional_weight or second.provisional_weight:
+        return lighter > tuning.MIN_REMAINING_WEIGHT_FRACTION * heavier
+    return heavier < _MAX_WEIGHT_RATIO * lighter
 
 
 def _must_defer(peer: PairSummary, partner: PairSummary) -> bool:
@@ -112,6 +127,10 @@ class PairwiseMixer:
         # The update count at the start of the last exchange, and of the last one that mixed, if any has.
         self._offered_update_count = writer.state.receipts.count
         self._mixed_update_count: int | None = None
+        # When to assume provisional weight, while neither this peer nor its partners hold any weight.
+        self._weight_deadline = math.inf
+        # The last `PairReply.mean_joined_weight`. A peer behind NAT may itself know only a few untypical peers.
+        self._partner_mean_weight = MAX_PEER_UNITS
 
     @property
     def is_current(self) -> bool:
@@ -131,10 +150,11 @@ class PairwiseMixer:
         return self._is_leaving
 
     def get_status(self) -> MixerStatus:
-        update_index, weight = self.settled_update_index, self._state.holding.weight
+        update_index, weight = self.settled_update_index, self._state.holding.mixing_weight
         return MixerStatus(to_float(max(0, weight)), update_index, update_index, is_waiting_for_weight=weight <= 0)
 
     def advance(self, *, is_reachable: bool, connectivity: Connectivity) -> None:
+        self._advance_weight_search()
         if self._exchange is not None and not self._advance_exchange(self._exchange):
             self._exchange = None
         needs_partner = not self._is_drained and self._exchange is None and self._clock.is_due(self._offer_at)
@@ -143,6 +163,8 @@ class PairwiseMixer:
         self.publish_if_alone()
 
     def publish_if_alone(self) -> None:
+        if self._state.holding.weight > 0 and self._membership.is_alone:
+            provisional_weight.release_provisional_mass(self._writer)
         self._update_estimate()
         if self._membership.is_alone:
             self._offered_update_count = self._state.receipts.count
@@ -156,13 +178,15 @@ class PairwiseMixer:
 
     def handle_share(self, origin: Origin, share: WeightShare | MassShare | PublishShare) -> None:
         """Credit `share`. One without weight comes from a leaver, or from the time when the swarm mixed in groups."""
-        own_weight, exchange = self._state.holding.weight, self._exchange
+        own_weight, exchange = self._state.holding.mixing_weight, self._exchange
         self._counters["stale_shares_limited"] += origin.is_stale or self._summarize().is_stale
         if isinstance(share, WeightShare) and share.weight > _REBASE_WEIGHT_RATIO * abs(own_weight):
             for index, data in share.copies.items():
                 self._writer.write(StripeRebased(index, data))
         self._transfers.receiver.credit_share(origin.channel, share, Location.PENDING)
-        if origin.is_stale and not self._is_leaving:
+        if isinstance(share, MassShare) and self.must_wait_for_weight(share.kind, share.block.scale, is_overdue=False):
+            self._defer(share)
+        elif origin.is_stale and not self._is_leaving:
             self._defer_half(share, own_weight if own_weight > 0 else self._state.joined_weight)
         if isinstance(share, WeightShare) and not origin.is_stale:
             self._codec.measure_tails()
@@ -190,6 +214,10 @@ class PairwiseMixer:
 
     def drain(self, *, has_unsettled_updates: bool) -> str | None:
         if not self._is_leaving:
+            self._update_estimate()
+            if self._state.holding.provisional_weight and (has_unsettled_updates or self._exchange is not None):
+                return "its updates are not published yet"
+            provisional_weight.drop_provisional_weight(self._writer)
             self._is_leaving, self._offer_at = True, self._clock.now
             self._clock.schedule(self._offer_at)
         if self._state.holding.weight < 0:
@@ -199,6 +227,8 @@ class PairwiseMixer:
     def withdraw(self, *, is_permanent: bool) -> Withdrawal:
         if self._successor is None:
             raise RuntimeError("withdraw was called before drain had returned None")
+        if is_permanent:
+            provisional_weight.withhold_provisional_mass(self._writer, self._transfers)
         return Withdrawal((self._successor,))
 
     def cancel_handover(self) -> None:
@@ -227,15 +257,53 @@ class PairwiseMixer:
     def is_in_open_batch(self, channel: Channel) -> bool:
         return False
 
+    # Missing weight.
+
     def must_wait_for_weight(self, kind: ShareKind, weight: float, *, is_overdue: bool) -> bool:
-        return False
+        holding = self._state.holding
+        return kind is ShareKind.WITHHELD and (holding.provisional_weight > 0 or holding.weight <= 0)
+
+    def _advance_weight_search(self) -> None:
+        holding = self._state.holding
+        if holding.provisional_weight or self._is_leaving or not self._connections:
+            self._weight_deadline = math.inf
+            if self._clock.is_stale and not self._connections:
+                # With it, the old estimate would pull the next partner back.
+                provisional_weight.drop_provisional_weight(self._writer)
+            return
+        if holding.weight > 0:
+            self._weight_deadline = self._clock.now if holding.provisional_mass else math.inf
+        is_offering = self._exchange is not None and self._exchange.stage is _Stage.OFFERED
+        if self._clock.is_due(self._weight_deadline) and not is_offering:
+            provisional_weight.assume_provisional_weight(self._writer)
+
+    def _observe_weight(self, partner: PairSummary) -> None:
+        """Start the timeout of the search for weight if `partner` holds none, and otherwise cancel it."""
+        timeout_s = provisional_weight.compute_search_timeout_s(self._settings)
+        if partner.provisional_weight:
+            timeout_s = _SHORT_WEIGHT_SEARCH_ROUNDS * self._clock.period_s
+        deadline = min(self._weight_deadline, self._clock.now + timeout_s)
+        self._weight_deadline = math.inf if partner.weight > 0 else deadline
+
+    def _compute_mean_joined_weight(self) -> int:
+        state = self._state
+        weights = [each.joined_weight for each in state.ledger.observations.values() if each.joined_weight]
+        return min(MAX_PEER_UNITS, (sum(weights) + state.joined_weight) // (len(weights) + 1))
+
+    def _release_if_weight_returned(self) -> None:
+        """Release the provisional mass if this peer holds over half of the mean joined weight."""
+        holding = self._state.holding
+        if holding.provisional_weight and 2 * holding.weight > min(
+            self._compute_mean_joined_weight(), self._partner_mean_weight
+        ):
+            provisional_weight.release_provisional_mass(self._writer)
 
     # Push-sum.
 
     def _update_estimate(self) -> None:
         """Set the estimate to mass over weight. A peer without positive weight keeps its last estimate."""
         holding = self._state.holding
-        if holding.weight > 0 and (holding.changed_stripes or holding.sums):
+        if holding.mixing_weight > 0 and (holding.changed_stripes or holding.sums):
             self._writer.write(PendingMerged())
             holding.changed_stripes.clear()
 
@@ -245,9 +313,8 @@ class PairwiseMixer:
         if self._settings.upload_mode == "masked" and update_count > self._offered_update_count:
             self._counters["exposed_uploads"] += self._state.stripe_count
         self._offered_update_count = update_count
-        lighter, heavier = sorted((own.weight, partner.weight))
         is_handover = own.is_leaving or partner.is_leaving
-        if not is_handover and heavier < _MAX_WEIGHT_RATIO * lighter and self._codec.is_within_tolerance(distances):
+        if not is_handover and _have_similar_weights(own, partner) and self._codec.is_within_tolerance(distances):
             self._record_mix()
             return
         expects_share = compute_share_weight(partner, own) > 0
@@ -275,7 +342,7 @@ class PairwiseMixer:
             transfers.write_commits(PendingCommitted(successor), [successor])
 
     def _record_mix(self) -> None:
-        if self._state.holding.weight > 0:
+        if self._state.holding.mixing_weight > 0:
             self._clock.record_mix(self._clock.local_time)
             # A deferred share may have this peer's own updates.
             is_complete = not self._has_deferred_share
@@ -284,7 +351,7 @@ class PairwiseMixer:
     def _summarize(self) -> PairSummary:
         clock, weight = self._clock, self._state.holding.weight
         is_stale = clock.mixed_at is not None and not clock.is_recent(clock.mixed_at)
-        return PairSummary(weight, is_stale, is_leaving=self._is_leaving and weight >= 0)
+        return PairSummary(weight, is_stale, self._is_leaving and weight >= 0, self._state.holding.provisional_weight)
 
     # Staleness. A deferred share is one to this peer itself, which arrives a round later as a stale share.
 
@@ -364,6 +431,7 @@ class PairwiseMixer:
         return is_waiting and not clock.is_due(progressed_at + connections.timeouts.failure_s)
 
     def _send_offer(self, connection: Connection) -> None:
+        self._release_if_weight_returned()
         self._update_estimate()
         seed = self._rng.getrandbits(32)
         offer = PairOffer(self._summarize(), seed, self._codec.compute_sketch(seed), self._clock.swarm_time)
@@ -373,6 +441,9 @@ class PairwiseMixer:
         own = self._summarize()
         others = [each.contact for each in self._connections if each is not connection and each.can_mix]
         reply = PairReply(own, None, self._rng.choice(others) if others else None, self._clock.swarm_time)
+        self._observe_weight(offer.summary)
+        if offer.summary.provisional_weight:
+            reply = replace(reply, mean_joined_weight=self._compute_mean_joined_weight())
         if self._round_weight[0] != self._clock.swarm_round:
             self._round_weight = self._clock.swarm_round, own.weight
         if self._is_leaving or not (offer.summary.is_leaving or self._can_answer(connection.contact, offer.summary)):
@@ -395,6 +466,8 @@ class PairwiseMixer:
         clock = self._clock
         if self._connections.complete_request(connection, _OFFER_KEY) is None:
             return
+        self._observe_weight(reply.summary)
+        self._partner_mean_weight = reply.mean_joined_weight or MAX_PEER_UNITS
         if reply.referral is not None and reply.referral not in self._referrals:
             self._referrals.append(connection.resolve(reply.referral))
         if reply.distances is None:

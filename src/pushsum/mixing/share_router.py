@@ -49,7 +49,7 @@ class ShareRouter(MixingComponent):
         With `is_leaving`, a stale share enters whole. With `is_releasing`, the joined weight no longer counts.
         """
         received, sender, (block,) = share, origin.deliverer, self._state.list_share_blocks(share)
-        own_weight = max(abs(self._state.holding.weight), 0 if is_releasing else self._state.joined_weight)
+        own_weight = max(abs(self._state.holding.mixing_weight), 0 if is_releasing else self._state.joined_weight)
         # `PendingWeight` guards pending mass only up to this peer's own weight.
         location = Location.SUM if would_magnify(abs(block.scale), own_weight) else Location.PENDING
         is_installable = origin.is_direct and location is Location.PENDING

@@ -59,6 +59,8 @@ class Member:
     # What the member should hold. It sends any excess to the coordinator.
     target_weight: SignedPeerUnits = 0
     connectivity: Connectivity = Connectivity.PUNCHING
+    # The part of `weight` that is provisional. None if the member or its coordinator does not know this field.
+    provisional_weight: PeerUnits | None = None
 
     @property
     def is_public(self) -> bool:
@@ -144,6 +146,24 @@ class GroupConfiguration:
         return sum(member.weight for member in self.members)
 
     @cached_property
+    def provisional_weight(self) -> int:
+        return sum(member.provisional_weight or 0 for member in self.members)
+
+    @cached_property
+    def has_regained_weight(self) -> bool:
+        """Whether the merged members hold enough weight to take all provisional mass.
+
+        Returning weight must first upload its older estimate, or the mean would count that mass twice.
+        """
+        coordinator, *others = self.members
+        if coordinator.provisional_weight is None:
+            weight = coordinator.weight + sum(max(0, each.weight - each.joined_weight) for each in others)
+            return 2 * weight > self.joined_weight
+        weight = sum(each.weight - (each.provisional_weight or 0) for each in self.members if each.is_merged)
+        max_joined_weight = max(each.joined_weight for each in self.members)
+        return weight >= max(1, max_joined_weight, tuning.MIN_REMAINING_WEIGHT_FRACTION * self.joined_weight)
+
+    @cached_property
     def joined_weight(self) -> int:
         return sum(member.joined_weight for member in self.members)
 
@@ -171,7 +191,8 @@ class GroupConfiguration:
 
     @cached_property
     def has_insufficient_weight(self) -> bool:
-        return not all(self.can_take_updates(each.weight, each.joined_weight) for each in self.members)
+        can_take_updates = all(self.can_take_updates(each.weight, each.joined_weight) for each in self.members)
+        return not can_take_updates or self.provisional_weight > 0
 
     @cached_property
     def queued_ids(self) -> frozenset[int]:
@@ -190,7 +211,7 @@ class GroupConfiguration:
             len(self.members),
             capability,
             self.is_current,
-            self.weight,
+            self.weight - self.provisional_weight,
             self.joined_weight,
             sum(each.is_public for each in self.members),
             sum(each.is_dependent for each in self.members),
@@ -210,7 +231,7 @@ class GroupConfiguration:
             )
             for each in self.members
         ]
-        flags = self.is_current, self.is_mixed, self.is_forming
+        flags = self.is_current, self.is_mixed, self.is_forming, self.provisional_weight and self.has_regained_weight
         return self.group_id, members, self.owner_ids, flags, self.training_weight, self.queued_ids
 
     def can_take_updates(self, held_weight: int, joined_weight: int) -> bool:

@@ -74,8 +74,8 @@ class Follower(Component):
         """Send a `MemberReport` if `own` or `group` has changed, or the interval has passed. Return whether it did."""
         clock, state, has_answer = self._clock, self._writer.state, self._digest is not None
         # `send_excess_weight` may have debited weight since `own` was built.
-        if own.weight != state.holding.weight:
-            own = replace(own, weight=state.holding.weight)
+        if own.weight != state.holding.mixing_weight:
+            own = replace(own, weight=state.holding.mixing_weight)
         has_changed = has_answer and self._reported != (own, group.group_id)
         is_balanced = own.weight == group.by_peer_id[own.contact.peer_id].target_weight
         # A heartbeat goes early if it can share a write with other messages to the coordinator.

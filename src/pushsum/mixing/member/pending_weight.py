@@ -4,20 +4,19 @@ It is the joined weight, unless the peer's group has less. The pending mass then
 
 - The weight arrives.
 - The peer saves a step, which is scaled to the weight that is there. The older mass is withheld.
-- The departure timeout passes, so the missing weight counts as departed. Updates are then uploaded, since they are part
-  of the target. Steps and rounding remainders are withheld if they were meant for over twice the group's weight.
+- The wait times out. Steps and rounding remainders are withheld if they were meant for over twice the group's weight.
+  For other updates, and in a group with no weight at all, provisional weight stands in (`provisional_weight.py`).
 
 Withheld mass is a share that the peer commits to itself. `share_router.py` credits it once the weight is connected.
 """
 
 import math
 
-import numpy as np
-
 from pushsum.base import tuning
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.ledger.weights import to_float
+from pushsum.mixing import provisional_weight
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
@@ -41,10 +40,9 @@ class PendingWeight(MixingComponent):
         A group that holds under half of its members' weight magnifies no single update, but it would count all of them
         in full. That wait leaves time to converge, and does not apply to steps, whose scales add up to the weight.
         """
-        since, timeout_s = self._insufficient_since, self._settings.departure_timeout_s
+        since, max_wait_s = self._insufficient_since, self._compute_timeout_s()
         if self._group.configuration.weight < self.units:
-            return since + timeout_s
-        max_wait_s = min(timeout_s, tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s)
+            return since + max_wait_s
         is_early = 0 <= self._clock.now - since <= max_wait_s
         return since + max_wait_s if is_early and not self._state.is_last_update_step else None
 
@@ -75,33 +73,55 @@ class PendingWeight(MixingComponent):
         self.record_mass(units)
         return units / joined_weight
 
-    def advance(self) -> None:
-        group_weight = self._group.configuration.weight
-        if (
-            0 < group_weight < self.units
-            and self._clock.now - self._insufficient_since > self._settings.departure_timeout_s
-        ):
-            if self.units > MAX_MAGNIFICATION * group_weight:
-                self._reduce_weight(group_weight, keeps_updates=not self._state.is_last_update_step)
-            self.units = group_weight
+    def advance(self, *, may_assume_weight: bool) -> None:
+        """End a wait that has timed out. `may_assume_weight` says that the peer is synced, and keeps its weight."""
+        group, holding = self._group.configuration, self._state.holding
+        if group.has_regained_weight:
+            provisional_weight.release_provisional_mass(self._writer)
+        if holding.provisional_weight:
+            return
+        is_overdue = self._clock.now - self._insufficient_since > self._compute_timeout_s()
+        if self._needs_provisional_weight(is_overdue=is_overdue):
+            if may_assume_weight:
+                provisional_weight.assume_provisional_weight(self._writer)
+                self._clock.schedule(self._clock.now)
+        elif is_overdue and 0 < group.weight < self.units:
+            if self.units > MAX_MAGNIFICATION * group.weight:
+                self._reduce_weight(group.weight)
+            self.units = group.weight
 
     def withhold_waiting_mass(self) -> None:
         """Make the mass that waits for weight a share, so that it goes on waiting at this peer's successor."""
+        provisional_weight.withhold_provisional_mass(self._writer, self._transfers)
         if self._group.configuration.weight < self.units:
             self._reduce_weight(max(1, self._group.configuration.weight))
 
-    def _reduce_weight(self, units: int, *, keeps_updates: bool = False) -> None:
-        """Withhold the pending mass, unless it is a remainder for `units` too.
+    def _compute_timeout_s(self) -> float:
+        if self._group.configuration.weight <= 0:
+            return provisional_weight.compute_search_timeout_s(self._settings)
+        return min(self._settings.departure_timeout_s, tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s)
 
-        With `keeps_updates`, a tensor whose pending mass is more than a remainder stays pending.
-        """
+    def _needs_provisional_weight(self, *, is_overdue: bool) -> bool:
+        group, state = self._group.configuration, self._state
+        if group.has_regained_weight:
+            return False
+        if state.holding.provisional_mass or (group.provisional_weight and state.holding.weight < state.joined_weight):
+            return True
+        if not is_overdue or group.weight >= self.units:
+            return False
+        is_withheld_step = state.is_last_update_step and self.units > MAX_MAGNIFICATION * group.weight
+        has_update = not all(
+            self._find_remainders(state.stripes[index], mass, self.units).all()
+            for index, mass in state.holding.pending.items()
+        )
+        return group.weight <= 0 or (has_update and not is_withheld_step)
+
+    def _reduce_weight(self, units: int) -> None:
+        """Withhold the pending mass, unless it is a remainder for `units` too."""
         state, weight = self._state, to_float(self.units)
         for index, mass in sorted(state.holding.pending.items()):
-            stripe = state.stripes[index]
-            is_withheld = self._find_remainders(stripe, mass, self.units) | (not keeps_updates)
-            withheld = mass * np.repeat(is_withheld, np.diff(stripe.bounds))
-            if not self._find_remainders(stripe, withheld, units).all():
-                block = RawBlock(index, weight, withheld / weight)
+            if not self._find_remainders(state.stripes[index], mass, units).all():
+                block = RawBlock(index, weight, mass / weight)
                 self._transfers.commit(state.own_contact, MassShare(ShareKind.WITHHELD, block))
                 self._publication.record_withholding(index)
         self.units = units

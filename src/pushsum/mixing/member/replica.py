@@ -65,7 +65,7 @@ class Replica(MixingComponent):
 
     def confirm_counted(self, index: int) -> bool:
         """Return whether the stripe is synced with an owner that counts this peer's present weight, and else ask it."""
-        owner_id, weight = self._group.configuration.owner_ids[index], self._state.holding.weight
+        owner_id, weight = self._group.configuration.owner_ids[index], self._state.holding.mixing_weight
         if owner_id == self._state.ledger.peer_id:
             return self._group.configuration.by_peer_id[owner_id].weight == weight
         if index in self._unsynced or self._counted_weights.get(owner_id) != weight:

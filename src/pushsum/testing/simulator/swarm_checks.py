@@ -21,7 +21,12 @@ from pushsum.testing.simulator.history import (
 )
 from pushsum.testing.simulator.stability import TARGET_ERROR, StabilityBound
 from pushsum.testing.simulator.swarm import Swarm
-from pushsum.testing.simulator.withheld_mass import list_heavy_devices, list_withheld_shares, subtract_withheld_mass
+from pushsum.testing.simulator.withheld_mass import (
+    add_provisional_weight,
+    list_heavy_devices,
+    list_withheld_shares,
+    subtract_withheld_mass,
+)
 
 MAX_CONVERGENCE_ROUNDS = 60
 MAX_HANDOVER_ROUNDS = 6
@@ -200,10 +205,10 @@ def _is_settled(swarm: Swarm, bound: StabilityBound, total: Amount) -> bool:
 
 
 def _check_convergence(swarm: Swarm, devices: list[Device], *, may_wait: bool = False) -> None:
-    total = swarm.oracle.compute_total([device.history for device in devices])
+    total = add_provisional_weight(swarm, devices, swarm.oracle.compute_total([device.history for device in devices]))
+    require(total.weight > 0 or len(devices) < 2, "progress", "the connected peers hold no weight, and do not average")
     if devices and devices[0].state is not None:
         total = subtract_withheld_mass(swarm, devices, total, devices[0].state.holding.estimate, may_wait=may_wait)
-    # If all the weight was on lost disks, there is no target.
     for device in devices if total.weight > 0 else ():
         name, served = device.history.name, device.get_estimate()
         if served is None or device.node is None or device.node.core.phase != "active":

@@ -75,6 +75,21 @@ def subtract_withheld_mass(
     return published
 
 
+def add_provisional_weight(swarm: Swarm, devices: Sequence[Device], total: Amount) -> Amount:
+    """Return `total` with the provisional weight of `devices`, if they hold less weight than they joined with.
+
+    That weight counts at each estimate, in place of the mass that it has absorbed.
+    """
+    total, is_lacking = total.copy(), total.weight < sum(device.history.client.units for device in devices)
+    for state in (device.state for device in devices if device.state and is_lacking):
+        weight = state.holding.provisional_weight
+        total.weight += weight
+        total.mass += weight / UNITS_PER_WEIGHT * state.holding.estimate.astype(np.float64)
+        for index, values in state.holding.provisional_mass.items():
+            state.stripes[index].select(total.mass)[:] -= values
+    return total
+
+
 def extract_pending_updates(swarm: Swarm, device: Device) -> Float64Array:
     """Return the pending mass of `device` in the segments where it is more than a rounding remainder."""
     return _gather_pending(swarm, device) - _extract_remainder(swarm, device)

@@ -7,7 +7,7 @@ from pushsum.base.arrays import Buffer, Float32Array, Float64Array
 from pushsum.base.constraints import Range, StripeIndex, SwarmTime
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import HeaviestPeer
-from pushsum.ledger.weights import SignedPeerUnits, Weight
+from pushsum.ledger.weights import PeerUnits, SignedPeerUnits, Weight
 from pushsum.wire.messages.base import Timed
 
 
@@ -88,6 +88,8 @@ class PairSummary:
     is_stale: bool
     # Whether the sender gives all its weight, and takes none.
     is_leaving: bool
+    # What the sender's estimate counts with beyond `weight`.
+    provisional_weight: PeerUnits = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -107,3 +109,5 @@ class PairReply(Timed):
     # Another peer to which the sender is connected.
     referral: Contact | None
     swarm_time: SwarmTime
+    # Of the peers that the sender knows. It is set if the offer has provisional weight.
+    mean_joined_weight: PeerUnits | None = None

@@ -1,0 +1,48 @@
+"""Provisional weight, with which connected peers average while the weight that they joined with is absent.
+
+It counts in every mean like held weight, but it is not weight: it never moves, and neither the audit nor the target
+contains it. The mass that it absorbs, `provisional_weight * change` for each change of the estimate, stays on the disk
+as `LocalMass.provisional_mass`. Once the absent weight is connected again, that mass becomes pending, so the swarm
+converges to the average of all receipts.
+"""
+
+from pushsum.base import tuning
+from pushsum.ledger.records import ProvisionalMassReleased, ProvisionalWeightSet
+from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
+from pushsum.ledger.weights import to_float
+from pushsum.overlay.writer import StateWriter
+from pushsum.settings import SwarmSettings
+from pushsum.transfer.transfers import Transfers
+
+
+def compute_search_timeout_s(settings: SwarmSettings) -> float:
+    """Return how long connected peers that hold no weight search for some, before they use provisional weight."""
+    return min(settings.departure_timeout_s, tuning.WEIGHT_SEARCH_ROUNDS * settings.round_period_s)
+
+
+def assume_provisional_weight(writer: StateWriter) -> None:
+    """Make the peer count with at least its joined weight."""
+    state = writer.state
+    writer.write(ProvisionalWeightSet(max(1, state.joined_weight - state.holding.weight)))
+
+
+def drop_provisional_weight(writer: StateWriter) -> None:
+    """Make the peer count with its held weight only. Its provisional mass goes on waiting."""
+    if writer.state.holding.provisional_weight:
+        writer.write(ProvisionalWeightSet(0))
+
+
+def release_provisional_mass(writer: StateWriter) -> None:
+    """Drop the provisional weight, and make the provisional mass pending."""
+    drop_provisional_weight(writer)
+    if writer.state.holding.provisional_mass:
+        writer.write(ProvisionalMassReleased())
+
+
+def withhold_provisional_mass(writer: StateWriter, transfers: Transfers) -> None:
+    """Make the provisional mass a share, so that it goes on waiting at the peer's successor."""
+    state, weight = writer.state, to_float(writer.state.joined_weight)
+    blocks = [RawBlock(index, weight, mass / weight) for index, mass in state.holding.provisional_mass.items()]
+    release_provisional_mass(writer)
+    for block in blocks:
+        transfers.commit(state.own_contact, MassShare(ShareKind.WITHHELD, block))

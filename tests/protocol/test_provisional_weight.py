@@ -1,0 +1,85 @@
+"""Connected peers keep averaging while the weight that they joined with is absent."""
+
+import numpy as np
+import pytest
+
+from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
+
+PHONE_NAMES = ["b", "c", "d"]
+for_each_mixing = pytest.mark.parametrize("mixing", ["groups", "pairs"])
+
+
+def create_weightless_swarm(mixing):
+    """Return a swarm at w = 1, whose stopped peer a holds the weight of the three running phones."""
+    swarm = create_swarm("abcd", mixing=mixing)
+    for name in PHONE_NAMES:
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.devices["a"].stop()
+    for name in PHONE_NAMES:
+        swarm.devices[name].start()
+    return swarm
+
+
+def create_trained_swarm(mixing):
+    """Return a weightless swarm whose phones are at w = 5. The average of all receipts is 4."""
+    swarm = create_weightless_swarm(mixing)
+    submit_update(swarm, "b", 12.0)
+    assert assert_converges_to(swarm, 5.0, PHONE_NAMES) <= 30
+    return swarm
+
+
+@for_each_mixing
+def test_phones_average_after_all_weight_was_destroyed(mixing):
+    swarm = create_trained_swarm(mixing)
+    swarm.destroy_disk("a")
+    receipt = submit_update(swarm, "c", 3.0, as_step=True)
+    assert_converges_to(swarm, 5.0 + receipt.scale)
+    assert [swarm.devices[name].get_status().mixed_update_index for name in "bc"] == [1, 1]
+    audit = check_audit(swarm)
+    assert (audit.joined_weight, audit.live_weight, audit.departed_weight, audit.is_balanced) == (4, 0, 4, True)
+
+
+@for_each_mixing
+@pytest.mark.parametrize("absent_rounds", [0, 40])
+def test_the_swarm_reaches_the_average_of_receipts_once_the_weight_returns(mixing, absent_rounds):
+    swarm = create_trained_swarm(mixing)
+    swarm.run_rounds(absent_rounds)
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 4.0)
+    assert not any(device.state.holding.provisional_mass for device in swarm.devices.values())
+
+
+@for_each_mixing
+@pytest.mark.parametrize("event", ["restart", "suspend", "leave", "adopt"])
+def test_the_life_cycle_moves_neither_the_provisional_estimate_nor_the_target(mixing, event):
+    swarm = create_trained_swarm(mixing)
+    if event == "restart":
+        restart_peer(swarm, "b")
+    elif event == "adopt":
+        add_peer(swarm, "e", 100.0, seeds=["c"], adopt=True)
+    else:
+        complete_handover(swarm, "b", is_permanent=event == "leave")
+        if event == "suspend":
+            assert_converges_to(swarm, 5.0, ["c", "d"])
+            swarm.devices["b"].start()
+    swarm.run_rounds(15)
+    assert_converges_to(swarm, 5.0, sorted(swarm.devices.keys() - {"a"}))
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 4.2 if event == "adopt" else 4.0)
+
+
+def test_an_update_that_lacks_weight_is_published_within_its_own_size():
+    swarm = create_swarm("y")
+    add_peer(swarm, "x", weight=5000.0)
+    assert_converges_to(swarm, 1.0)
+    complete_handover(swarm, "x", is_permanent=False)
+    swarm.devices["y"].stop()
+    add_peer(swarm, "a")
+    swarm.devices["x"].start()
+    submit_update(swarm, "x", 1.0)
+    wait_until(swarm, lambda: swarm.devices["x"].get_status().mixed_update_index == 1, 40)
+    swarm.run_rounds(5)
+    np.testing.assert_allclose(swarm.devices["a"].get_estimate().tensors["w"], 2.0, rtol=2e-3)
+    swarm.devices["y"].start()
+    assert_converges_to(swarm, 1 + 5000 / 5002)
