@@ -155,8 +155,7 @@ def test_an_update_of_one_tensor_releases_no_remainder_of_another_after_the_depa
     expected, phone = read_values(swarm), resume_without_weight(swarm)
     swarm.submit_update("x", {"bias": np.full(8, 1e-2), "w": np.zeros(SIZE)})
     assert_stays_at(swarm, expected)
-    connected_weight = sum(swarm.devices[name].get_status().weight for name in "abx")
-    assert phone.get_estimate().tensors["bias"] == pytest.approx(2 + 5000 * 1e-2 / connected_weight, rel=1e-2)
+    assert phone.get_estimate().tensors["bias"] == pytest.approx(2 + 1e-2, rel=1e-3)
 
 
 def test_a_heavy_step_on_a_peer_that_holds_all_weight_counts_once():

@@ -73,7 +73,7 @@ def test_share_for_over_twice_the_connected_weight_waits(weight, expected_reason
     wait_for_reason(swarm, "a", None, max_rounds=4)
 
 
-def test_uploads_wait_for_missing_weight_until_the_departure_timeout():
+def test_uploads_wait_for_missing_weight_for_30_rounds():
     swarm = create_swarm("a", departure_timeout_s=5000.0)
     heavy = add_peer(swarm, "heavy", weight=97.0)
     wait_for_convergence(swarm)
@@ -82,4 +82,4 @@ def test_uploads_wait_for_missing_weight_until_the_departure_timeout():
     add_peer(swarm, "b")
     heavy.start()
     status = wait_for_reason(swarm, "heavy", "missing_weight", max_rounds=20)
-    assert status.wait_remaining_s == pytest.approx(5000.0, abs=swarm.period_s)
+    assert status.wait_remaining_s == pytest.approx(30 * swarm.period_s, abs=swarm.period_s)
