@@ -53,3 +53,16 @@ def test_a_schedule_free_optimizer_keeps_what_the_trainer_loads(swarm, join_trai
     actual = train_schedule_free(trainer, optimizer, [0.0, 0.0])
     assert actual[1] == pytest.approx(5, abs=1e-3)
     assert actual[0] == pytest.approx(0, abs=1e-3) if is_rollback else actual[0] < -0.5
+
+
+@pytest.mark.parametrize("method", ["step", "synchronize"])
+def test_schedule_free_state_outside_the_tree_is_refused(join_trainer, method):
+    optimizer = optax.contrib.schedule_free_sgd(0.1)
+    state = optimizer.init(jnp.zeros(2))
+    trainer = join_trainer(jnp.ones(2), trainer_class=pushsum.JaxTrainer)
+    for _ in range(2):
+        updates, state = jax.jit(optimizer.update)(jnp.ones(2), state, trainer.params)
+        trainer.params += updates
+        with pytest.raises(pushsum.InvalidInputError, match=r"join with the pair \(params, opt_state\)"):
+            getattr(trainer, method)()
+    assert trainer.peer.get_estimate().tensors["params"].tolist() == [1, 1]

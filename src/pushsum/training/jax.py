@@ -9,6 +9,7 @@ import jax
 from pushsum.base.arrays import Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.jax_adapter import JaxAdapter
+from pushsum.training.jax_optimizers import ExternalStateCheck
 from pushsum.training.selection import TensorSelection
 from pushsum.training.trainer import BaseTrainer
 
@@ -49,6 +50,7 @@ class JaxTrainer(BaseTrainer[Any]):
         """Call after each assignment to `params`."""
         if not self._has_assigned_params:
             raise InvalidInputError("assign the updated pytree to trainer.params before each step()")
+        self._check_optimizer_state()
         self._has_assigned_params = False
         super().step()
 
@@ -65,8 +67,22 @@ class JaxTrainer(BaseTrainer[Any]):
         with super().replace_weights(updates_statistics=updates_statistics):
             yield
 
+    def _watch_model(self) -> None:
+        shapes = set(map(self._adapter.get_shape, self._local_model.parameter_names))
+        self._external_state_check = ExternalStateCheck(self._adapter.create_tree({}), shapes)
+
+    def _check_optimizer_state(self) -> None:
+        if self._has_assigned_params and self._external_state_check.detect_external_state():
+            self._previous_tree = self._previous_progress = None
+            self._replacements.discard_steps()
+            raise InvalidInputError(
+                "a schedule-free optimizer keeps its own copy of the weights outside params, which would undo other "
+                "peers' updates, so its steps are not submitted; join with the pair (params, opt_state)"
+            )
+
     def _detect_replacement(self, *, is_step: bool) -> None:
         """In a loop that calls `step`, an assignment without one is a replacement, unless its input was donated."""
+        self._check_optimizer_state()
         progress, self._previous_progress = self._previous_progress, None
         if is_step or progress:
             self._previous_tree = None

@@ -127,6 +127,12 @@ class ReplacementTracker:
         replaced = self._local_model.compute_progress()
         self._replacement = _Replacement(progress, replaced, self._history.start, is_load=False)
 
+    def discard_steps(self) -> None:
+        """Remove the steps since the last update from the progress, without changing the model."""
+        self._remove_replacement()
+        self._local_model.set_progress(self._local_model.get_saved_progress())
+        self._counters["reverted_updates"] += 1
+
     def record_step(self) -> None:
         """Remove finished replacements from the progress. Call it before a step reads or writes the model.
 
@@ -249,9 +255,8 @@ class ReplacementTracker:
         kind = self._history.record_step(can_overwrite=is_step and self._loop_kind is not _LoopKind.LOADED_ONCE)
         if kind is StepKind.TRAINING:
             return
-        local_model.set_progress(local_model.get_saved_progress())
+        self.discard_steps()
         self._count_replacement()
-        self._counters["reverted_updates"] += 1
         if kind is StepKind.OVERWRITE:
             raise InvalidInputError(
                 "a training step has overwritten the weights that were last loaded, which would undo other peers' "

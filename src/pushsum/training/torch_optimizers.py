@@ -4,7 +4,6 @@ A module has no reference to its optimizers. They are found by PyTorch's global 
 trainer is open, and among the garbage collector's objects.
 """
 
-import gc
 import weakref
 from collections import defaultdict
 from collections.abc import Iterator
@@ -15,6 +14,7 @@ import torch
 from torch.optim import Optimizer
 
 from pushsum.base.arrays import Array
+from pushsum.training.instances import find_instances
 from pushsum.training.torch_tensors import describe_unsupported, read_values, write_values
 from pushsum.training.weight_copies import is_weight_copy, move_weight_copy
 
@@ -22,7 +22,7 @@ from pushsum.training.weight_copies import is_weight_copy, move_weight_copy
 _BUILT_IN_KEYS = {"step", "sum", "square_avg", "grad_avg", "acc_delta", "exp_inf", "prev", "step_size", "variance"}
 _BUILT_IN_KEYS |= {"row_var", "col_var", "mu_product", "eta", "d", "t", "H_diag", "prev_flat_grad", "lr", "initial_lr"}
 
-# Unlike `gc.get_objects()`, it also has those that `gc.freeze()` has hidden.
+# Unlike `find_instances`, it also has those that `gc.freeze()` has hidden.
 _stepped_optimizers: weakref.WeakSet[Optimizer] = weakref.WeakSet()
 
 
@@ -103,8 +103,7 @@ class ModuleOptimizers:
 
 
 def _find_optimizers() -> set[Optimizer]:
-    # Not `isinstance`, which reads `__class__` and so resolves proxies and lazy objects.
-    return {*_stepped_optimizers, *(each for each in gc.get_objects() if issubclass(type(each), Optimizer))}
+    return {*_stepped_optimizers, *find_instances(Optimizer)}
 
 
 def _list_parameters(optimizer: Optimizer) -> list[torch.Tensor]:
