@@ -150,3 +150,17 @@ def test_a_load_inside_a_block_is_not_an_update_of_the_statistics(join_trainer):
         module.load_state_dict({"running_mean": torch.tensor([9.0]), "running_var": torch.tensor([9.0])}, strict=False)
     assert trainer.synchronize()
     assert [trainer.mixed_estimate.tensors[name].item() for name in ("running_mean", "running_var")] == [2, 1]
+
+
+@pytest.mark.parametrize("is_before_step", [False, True])
+def test_an_evaluation_block_does_not_end_training_by_loading(trainer, module, checkpoint, is_before_step):
+    def evaluate_checkpoint():
+        with trainer.replace_weights():
+            for state in (checkpoint, copy.deepcopy(module.state_dict())):
+                module.load_state_dict(state)
+
+    for _ in range(4):
+        module.load_state_dict({"w": module["w"] + 0.25})
+        for function in (evaluate_checkpoint, trainer.step)[:: 1 if is_before_step else -1]:
+            function()
+    assert_submits(trainer, 1)

@@ -17,12 +17,12 @@ from pushsum.training.completion import run_to_completion
 from pushsum.training.initialization import InitializationFlags
 from pushsum.training.lazy_buffers import LazyBuffers
 from pushsum.training.model_guard import ModelGuard
-from pushsum.training.roles import TensorRole
+from pushsum.training.roles import TensorRole, is_mean
 from pushsum.training.rounding import compute_total_norm, round_tensor
 from pushsum.training.step_history import StepHistory
 
-# A statistic of any name is non-negative if it has this many local values and none is negative, unless the estimate
-# has a negative value above this fraction of its RMS.
+# A statistic other than a mean is non-negative if it has this many local values, some positive and none negative,
+# unless the estimate has a negative value above this fraction of its RMS.
 _MIN_SIGN_SAMPLE_SIZE = 32
 _MAX_NOISE_RATIO = 0.1
 
@@ -79,7 +79,7 @@ class LocalModel:
             if offset and role is TensorRole.PARAMETER:
                 values = values + offset[name]
             if role is not TensorRole.PARAMETER:
-                values = _repair_statistic(role, values, base, current)
+                values = _repair_statistic(name, role, values, base, current)
                 # A repair counts as progress, so that the next step applies it to the estimate.
                 progress[name] = values - base
             weights[name] = np.asarray(values + self._held_change[name] if name in self._held_change else values)
@@ -105,7 +105,7 @@ class LocalModel:
         return {
             name: estimate[name]
             if role is TensorRole.PARAMETER
-            else _repair_statistic(role, estimate[name], estimate[name], self._adapter.read_tensor(name))
+            else _repair_statistic(name, role, estimate[name], estimate[name], self._adapter.read_tensor(name))
             for name, role in self._select_roles().items()
         }
 
@@ -250,7 +250,7 @@ class LocalModel:
         return delta | {name: np.zeros(shape, np.float32) for name, shape in self._shapes.items() if name not in delta}
 
 
-def _repair_statistic(role: TensorRole, values: Array, estimate: Array, local_values: Array) -> Array:
+def _repair_statistic(name: str, role: TensorRole, values: Array, estimate: Array, local_values: Array) -> Array:
     """Return `values`, which is `estimate` plus any progress, with `local_values` where it is negative by mistake.
 
     Quantization noise can cause that, and so can adding this peer's decrease of a statistic to the swarm's.
@@ -258,7 +258,7 @@ def _repair_statistic(role: TensorRole, values: Array, estimate: Array, local_va
     if role is TensorRole.VARIANCE:
         return np.where(values > 0, values, np.where(local_values >= 0, local_values, 1))
     max_noise = 0.0
-    if values.size >= _MIN_SIGN_SAMPLE_SIZE and (local_values >= 0).all():
+    if values.size >= _MIN_SIGN_SAMPLE_SIZE and not is_mean(name) and local_values.any() and (local_values >= 0).all():
         max_noise = _MAX_NOISE_RATIO * np.sqrt(np.mean(np.square(estimate, dtype=np.float64)))
     is_non_negative = ((estimate >= 0) | (estimate >= -max_noise).all()) & (local_values >= 0)
     return np.where((values < 0) & is_non_negative, local_values, values)

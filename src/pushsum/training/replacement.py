@@ -51,6 +51,7 @@ class _Replacement:
     trained: Tensors
     replaced: Tensors
     start: StepStart
+    # Whether only loads have changed the model.
     is_load: bool
     # The parameters whose replaced values are those of an earlier step from the same origin.
     rewound_names: set[str] = field(default_factory=set)
@@ -59,7 +60,6 @@ class _Replacement:
 class _LoopKind(enum.Enum):
     """Whether the loop trains by loading, as one does that trains a copy of the model."""
 
-    NO_STEP = enum.auto()
     # No step has changed a parameter, other than by a load.
     UNKNOWN = enum.auto()
     # The same, and the last step directly followed a load. That load is training if the next step follows one too.
@@ -79,7 +79,9 @@ class ReplacementTracker:
         # `updates_statistics` of each open replacement.
         self._open_blocks: list[bool] = []
         self._replacement: _Replacement | None = None
-        self._loop_kind = _LoopKind.NO_STEP
+        # The progress when the outermost open replacement began, unless that is a load.
+        self._block_start: Tensors = {}
+        self._loop_kind = _LoopKind.UNKNOWN
         # Whether a parameter has changed outside a replacement since the last step.
         self._has_trained = False
         # The norm of the unsaved progress at the step of LOADED_ONCE, including its load.
@@ -108,7 +110,7 @@ class ReplacementTracker:
             self._history.set_start(start)
             self._adapter.prepare_replacement()
             self._replacement = self._extend_replacement(progress, start, is_current=snapshot is None)
-            self._replacement.is_load &= is_load
+            self._block_start = {} if is_load else self._replacement.replaced
         self._open_blocks.append(updates_statistics)
 
     def end_replacement(self) -> None:
@@ -116,6 +118,11 @@ class ReplacementTracker:
             run_to_completion(self._record_changes)
         finally:
             self._open_blocks.pop()
+        if (replacement := self._replacement) and not self._open_blocks:
+            replacement.is_load &= not _list_changed_names(self._block_start, replacement.replaced)
+            self._block_start = {}
+            if not _list_changed_names(replacement.trained, replacement.replaced):
+                self._replacement = None
 
     def compute_trained_progress(self) -> Tensors:
         self._remove_replacement()
@@ -195,6 +202,8 @@ class ReplacementTracker:
             self.end_replacement()
             if self._replacement:
                 self._keep_progress(self._replacement)
+            if not self._open_blocks:
+                self._replacement = None
 
     def _extend_replacement(self, progress: Tensors, start: StepStart, *, is_current: bool) -> _Replacement:
         """Return the replacement that a change from `progress` belongs to. Training since the last one ends that."""
@@ -229,7 +238,7 @@ class ReplacementTracker:
         """Count the loads of `replacement` as training. The first ones wait for the next step to confirm that."""
         local_model = self._local_model
         norm = compute_total_norm(local_model.subtract_saved_progress(replacement.replaced))
-        if self._loop_kind in (_LoopKind.NO_STEP, _LoopKind.UNKNOWN):
+        if self._loop_kind is _LoopKind.UNKNOWN:
             self._loop_kind, self._first_load_norm = _LoopKind.LOADED_ONCE, norm
             kept = self._compute_kept_progress(replacement)
             local_model.hold_change({name: replacement.replaced[name] - values for name, values in kept.items()})

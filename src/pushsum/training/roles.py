@@ -75,6 +75,11 @@ def is_moment(name: str) -> bool:
     return not _MOMENT_KEYS.isdisjoint(split_name(name))
 
 
+def is_mean(name: str) -> bool:
+    """Return whether the statistic `name` is a first moment, which may have either sign."""
+    return split_name(name)[-1].endswith("mean") or "mean_ema" in split_name(name)
+
+
 def is_initialization_flag(name: str) -> bool:
     return bool(_FLAG_KEY_PATTERN.fullmatch(split_name(name)[-1]))
 
