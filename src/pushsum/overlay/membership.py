@@ -5,6 +5,7 @@ partition meet again. Failure only steers the choice of partners; it never moves
 """
 
 import logging
+import math
 from collections.abc import Container, Sequence
 from dataclasses import dataclass, replace
 
@@ -18,6 +19,8 @@ from pushsum.wire.messages import Shuffle
 _SHUFFLE = "shuffle"
 # The lost addresses, followed by incompatible ones. After its own upgrade, a peer needs those to find the swarm.
 _MAX_SAVED_LOST_COUNT = 2 * tuning.VIEW_SIZE
+# A seed that has answered may since have lost its disk and its contacts, so it is dialed again after this long.
+_SEED_RECHECK_ROUNDS = 360
 _logger = logging.getLogger(__name__)
 
 
@@ -42,6 +45,7 @@ class Membership(Component):
         self._vacated_seeds = {seed for seed in self.seeds if seed in left_addresses}
         self._logged_seeds: set[str] = set()
         self._failed_seeds: set[str | None] = set()
+        self._seed_answered_at: dict[str, float] = {}
         saved = self._state.contacts
         # Peer id -> (contact, age in shuffles).
         self._view = {contact.peer_id: (contact, 0) for contact in saved.view}
@@ -121,6 +125,7 @@ class Membership(Component):
         contact, address = connection.contact, connection.contact.address
         was_lost = address in self._lost or connection.dialed_address in self._failed_seeds
         self._failed_seeds.discard(connection.dialed_address)
+        self._seed_answered_at |= {seed: self._clock.now for seed in self.seeds if seed == address}
         was_lost |= self._incompatible.unblock_address(address)
         if address is not None:
             is_known = contact.peer_id in self._view and self._view[contact.peer_id][0] == contact
@@ -206,10 +211,12 @@ class Membership(Component):
             self._lost.append(self._lost.pop(0))
             self._shuffle_with(self._lost[-1])
         # Every peer has the same seeds, so one with a full view retries only those that may be in a separate swarm.
+        cutoff = self._clock.now - _SEED_RECHECK_ROUNDS * self._clock.period_s
         seeds = [
             seed
             for seed in self.seeds
-            if (seed in self._failed_seeds or not self._is_full) and self._get_answerer(seed) not in self._view
+            if (seed in self._failed_seeds or self._seed_answered_at.get(seed, -math.inf) < cutoff or not self._is_full)
+            and self._get_answerer(seed) not in self._view
         ]
         for _ in range(min(count, len(seeds))):
             self._seed_index += 1

@@ -31,11 +31,12 @@ class Reachability(Component):
         self._alternate_address = alternate_address
         # Whether two peers have seen the punch port at different ports of one host.
         self.is_symmetric = False
-        self._observed_host: str | None = None
+        # By whether it is an IPv6 address.
+        self._observed_hosts: dict[bool, str] = {}
         self._observed_port: int | None = None
         self._punch_port: int | None = None
-        # The peer that has been asked to dial back, and until when it may.
-        self._dial_back: tuple[int, float] | None = None
+        # The connection on which a peer has been asked to dial back, and until when it may.
+        self._dial_back: tuple[Connection, float] | None = None
         self._dial_back_at = self._clock.now
         self._failed_dial_back_count = 0
         self._rendezvous: Connection | None = None
@@ -48,7 +49,9 @@ class Reachability(Component):
     def handle_hello(self, connection: Connection, hello: Hello) -> None:
         if connection.connection_id < 0:
             # A peer behind the same router can dial a wildcard listener that nobody else can.
-            if self._listen_address and not (self._failed_dial_back_count and is_wildcard(self._listen_address)):
+            # Without a dialed connection no dial-back could ever correct an earlier failure.
+            has_failed = self._failed_dial_back_count and (self._list_dialed() or self._clock.now < self._dial_back_at)
+            if self._listen_address and not (has_failed and is_wildcard(self._listen_address)):
                 self._set_public(True)
         elif connection.dialed_address is not None and hello.observed_address is not None:
             self._observe_own_address(connection, hello.observed_address)
@@ -62,9 +65,8 @@ class Reachability(Component):
 
     def handle_probe(self, connection: Connection, hello: Hello) -> None:
         """Record the inbound probe `connection` as a dial-back, or else as a neighbor's IPv6 address."""
-        if self._dial_back is not None and self._dial_back[0] == hello.lineage.peer_id:
-            if (asked := self._connections.get_by_peer_id(hello.lineage.peer_id)) is not None:
-                self._connections.complete_request(asked, _DIAL_BACK)
+        if self._dial_back is not None and self._dial_back[0].contact.peer_id == hello.lineage.peer_id:
+            self._connections.complete_request(self._dial_back[0], _DIAL_BACK)
             self._dial_back, self._failed_dial_back_count = None, 0
             self._dial_back_at = self._clock.now + tuning.DIAL_BACK_ROUNDS * self._clock.period_s
             self._set_public(True)
@@ -86,13 +88,13 @@ class Reachability(Component):
 
     def _advance_dial_back(self, port: int) -> None:
         clock = self._clock
-        asked = self._dial_back and self._connections.get_by_peer_id(self._dial_back[0])
+        asked = self._dial_back and self._connections.get(self._dial_back[0].connection_id)
         # The request has no reply, so it stays open until a ping shows that it has been read.
         if asked is not None and _DIAL_BACK in asked.requests:
-            self._dial_back = asked.contact.peer_id, clock.now + self._connections.timeouts.failure_s
+            self._dial_back = asked, clock.now + self._connections.timeouts.failure_s
         if self._dial_back is not None and clock.is_due(self._dial_back[1]):
             self._dial_back = None
-            # The silence of a peer that has failed says nothing about this one.
+            # The request may have been lost with its connection, which says nothing about this peer's listener.
             if asked is not None:
                 self._failed_dial_back_count += 1
                 max_s = tuning.DIAL_BACK_ROUNDS * clock.period_s
@@ -101,7 +103,7 @@ class Reachability(Component):
                 self._set_public(False)
         if self._dial_back is None and clock.is_due(self._dial_back_at) and (dialed := self._list_dialed()):
             connection = dialed[-1]
-            self._dial_back = connection.contact.peer_id, clock.now + self._connections.timeouts.failure_s
+            self._dial_back = connection, clock.now + self._connections.timeouts.failure_s
             clock.schedule(self._dial_back[1])
             self._connections.send_request(connection, DialBackRequest(port), _DIAL_BACK)
 
@@ -129,16 +131,14 @@ class Reachability(Component):
         return [each for each in self._connections if each.dialed_address is not None]
 
     def _observe_own_address(self, connection: Connection, address: str) -> None:
-        if is_ipv6(address):
-            return
         host, port = split_address(address)
-        if self._observed_host not in (None, host):
+        if self._observed_hosts.get(is_ipv6(address), host) != host:
             self._dial_back_at, self.is_symmetric, self._observed_port = -math.inf, False, None
             # Connections from the previous address are dead, and nothing tells either end.
             for each in self._connections:
                 self._connections.confirm_alive(each)
-        self._observed_host = host
-        if connection.local_address is None:
+        self._observed_hosts[is_ipv6(address)] = host
+        if connection.local_address is None or is_ipv6(address):
             return
         # While an old socket to the same destination holds the punch port, a dial uses another one.
         local_port = split_address(connection.local_address)[1]

@@ -1,0 +1,13 @@
+# W36: a phone that moved behind an IPv6 firewall stayed `public`
+
+**Found by.** A language model's independent check of the network.
+
+**Symptom.** It still owned stripes 60 rounds later.
+
+**Cause.** Observed IPv6 addresses were ignored.
+
+**Fix.** The observed host is tracked for each address family.
+
+**Test.** `tests/protocol/test_seed_retries.py`.
+
+**Cost.** None.
