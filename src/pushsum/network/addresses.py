@@ -5,7 +5,9 @@ import contextlib
 import ipaddress
 import socket
 import struct
+import threading
 from collections.abc import Iterable
+from concurrent.futures import Future
 from typing import Any
 
 from pushsum.base.forking import release_on_fork
@@ -91,8 +93,18 @@ async def resolve_address(host: str, port: int) -> list[Candidate]:
 
 async def query_resolver(host: str, port: int) -> list[Candidate]:
     """Return the candidates that the system's resolver gives, IPv4 first."""
-    loop = asyncio.get_running_loop()
-    return _list_candidates(await loop.getaddrinfo(host.encode("ascii"), port, type=socket.SOCK_STREAM))
+    future: Future[list[Candidate]] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run_query() -> None:
+        try:
+            future.set_result(_list_candidates(socket.getaddrinfo(host.encode("ascii"), port, type=socket.SOCK_STREAM)))
+        except Exception as error:
+            future.set_exception(error)
+
+    # The loop's executor refuses work once the main thread has returned, and a hung query would block its shutdown.
+    threading.Thread(target=run_query, name="pushsum-resolver", daemon=True).start()
+    return await asyncio.wrap_future(future)
 
 
 def _list_candidates(results: Iterable[tuple[Any, ...]]) -> list[Candidate]:

@@ -7,9 +7,10 @@ from typing import Any
 
 from pushsum.base.documents import DocumentKind
 from pushsum.errors import InvalidInputError
+from pushsum.peer.api_formats import RECEIPT
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes
-from pushsum.peer.operations import OPERATIONS, REQUIRED, Encoding, Operation, Parameter
+from pushsum.peer.operations import OPERATIONS, RECEIPT_HEADER, REQUIRED, Encoding, Operation, Parameter
 
 _JSON_TYPES: dict[Encoding, tuple[type, ...]] = {
     Encoding.BOOL: (bool,),
@@ -55,6 +56,11 @@ class ApiServer:
             if parameter.default is REQUIRED:
                 raise InvalidInputError(f"the query parameter {parameter.name} is required")
             return parameter.default
+        if parameter.encoding is Encoding.RECEIPT and (header := request.headers.get(RECEIPT_HEADER)):
+            try:
+                return RECEIPT.decode(header)
+            except (TypeError, ValueError, RecursionError) as error:
+                raise InvalidInputError(f"the header {RECEIPT_HEADER.decode()} is not a receipt: {error}") from error
         if parameter.encoding in (Encoding.UPDATE_ID, Encoding.RECEIPT):
             return await self._resolve_update_id(text, request.form_parameters[parameter.name])
         return text if parameter.encoding is Encoding.TEXT else _parse_literal(parameter.name, text, parameter.encoding)

@@ -16,10 +16,10 @@ import numpy as np
 from pushsum import errors
 from pushsum.base.arrays import Buffer
 from pushsum.errors import PeerUnavailableError
-from pushsum.peer.api_formats import Arguments
+from pushsum.peer.api_formats import RECEIPT, Arguments
 from pushsum.peer.config import check_path, check_timeout
 from pushsum.peer.front_end import FrontEnd
-from pushsum.peer.operations import Encoding, Operation
+from pushsum.peer.operations import RECEIPT_HEADER, Encoding, Operation
 from pushsum.peer.unix_socket import connect_unix_socket
 
 T = TypeVar("T")
@@ -48,15 +48,23 @@ class Client(FrontEnd):
     def _execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:
         parts, sizes = operation.request_format.encode(arguments)
         parameters = {name: str(size) for name, size in sizes.items()}
+        headers = []
         for parameter in operation.parameters:
             if parameter.encoding is not Encoding.BODY and (value := arguments[parameter.name]) is not None:
                 parameters[parameter.name] = _encode_argument(value, parameter.encoding)
+                if parameter.encoding is Encoding.RECEIPT:
+                    headers.append((RECEIPT_HEADER, b"".join(RECEIPT.encode(value)).strip()))
         socket_timeout_s = self._response_timeout_s + arguments.get("timeout_s", 0.0)
-        status, body = self._send_request(operation.route, parameters, parts, socket_timeout_s)
+        status, body = self._send_request(operation.route, parameters, parts, socket_timeout_s, headers)
         return cast(T, None) if status == HTTPStatus.NO_CONTENT else operation.result_format.decode(body)
 
     def _send_request(
-        self, route: str, parameters: Mapping[str, str], parts: Sequence[Buffer], socket_timeout_s: float
+        self,
+        route: str,
+        parameters: Mapping[str, str],
+        parts: Sequence[Buffer],
+        socket_timeout_s: float,
+        headers: Sequence[tuple[bytes, bytes]] = (),
     ) -> tuple[int, memoryview]:
         """Return the status and body of a successful response, or raise the exception that the peer reports."""
         method, path = route.split()
@@ -66,7 +74,7 @@ class Client(FrontEnd):
         request = h11.Request(
             method=method,
             target=f"{path}?{query}",
-            headers=[("Host", "localhost"), ("Content-Length", str(sum(map(len, parts))))],
+            headers=[(b"Host", b"localhost"), (b"Content-Length", b"%d" % sum(map(len, parts))), *headers],
         )
         try:
             with connect_unix_socket(self.socket_path, min(socket_timeout_s, _MAX_SOCKET_TIMEOUT_S)) as connection:

@@ -330,10 +330,15 @@ class PeerDriver:
 
     async def _wait_for_join(self, config: PeerConfig) -> None:
         deadline = read_clock() + min(_FIRST_CONTACT_TIMEOUT_S, config.join_timeout_s)
+        seed_deadline = read_clock() + config.join_timeout_s
 
         def poll(core: PeerCore, now: float) -> Pending | None:
             # Another seed, with this peer's model, may be about to answer.
             if core.phase == "joining" and core.is_making_first_contact and now < deadline:
+                return PENDING
+            # Whether the model is the right one is unknown until a dial has ended, however slow the network is.
+            is_model_unchecked = self._is_new or self.model_schema not in (None, core.state.schema)
+            if is_model_unchecked and core.is_awaiting_seed and now < seed_deadline:
                 return PENDING
             is_ready = model_check.check_opening_peer(config, core, self.model_schema, is_new=self._is_new)
             return None if is_ready and core.phase != "joining" else PENDING
@@ -417,10 +422,21 @@ def _find_receipt(core: PeerCore, mixed_after: Receipt | str) -> Receipt:
         # The peer saved the update, but its own copy of the receipt has expired.
         if isinstance(mixed_after, str):
             raise
-        receipt = mixed_after
+        expired_indexes = range(1, len(core.state.receipts.expired_hashes) + 1)
+        if mixed_after.update_index in expired_indexes and isinstance(mixed_after.generation, int):
+            return mixed_after
+        raise _create_foreign_receipt_error(update_id) from None
     if receipt is None:
         raise InvalidInputError(f"mixed_after names update_id {update_id!r}, which this peer has not saved")
+    if mixed_after not in (update_id, receipt):
+        raise _create_foreign_receipt_error(update_id)
     return receipt
+
+
+def _create_foreign_receipt_error(update_id: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"mixed_after differs from this peer's receipt for update_id {update_id!r}, so it is that of another peer"
+    )
 
 
 def _describe_wait(core: PeerCore, update_index: int) -> str:

@@ -48,6 +48,8 @@ class Request:
     # The same query decoded as an HTML form, in which "+" stands for a space.
     form_parameters: dict[str, str]
     body: Buffer
+    # By lowercase name.
+    headers: dict[bytes, bytes]
 
 
 @dataclass(frozen=True, slots=True)
@@ -187,7 +189,7 @@ class _HttpConnection:
         if self._protocol.they_are_waiting_for_100_continue:
             await self._send_event(h11.InformationalResponse(status_code=HTTPStatus.CONTINUE, headers=[]))
         body = await self._read_body(resources, route, max_size_bytes, is_chunked)
-        return route, Request(parameters, _parse_query(query, route.parameter_names), body)
+        return route, Request(parameters, _parse_query(query, route.parameter_names), body, headers)
 
     async def _read_body(
         self, resources: contextlib.AsyncExitStack, route: Route, max_size_bytes: int, is_chunked: bool

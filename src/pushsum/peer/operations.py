@@ -6,6 +6,7 @@ passes to the same coroutine. The driver therefore checks only what depends on t
 """
 
 import enum
+import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
@@ -23,6 +24,10 @@ from pushsum.tensors.schema import convert_to_arrays
 T_co = TypeVar("T_co", covariant=True)
 # The `default` of a parameter that has none.
 REQUIRED = object()
+# Holds a `Receipt` as JSON. Unlike a query parameter, it is ignored by a peer of an earlier release.
+RECEIPT_HEADER = b"pushsum-receipt"
+# The log would read it back as one character.
+_SURROGATE_PAIR_PATTERN = re.compile(r"[\ud800-\udbff][\udc00-\udfff]")
 
 
 class Encoding(enum.Enum):
@@ -35,7 +40,7 @@ class Encoding(enum.Enum):
     TEXT = enum.auto()
     # Text in which an unescaped "+" may stand for a space.
     UPDATE_ID = enum.auto()
-    # A `Receipt`, of which only the `update_id` is sent. The driver gets that string.
+    # A `Receipt`, whose `update_id` is in the query. Without `RECEIPT_HEADER`, the driver gets that string.
     RECEIPT = enum.auto()
     # Encoded by the operation's `request_format`.
     BODY = enum.auto()
@@ -79,6 +84,11 @@ class Operation(Generic[T_co]):
 
 
 def _convert_update(arguments: Arguments) -> Arguments:
+    if _SURROGATE_PAIR_PATTERN.search(update_id := arguments["update_id"]):
+        raise InvalidInputError(f"update_id {update_id!a:.80} has a UTF-16 surrogate pair; pass it as one character")
+    for name in ("base_round_index", "generation"):
+        if (bit_count := int(arguments[name] or 0).bit_length()) > 64:
+            raise InvalidInputError(f"{name} must fit in 64 bits, got {bit_count} bits")
     if (step_weight := arguments["step_weight"]) is not None:
         check_step_weight(step_weight)
         if not arguments["as_step"]:

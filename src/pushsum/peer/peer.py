@@ -3,15 +3,15 @@
 import asyncio
 import contextlib
 import os
+import queue
 import threading
 import weakref
 from collections.abc import Callable, Coroutine, Mapping, Sequence
-from concurrent.futures import Future, wait
 from typing import Any, TypeVar
 
 from pushsum.base.arrays import Tensors
 from pushsum.base.escaping import escape_library_logs
-from pushsum.errors import PeerTimeoutError, PeerUnavailableError
+from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableError
 from pushsum.network.shaping import Shaping
 from pushsum.node.core import PeerCore
 from pushsum.peer.api_formats import Arguments
@@ -152,11 +152,17 @@ class Peer(FrontEnd):
 
 
 class _LoopThread:
-    """An event loop in a daemon thread. Exiting the process without `stop` is safe, because a crash is."""
+    """An event loop in a daemon thread. Exiting the process without `stop` is safe, because a crash is.
+
+    A signal handler may interrupt any call and make its own. So the loop never waits for a lock that a caller holds.
+    """
 
     def __init__(self) -> None:
         self._loop = asyncio.new_event_loop()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+        self._process_id = os.getpid()
+        # The loop references its tasks only weakly.
+        self._tasks: set[asyncio.Task[Any]] = set()
         self._is_stopping = False
         self._thread = threading.Thread(target=self._run_loop, name="pushsum-loop", daemon=True)
         self._thread.start()
@@ -164,20 +170,36 @@ class _LoopThread:
     def run(
         self, create_coroutine: Callable[[], Coroutine[Any, Any, T]], interrupt_event: threading.Event | None = None
     ) -> T:
-        with self._lock:
-            if self._is_stopping:
-                raise PeerUnavailableError("the peer is closed")
-            future: Future[T] = asyncio.run_coroutine_threadsafe(create_coroutine(), self._loop)
-        while interrupt_event is not None and not wait([future], _INTERRUPT_CHECK_INTERVAL_S).done:
-            if interrupt_event.is_set():
-                raise PeerTimeoutError("interrupt_event was set before the peer had opened")
-        return future.result()
+        if os.getpid() != self._process_id:
+            raise PeerStateError(f"the peer runs in process {self._process_id}, and a forked child cannot use it")
+        finished: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
+
+        def start_task() -> None:
+            self._tasks.add(task := self._loop.create_task(create_coroutine()))
+            task.add_done_callback(self._tasks.discard)
+            task.add_done_callback(finished.put)
+
+        # The loop raises RuntimeError if a signal handler has closed it after the check.
+        with self._lock, contextlib.suppress(RuntimeError):
+            if is_accepted := not self._is_stopping:
+                self._loop.call_soon_threadsafe(start_task)
+        while is_accepted and not (self._loop.is_closed() and finished.empty()):
+            try:
+                task = finished.get(timeout=_INTERRUPT_CHECK_INTERVAL_S)
+            except queue.Empty:
+                if interrupt_event is not None and interrupt_event.is_set():
+                    raise PeerTimeoutError("interrupt_event was set before the peer had opened") from None
+            else:
+                return task.result()
+        raise PeerUnavailableError("the peer is closed")
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self._loop.call_soon_threadsafe(self._loop.call_later, delay_s, callback)
 
     def stop(self, create_cleanup: Callable[[], Coroutine[Any, Any, None]] | None = None) -> None:
         """Run the cleanup, which ends all calls in progress, or else cancel them. Then join the thread."""
+        if os.getpid() != self._process_id:
+            return
         with self._lock:
             if not self._is_stopping:
                 self._is_stopping = True
