@@ -61,3 +61,17 @@ def test_a_hung_lookup_does_not_block_a_result(open_peer, set_resolver, credenti
     estimate = fetch_estimate(credentials=credentials_path, seeds=["seed.test:1", open_peer(value=3).address])
     assert estimate.tensors["bias"] == 3 and not finished_event.is_set()
     release_event.set()
+
+
+def test_a_seed_name_that_includes_the_peer_itself_reaches_the_others(open_peer, set_resolver):
+    port = get_port(open_peer(value=5, listen="127.0.0.3:0"))
+    set_resolver(lambda: ["127.0.0.2", "127.0.0.3"])
+    peer = open_peer(listen=f"127.0.0.2:{port}", seeds=[f"seed.test:{port}"], adopt=True)
+    assert peer.get_estimate().tensors["bias"] == 5
+
+
+def test_a_seed_name_of_only_the_peer_itself_founds_a_swarm(open_peer, set_resolver, unreachable_address):
+    port = unreachable_address.rpartition(":")[2]
+    set_resolver(lambda: ["127.0.0.2"])
+    peer = open_peer(value=1, listen=f"127.0.0.2:{port}", seeds=[f"seed.test:{port}"], adopt=True)
+    assert peer.wait_for_estimate().tensors["bias"] == 1

@@ -11,7 +11,7 @@ import math
 import socket
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 
 from pushsum.base.arrays import Buffer
 from pushsum.base.hosts import join_address
@@ -96,9 +96,9 @@ class TlsConnection:
         self._next_progress_time = 0.0
         self._is_closing = self._is_finished = self._has_failed = self._is_reported = False
 
-    def dial(self, address: str, source_port: int) -> None:
+    def dial(self, address: str, source_port: int, own_hosts: Container[str]) -> None:
         self._uses_punch_port = source_port != 0
-        self._dial_task = self._link.loop.create_task(self._connect(address, source_port))
+        self._dial_task = self._link.loop.create_task(self._connect(address, source_port, own_hosts))
 
     def attach_socket(self, tcp_socket: socket.socket, remote_host: str) -> None:
         """Take ownership of a connected, non-blocking socket."""
@@ -276,12 +276,12 @@ class TlsConnection:
         self._timer = self._link.loop.call_later(delay_s, self._watch_expiry)
         self._check_expiry()
 
-    async def _connect(self, address: str, source_port: int) -> None:
+    async def _connect(self, address: str, source_port: int, own_hosts: Container[str]) -> None:
         if self._link.delay_s:
             # The kernel's handshake bypasses the emulated link, so its round trip is added here.
             await asyncio.sleep(2 * self._link.delay_s)
         try:
-            tcp_socket, remote_host = await connect_socket(address, source_port)
+            tcp_socket, remote_host = await connect_socket(address, source_port, own_hosts)
         except DialError as error:
             _logger.debug("cannot connect to %s: %s", address, error)
             self._dial_task = None

@@ -5,7 +5,7 @@ import contextlib
 import errno
 import os
 import socket
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from pushsum.base.descriptors import Headroom, is_within_limit
 from pushsum.network.addresses import (
@@ -36,16 +36,20 @@ class DialError(Exception):
         super().__init__(", ".join(sorted(set(map(_describe_error, self.errors)))))
 
 
-async def connect_socket(address: str, source_port: int = 0) -> tuple[socket.socket, str]:
+async def connect_socket(
+    address: str, source_port: int = 0, own_hosts: Container[str] = ()
+) -> tuple[socket.socket, str]:
     """Return a non-blocking socket connected to the IP address of `address` that answers first, and that IP address.
 
     A nonzero `source_port` is used unless an open connection already joins it to the same destination.
+    The IP addresses in `own_hosts` are tried only if there is no other.
     """
     try:
         host, port = parse_address(address)
         candidates = await resolve_address(host, port)
     except (OSError, ValueError) as error:
         raise DialError([error]) from error
+    candidates = [each for each in candidates if each[1][0] not in own_hosts] or candidates
     try:
         return await _connect_first(candidates, source_port)
     except DialError as failure:

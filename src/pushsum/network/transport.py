@@ -116,7 +116,9 @@ class Transport:
     def take_events(self) -> list[NetworkEvent]:
         return self._link.take_events()
 
-    def dial(self, connection_id: int, address: str, from_punch_port: bool = False) -> None:
+    def dial(
+        self, connection_id: int, address: str, from_punch_port: bool = False, own_hosts: Container[str] = ()
+    ) -> None:
         """Start connecting. `connection_id` must be positive and new. Frames may be sent at once.
 
         With `from_punch_port`, the remote end observes the punch port's NAT mapping. TCP allows one such connection
@@ -126,7 +128,7 @@ class Transport:
             self._release_punch_port([address])
         connection = self._add_connection(connection_id, is_client=True)
         try:
-            connection.dial(address, self._punch_port.reserve_port() if from_punch_port else 0)
+            connection.dial(address, self._punch_port.reserve_port() if from_punch_port else 0, own_hosts)
         except OSError as error:
             connection.abort(failure=f"cannot bind the punch port: {error}")
 

@@ -135,6 +135,8 @@ class Dispatcher:
         contact = record_hello(connection, hello)
         if not protocol.handshake.has_compatible_model(hello):
             protocol.connections.send(connection, protocol.handshake.describe_model())
+        elif contact.incarnation == ledger.head.incarnation and protocol.connections.redial_other_hosts(connection):
+            return
         elif contact.peer_id == ledger.peer_id:
             protocol.connections.close(connection, "it is this peer, or a copy of it")
             protocol.handle_overlay_events()

@@ -173,6 +173,15 @@ class Connections:
         else:
             self._open_dial(address)
 
+    def redial_other_hosts(self, connection: Connection) -> bool:
+        """Replace `connection`, which has reached this peer itself, if its host name may have other IP addresses."""
+        address, host = connection.dialed_address, connection.remote_host
+        if address is None or host is None or not self.dials.record_own_host(address, host):
+            return False
+        self.close(connection)
+        self._open_dial(address)
+        return True
+
     def probe(self, address: str, *, from_punch_port: bool) -> None:
         connection = self._add(self._take_id(), None)
         connection.is_probe = True
@@ -419,7 +428,9 @@ class Connections:
 
     def _start_dial(self, connection: Connection, address: str, from_punch_port: bool) -> None:
         connection.is_outbound, connection.is_from_punch_port = True, from_punch_port
-        self._effects.openings.append(Dial(connection.connection_id, address, from_punch_port))
+        self._effects.openings.append(
+            Dial(connection.connection_id, address, from_punch_port, self.dials.get_own_hosts(address))
+        )
         self._counters["dials"] += 1
         self.send_hello(connection)
 

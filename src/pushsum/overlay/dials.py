@@ -2,12 +2,15 @@
 
 from dataclasses import dataclass
 
+from pushsum.base.hosts import parse_host, split_address
 from pushsum.base.limits import BoundedDict
 from pushsum.ledger.shares import Contact
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connection import Connection
 
 _MAX_OUTCOME_COUNT = 1024
+# A name such as localhost has both, also if the peer listens on only one.
+_LOOPBACK_HOSTS = frozenset({"127.0.0.1", "::1"})
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,6 +27,7 @@ class Dials:
         self._by_address: dict[str | None, Connection] = {}
         # Of dials by address, and of routes through neighbors by peer id.
         self._outcomes = BoundedDict[str | int | None, DialOutcome](_MAX_OUTCOME_COUNT)
+        self._own_hosts = BoundedDict[str, frozenset[str]](_MAX_OUTCOME_COUNT)
 
     def __len__(self) -> int:
         return len(self._by_address)
@@ -70,6 +74,17 @@ class Dials:
 
     def record_failure(self, address_or_peer_id: str | int, reason: str) -> None:
         self._outcomes.put(address_or_peer_id, DialOutcome(self._clock.now, None, reason))
+
+    def get_own_hosts(self, address: str) -> frozenset[str]:
+        return self._own_hosts.get(address, frozenset())
+
+    def record_own_host(self, address: str, host: str) -> bool:
+        """Record that a dial to `address` has reached this peer at `host`. Return whether it may have other hosts."""
+        own_hosts = self.get_own_hosts(address)
+        if parse_host(split_address(address)[0]) or not parse_host(host) or host in own_hosts:
+            return False
+        self._own_hosts.put(address, own_hosts | (_LOOPBACK_HOSTS if host in _LOOPBACK_HOSTS else {host}))
+        return True
 
     def clear_outcomes(self) -> None:
         self._outcomes.clear()

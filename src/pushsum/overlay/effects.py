@@ -13,6 +13,8 @@ class Dial:
     connection_id: int
     address: str
     from_punch_port: bool
+    # The IP addresses of a host name at which this peer has reached itself. They are used only if it has no other.
+    own_hosts: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)

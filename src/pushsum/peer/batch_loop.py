@@ -156,8 +156,8 @@ class BatchLoop:
             self._update_limits()
         for opening in batch.output.openings:
             match opening:
-                case Dial(connection_id, address, from_punch_port):
-                    self._transport.dial(connection_id, address, from_punch_port=from_punch_port)
+                case Dial(connection_id, address, from_punch_port, own_hosts):
+                    self._transport.dial(connection_id, address, from_punch_port, own_hosts)
                 case Punch(connection_id, token, addresses, is_client):
                     self._transport.punch(connection_id, token, addresses, is_client)
                 case Tunnel(connection_id, token, via_connection_id, is_client):
