@@ -9,6 +9,9 @@ Two rules ensure that an acknowledged frame is never dropped as a torn tail:
 2. Power loss can revert that rewrite, so the last synced frames may lie above `synced_size`. There a frame is torn
    only if one flipped bit cannot explain its damage: its header has both a wrong magic number and a wrong checksum,
    the file ends inside it, or at least two of its nonzero bytes read as zero.
+
+No torn frame is refused either: if a sector of a payload has exactly one nonzero byte, so that its loss would resemble
+a flipped bit, the payload is synced before its header is written.
 """
 
 import struct
@@ -34,6 +37,7 @@ _HEADER_SIZE = 32
 # Padding is nonzero, so that the loss of a frame's last sector always zeroes at least two bytes.
 _MIN_PADDING_SIZE = 2
 _CHUNK_SIZE = 1 << 18
+_SECTOR_SIZE = 512
 # Up to this size, copying a frame's parts costs less than a call for each.
 _MAX_JOINED_FRAME_SIZE = 1 << 14
 # Small frames overwrite zeros that were written ahead, so most syncs need no file system journal commit. That gives
@@ -42,7 +46,7 @@ _MAX_PREALLOCATED_FRAME_SIZE = 1 << 13
 _MAX_PREALLOCATION_SIZE = 1 << 16
 FILE_HEADER_SIZE = _HEADER_SIZE
 # The most that a frame adds to its payload, with the file headers of its sync and of closing.
-MAX_FRAME_OVERHEAD = _MAX_PREALLOCATION_SIZE + 5 * _HEADER_SIZE
+MAX_FRAME_OVERHEAD = _MAX_PREALLOCATION_SIZE + 6 * _HEADER_SIZE
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,14 +110,19 @@ class FrameFile:
         if size <= _MAX_JOINED_FRAME_SIZE:
             parts = [b"".join(parts)]
         fields = _FRAME_FIELDS.pack(size, *_summarize_parts(parts))
-        parts.insert(0, _FRAME_MAGIC + fields + _compute_header_checksum(fields, self.size))
+        header = _FRAME_MAGIC + fields + _compute_header_checksum(fields, self.size)
+        is_header_deferred = _has_single_byte_sector(parts, self.size + _HEADER_SIZE)
+        parts.insert(0, bytes(_HEADER_SIZE) if is_header_deferred else header)
         end = self.size + _HEADER_SIZE + padded_size
         if end > self._allocated_size and size <= _MAX_PREALLOCATED_FRAME_SIZE and self.size > _HEADER_SIZE:
             parts.append(bytes(min(_MAX_PREALLOCATION_SIZE, end // 2)))
             self._allocated_size = end + len(parts[-1])
         self.file.write(self.size, parts)
+        if is_header_deferred:
+            self.file.sync()
+            self.file.write(self.size, [header])
         self.size = end
-        return sum(map(len, parts))
+        return sum(map(len, parts)) + is_header_deferred * _HEADER_SIZE
 
     def sync(self) -> None:
         self.file.sync()
@@ -173,6 +182,29 @@ def _get_padded_size(size: int) -> int:
 def _compute_header_checksum(fields: Buffer, offset: int) -> bytes:
     # Seeding with the offset rejects a valid frame that was written to the wrong position.
     return xxhash.xxh32_digest(fields, seed=offset & 0xFFFFFFFF)
+
+
+def _has_single_byte_sector(parts: Iterable[Buffer], offset: int) -> bool:
+    """Return whether `parts`, written at `offset`, fill a whole sector that has exactly one nonzero byte."""
+    # The first and the last sector also hold the frame's header and its padding.
+    partial = bytearray(b"\xff") * (offset % _SECTOR_SIZE)
+    for part in map(memoryview, parts):
+        start = _SECTOR_SIZE - len(partial)
+        partial += part[:start]
+        if len(partial) < _SECTOR_SIZE:
+            continue
+        end = len(part) - (len(part) - start) % _SECTOR_SIZE
+        if partial.count(0) == _SECTOR_SIZE - 1:
+            return True
+        for chunk_start in range(start, end, _CHUNK_SIZE):
+            chunk = part[chunk_start : min(end, chunk_start + _CHUNK_SIZE)]
+            sectors = np.frombuffer(chunk, np.uint64).reshape(-1, _SECTOR_SIZE // 8)
+            # Two nonzero words rule out nearly every sector of dense data.
+            candidates = sectors[(sectors[:, 0] == 0) | (sectors[:, 1] == 0)]
+            if len(candidates) and (np.count_nonzero(candidates.view(np.uint8), axis=1) == 1).any():
+                return True
+        partial = bytearray(part[end:])
+    return False
 
 
 def _summarize_parts(parts: Iterable[Buffer]) -> tuple[int, int]:

@@ -1,0 +1,23 @@
+"""Power loss alone leaves a frame file readable, however sparse the unsynced payload is."""
+
+import random
+
+import pytest
+
+from pushsum.testing.simulator.disk import SimulatedDisk
+from tests.storage.test_frames import create_frame_file, read_payloads
+
+
+@pytest.mark.parametrize("part_size", [600, 7000])
+def test_the_loss_of_a_sector_with_one_nonzero_byte_is_not_corruption(part_size):
+    for seed in range(400):
+        rng = random.Random(seed)
+        disk, synced = SimulatedDisk(rng), rng.randbytes(rng.randrange(600))
+        frames = create_frame_file(disk)
+        frames.append_frame([synced])
+        frames.sync()
+        parts = [bytearray(part_size + rng.randrange(512)) for _ in range(3)]
+        rng.choice(parts)[rng.randrange(-600, 600)] = rng.choice([1, 64, 255])
+        frames.append_frame(parts)
+        disk.lose_power()
+        assert read_payloads(disk.get_contents()["file"]) in ([synced], [synced, b"".join(parts)])
