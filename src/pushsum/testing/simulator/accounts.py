@@ -106,10 +106,6 @@ class BatchAccountant:
                 self._adopt_model(record.has_estimate)
             case records.JoinsReplicated():
                 obligations.join_ids |= frozenset(record.joins)
-            case records.OutboxExpired():
-                obligations.outbox -= {
-                    each for each in obligations.outbox if each[0] == record.channel and self._oracle.has_expired(each)
-                }
             case records.RolledBack():
                 self._roll_back(record)
             case records.GenerationSwitched():
@@ -122,9 +118,9 @@ class BatchAccountant:
         version, chain = self._version, self._version.chain if self._version.has_joined else ()
         if not chain:
             self._obligations.inboxes.clear()
-        # The peer drops a start at which it did nothing.
+        # The peer drops a start at which it did nothing, and still answers for the shares committed to it.
         if len(chain) > 1 and chain[-1].change_count == version.change_count:
-            self._obligations.inboxes.pop(chain[-1].incarnation, None)
+            self._obligations.inboxes[chain[-1].incarnation] = {None: chain[-2].incarnation}
             chain = chain[:-1]
         chain += (
             Start(self._client, record.incarnation, record.started_at, version.change_count, version.held.copy()),
@@ -272,7 +268,11 @@ class BatchAccountant:
     def _remove_records(self, share: RecordsShare) -> Obligations:
         """The product chooses which entries move. Their contents are the oracle's."""
         handover, own, chain = decode_handover_records(share), self._obligations, self._version.chain
-        outbox = {share_id for share_id in own.outbox if share_id[0] in handover.outboxes}
+        outbox = {
+            (channel, number)
+            for channel, number in own.outbox
+            if channel in handover.outboxes and number <= handover.outboxes[channel].last_number
+        }
         own.outbox -= outbox
         if handover.liabilities.keys() - own.liabilities.keys():
             nothing = Amount(0, np.zeros(self._state.schema.size))

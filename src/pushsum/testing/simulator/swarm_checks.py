@@ -84,11 +84,11 @@ def wait_for_convergence(
 def wait_for_publication(swarm: Swarm) -> None:
     """Run the healed `swarm` until all updates of its current peers are published, for `MAX_CONVERGENCE_ROUNDS`.
 
-    Check nothing if updates may rightly stay unpublished: a disk was lost or copied, or a share expired or is withheld.
+    Check nothing if updates may rightly stay unpublished: a disk was lost or copied, or a share is withheld.
     """
     oracle, devices = swarm.oracle, list(swarm.devices.values())
     has_lost_disk = any(not each.is_live and each.current.peer_id not in oracle.left_ids for each in oracle.histories)
-    if has_lost_disk or oracle.copy_count or oracle.record_counts["OutboxExpired"]:
+    if has_lost_disk or oracle.copy_count:
         return
 
     def list_unpublished() -> list[str]:
