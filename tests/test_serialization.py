@@ -39,7 +39,7 @@ MEMBER_NAMES = {
         SequenceObserved JoinsReplicated JoinCopied SavedContacts SavedClock Left LateMassNoted
         GenerationAnnounced PieceSaved GenerationSwitched UploadCommitted UploadUnsealed BatchSummed UploadRefunded
         PrivateBitCleared
-        PublicationNoted ProvisionalWeightSet ProvisionalMassReleased""",
+        PublicationNoted ProvisionalWeightSet ProvisionalMassReleased LineageArchived PartnerAdded""",
     Share: "MassShare PublishShare WeightShare RecordsShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",

@@ -6,6 +6,7 @@ from pushsum.base.arrays import Buffer
 from pushsum.errors import ProtocolError
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Liability, PeerObservation
+from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Inbox, Outbox, RecordsShare
 from pushsum.ledger.staged_shares import StagedMasses
 from pushsum.ledger.weights import MAX_UNITS
@@ -26,6 +27,8 @@ class HandoverRecords:
     liabilities: dict[int, Liability] = field(default_factory=dict)
     # The archive blobs that the other fields name.
     blobs: dict[str, Buffer] = field(default_factory=dict)
+    # Copied from `Ledger.lineage_histories`.
+    archived_lineages: tuple[Lineage, ...] = ()
 
 
 _SERIALIZER: Serializer[HandoverRecords] = Serializer(HandoverRecords, _MAX_HEADER_SIZE_BYTES)

@@ -7,11 +7,15 @@ from dataclasses import dataclass, field, replace
 from itertools import dropwhile
 
 from pushsum.base.limits import put_bounded
-from pushsum.ledger.lineage import SHARE_INCREMENT, Lineage, LineageEntry
+from pushsum.ledger.lineage import SHARE_INCREMENT, Lineage, LineageEntry, append_lineage
 from pushsum.ledger.shares import Contact, Inbox
 
-# The number of incarnations that a peer tells others. Older forks are still detected, by depth alone.
+# The number of incarnations that a peer tells others. Those that nobody has checked count only towards the second.
 LINEAGE_LENGTH = 8
+MAX_LINEAGE_LENGTH = 128
+# Limit the entries of `Ledger.lineage_histories` for one peer, and for all.
+MAX_HISTORY_LENGTH = 1024
+MAX_TOTAL_HISTORY_LENGTH = 32_768
 # Limits the memory for rollback evidence. The peers seen least recently are forgotten first.
 MAX_OBSERVATION_COUNT = 4096
 # A blob name that stands for the mass `weight * model` of the peer's generation. No such blob is saved or sent.
@@ -67,6 +71,13 @@ class Incarnation:
     resumed: list[ResumedMass] = field(default_factory=list)
     # Whether a majority of the peers that it had last mixed with found no fork.
     is_confirmed: bool = False
+    # Whether it became active before any peer had checked its lineage.
+    is_unchecked: bool = False
+
+    @property
+    def is_offline(self) -> bool:
+        """Whether it may have run without any peer's seeing its lineage."""
+        return not self.is_confirmed and (self.is_unchecked or self.sequence < SHARE_INCREMENT)
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,6 +116,8 @@ class Ledger:
     rollback_count: int = 0
     # Receiver incarnation -> who got its inbox in a leave that did not finish, and the local clock at that time.
     inbox_successors: dict[int, tuple[Contact, float]] = field(default_factory=dict)
+    # By peer id, oldest first: lineages that `observations` no longer has. They locate the fork of an old backup.
+    lineage_histories: dict[int, list[Lineage]] = field(default_factory=dict)
 
     @property
     def peer_id(self) -> int:
@@ -148,6 +161,10 @@ class Ledger:
             if key in self.liabilities
         )
 
+    def count_channels(self) -> int:
+        """Return the channels from the running incarnation, or those to it if they are more."""
+        return max(len(self.committed_counts), len(self.inboxes[self.head.incarnation].cursors))
+
     def get_account(self, own_incarnation: int, other_incarnation: int) -> Account:
         return self.accounts.setdefault((own_incarnation, other_incarnation), Account())
 
@@ -163,6 +180,23 @@ class Ledger:
     def add_observation(self, observation: PeerObservation) -> None:
         put_bounded(self.observations, observation.lineage.peer_id, observation, MAX_OBSERVATION_COUNT)
 
+    def archive_lineage(self, lineage: Lineage) -> None:
+        """Add `lineage` to its peer's history. Beyond the limits, forget the oldest entries and histories."""
+        histories = self.lineage_histories
+        history = histories.pop(lineage.peer_id, [])
+        if not history or history[-1].depth <= lineage.depth:
+            history = append_lineage([each for each in history if each.first_depth <= lineage.first_depth], lineage)
+        elif lineage.first_depth < history[0].first_depth:
+            # A leaver has observed the peer for longer.
+            history = append_lineage([lineage], history[0]) + history[1:]
+        min_depth = history[-1].depth + 1 - MAX_HISTORY_LENGTH
+        histories[lineage.peer_id] = [
+            each.select_entries(min_depth, MAX_HISTORY_LENGTH) for each in history if each.depth >= min_depth
+        ]
+        entry_count = sum(len(each.entries) for history in histories.values() for each in history)
+        while entry_count > MAX_TOTAL_HISTORY_LENGTH:
+            entry_count -= sum(len(each.entries) for each in histories.pop(next(iter(histories))))
+
     def retire(self, count: int) -> None:
         """Compact the accounts of the first `count` incarnations, and stop answering for them."""
         retired = {entry.incarnation for entry in self.chain[:count]}
@@ -176,10 +210,23 @@ class Ledger:
         self.retired_count = count
 
 
-def build_lineage(chain: list[Incarnation], length: int = LINEAGE_LENGTH) -> Lineage:
+def build_lineage(chain: list[Incarnation], length: int | None = None) -> Lineage:
+    """Return the last `length` entries of `chain`. By default, no offline start pushes an earlier entry out."""
+    if length is None:
+        tail = chain[-MAX_LINEAGE_LENGTH:]
+        checked = [index for index, each in enumerate(tail) if not each.is_offline]
+        length = len(tail) - (checked[-LINEAGE_LENGTH] if len(checked) >= LINEAGE_LENGTH else 0)
     recent = chain[-length:]
     entries = tuple(LineageEntry(entry.incarnation, entry.sequence, entry.started_at) for entry in recent)
     return Lineage(chain[0].incarnation, len(chain) - len(recent), entries)
+
+
+def find_first_offline_start(chain: list[Incarnation]) -> int:
+    """Return the depth at which the offline starts at the end of `chain` begin. An undetected restore forks there."""
+    depth = len(chain)
+    while depth > 1 and chain[depth - 1].is_offline:
+        depth -= 1
+    return depth
 
 
 def list_debts(chain: list[Incarnation], fork_depth: int) -> list[ResumedMass]:

@@ -194,7 +194,8 @@ def _credit_weight(state: PeerState, channel: Channel, weight: int) -> None:
 def _remove_records(state: PeerState, handover: HandoverRecords, successor: Contact) -> None:
     ledger = state.ledger
     for channel in handover.outboxes:
-        del state.outboxes[channel]
+        # A large outbox is committed in parts, all in one batch.
+        state.outboxes.pop(channel, None)
     for incarnation in handover.inboxes:
         del ledger.inboxes[incarnation]
         ledger.inbox_successors[incarnation] = successor, state.clock.local_time
@@ -213,6 +214,8 @@ def _add_records(state: PeerState, handover: HandoverRecords, leaver_incarnation
         return entry.former_holders | {leaver_incarnation: entry.holder_incarnation}
 
     ledger.joins.update(handover.joins)
+    for lineage in handover.archived_lineages:
+        ledger.archive_lineage(lineage)
     for channel, outbox in handover.outboxes.items():
         known = state.outboxes.get(channel)
         if known is None or known.last_number < outbox.last_number:

@@ -242,6 +242,17 @@ def get_weight(share: Share) -> int:
     return share.weight if isinstance(share, WeightShare | StagedShare) else 0
 
 
+def measure_share_bytes(share: Share) -> int:
+    """Return the size of the buffers that `share` carries."""
+    if isinstance(share, WeightShare):
+        return sum(map(len, share.copies.values()))
+    if isinstance(share, PublishShare):
+        return len(share.publish.data)
+    if isinstance(share, MassShare):
+        return len(share.block.data) if isinstance(share.block, CodedBlock) else share.block.values.nbytes
+    return len(share.data) if isinstance(share, RecordsShare) else 0
+
+
 def is_audited(share: Share) -> bool:
     return bool(share.data if isinstance(share, RecordsShare) else get_weight(share))
 

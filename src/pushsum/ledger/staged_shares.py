@@ -6,7 +6,7 @@ settle the share: crediting it creates mass if it was aborted, and dropping it l
 decision therefore travels as a `StagedShare` once both ends have upgraded, and the receiver keeps a `StagedMass` until
 then. Disks of format 2 have both types in their snapshots and logs.
 
-A `StagedMass` belongs to the inbox of its receiver, and moves to a successor or expires with that inbox.
+A `StagedMass` belongs to the inbox of its receiver, and moves to a successor with that inbox.
 """
 
 from collections.abc import Iterable, Sequence

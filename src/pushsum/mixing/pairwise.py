@@ -20,13 +20,14 @@ from dataclasses import dataclass, replace
 from pushsum.base import tuning
 from pushsum.base.arrays import Float64Array
 from pushsum.ledger.channels import Channel
-from pushsum.ledger.records import Location, PendingCommitted, PendingMerged, StripeRebased
+from pushsum.ledger.records import Location, PartnerAdded, PendingCommitted, PendingMerged, StripeRebased
 from pushsum.ledger.shares import Contact, MassShare, PublishShare, ShareKind, WeightShare
 from pushsum.ledger.weights import MAX_PEER_UNITS, to_float
 from pushsum.mixing import provisional_weight
 from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.interface import MixerStatus, Withdrawal
 from pushsum.mixing.pair_coding import PairCodec
+from pushsum.mixing.pair_doubts import PairDoubts
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
@@ -115,6 +116,7 @@ class PairwiseMixer:
         self._settings, self._counters, self._rng = settings, counters, rng
         self._codec = PairCodec(writer.state, settings)
         self._budget = ByteBudget(clock, settings, writer.state.schema.size)
+        self._doubts = PairDoubts(writer, transfers)
         self._exchange: _Exchange | None = None
         self._offer_at = clock.now + rng.random() * clock.retry_s
         # Recent partners of this peer's partners. Peers behind NAT are in no view, and find each other in this way.
@@ -237,7 +239,7 @@ class PairwiseMixer:
     # What only groups need.
 
     def start_round(self) -> None:
-        """Do nothing: `_offer_at` falls at a random time in each round."""
+        self._doubts.start_round()
 
     def record_update(self, *, is_nonzero_delta: bool) -> None:
         """Do nothing: the next `advance` or read merges the update."""
@@ -309,6 +311,8 @@ class PairwiseMixer:
 
     def _exchange_shares(self, contact: Contact, partner: PairSummary, distances: Float64Array) -> None:
         """Commit this peer's share to `contact`, whose tensors differ from its own by an RMS of `distances`."""
+        if contact not in self._state.recent_partners:
+            self._writer.write(PartnerAdded(contact))
         own, update_count = self._summarize(), self._state.receipts.count
         if self._settings.upload_mode == "masked" and update_count > self._offered_update_count:
             self._counters["exposed_uploads"] += self._state.stripe_count

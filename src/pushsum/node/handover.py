@@ -10,10 +10,9 @@ import enum
 from dataclasses import replace
 from itertools import islice
 
-from pushsum.base.arrays import Buffer
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
-from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
+from pushsum.ledger.ledger import Incarnation, Liability
 from pushsum.ledger.masked_uploads import seal_outbox
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.share_transitions import detach_shares
@@ -22,6 +21,7 @@ from pushsum.mixing.interface import Mixer, Withdrawal
 from pushsum.node.life_cycle import CLOSING_STATES, LEAVE_STATES, TRANSITIONS, Event, State
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
+from pushsum.transfer.handover_batches import pack_liability, split_inboxes, split_observations, split_outbox
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.messages import DepartureNotice
 
@@ -105,19 +105,17 @@ class Handover(Component):
     def _commit_records(self, successor: Contact) -> None:
         state, ledger = self._state, self._state.ledger
         channels = [each for each in state.outboxes if each != (ledger.head.incarnation, successor.incarnation)]
-        handovers = [self._detach_outbox(channel) for channel in channels if not channel.is_upload]
+        handovers = [part for channel in channels if not channel.is_upload for part in self._detach_outbox(channel)]
         liabilities = dict(ledger.liabilities)
         if any(entry.resumed for entry in ledger.chain):
             liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
-        for key, liability in liabilities.items():
-            names = {mass.blob_name for entry in liability.chain for mass in entry.resumed if mass.blob_name}
-            handovers.append(HandoverRecords(liabilities={key: liability}, blobs=self._load_blobs(names)))
-        handovers.append(HandoverRecords(observations=tuple(ledger.observations.values())))
+        load_blob = self._writer.archive.load_blob
+        handovers += [pack_liability(state, key, liability, load_blob) for key, liability in liabilities.items()]
+        handovers += split_observations(state)
         # The inboxes follow all evidence of forks, which decides between two copies of one.
-        staged_blobs = self._load_blobs({each.blob_name for each in state.staged.values()})
-        handovers.append(HandoverRecords(inboxes=ledger.inboxes, staged=state.staged, blobs=staged_blobs))
+        handovers += split_inboxes(state, load_blob)
         # A masked upload is refunded through its sender's inbox.
-        handovers += [self._detach_outbox(channel) for channel in channels if channel.is_upload]
+        handovers += [part for channel in channels if channel.is_upload for part in self._detach_outbox(channel)]
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         handovers.append(HandoverRecords(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
         self._transfers.write_commits(PendingCommitted(successor, self._withdrawal.pending_scale), [successor])
@@ -128,15 +126,12 @@ class Handover(Component):
                 self._rng.choice(self._withdrawal.successors), encode_handover_records(HandoverRecords(joins=batch))
             )
 
-    def _load_blobs(self, names: set[str]) -> dict[str, Buffer]:
-        return {name: self._writer.archive.load_blob(name) for name in sorted(names - {MODEL_MASS_NAME})}
-
-    def _detach_outbox(self, channel: Channel) -> HandoverRecords:
+    def _detach_outbox(self, channel: Channel) -> list[HandoverRecords]:
         outbox = self._state.outboxes[channel]
         shares = detach_shares(self._state, outbox, self._writer.archive.load_blob)
         waiting_since = outbox.waiting_since - self._clock.local_time
         detached = replace(outbox, shares=shares, archived=None, waiting_since=waiting_since)
-        return HandoverRecords(outboxes={channel: seal_outbox(detached)})
+        return list(split_outbox(self._state, channel, seal_outbox(detached)))
 
 
 def _drop_confirmed_mass(entry: Incarnation) -> Incarnation:

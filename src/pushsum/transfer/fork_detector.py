@@ -4,6 +4,10 @@ A restarted peer is fenced until a majority of its last group has checked its li
 early or late, turns the mass that the peer resumed into a debt; updates saved since are kept. The debtor checks the
 evidence itself, so a stale announcement is harmless.
 
+Only evidence with an incarnation in common locates a fork, so observers keep the entries that a peer no longer
+announces. Other evidence can still show that a copy exists. If no observer locates that fork within a timeout, the
+start times of the incarnations do.
+
 A rollback changes the peer id, and a losing branch may have copies of its own. So no evidence is lost at a fork: an
 observer files the losing branch under the id that it takes, and the loser keeps the evidence against its former id.
 """
@@ -13,9 +17,18 @@ from dataclasses import replace
 
 from pushsum.base import tuning
 from pushsum.ledger import records
-from pushsum.ledger.ledger import Incarnation, PeerObservation, build_lineage, list_debts
-from pushsum.ledger.lineage import Lineage, LineageEntry, choose_lineage, find_fork
+from pushsum.ledger.ledger import MAX_LINEAGE_LENGTH, Incarnation, PeerObservation, build_lineage, list_debts
+from pushsum.ledger.lineage import (
+    Lineage,
+    LineageEntry,
+    append_lineage,
+    choose_lineage,
+    estimate_fork,
+    find_fork,
+    have_common_entry,
+)
 from pushsum.ledger.shares import Contact
+from pushsum.ledger.state import StripePublication
 from pushsum.ledger.weights import to_float
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
@@ -34,9 +47,12 @@ class ForkDetector(Component):
         # A fenced peer may have resumed an old disk, so it moves no mass.
         self.is_fenced = True
         self._started_at = self._clock.now
-        self._partner_ids = {contact.peer_id for contact in self._state.recent_partners}
+        left_ids = {peer_id for peer_id, each in self._ledger.observations.items() if each.has_left}
+        self._partner_ids = {contact.peer_id for contact in self._state.recent_partners} - left_ids
         self._replied_ids: set[int] = set()
         self._announcements: dict[int, LineageAnnouncement] = {}
+        # By peer id: evidence against a chain on this disk that does not locate its fork, and the deadline for better.
+        self._unlocated_forks: dict[int, tuple[Lineage, float]] = {}
 
     def announce_restart(self) -> None:
         for contact in self._writer.state.recent_partners:
@@ -49,10 +65,15 @@ class ForkDetector(Component):
     def advance(self) -> None:
         if self.is_fenced and self._can_activate():
             self.is_fenced = False
-            self._writer.write(records.Activated(), sync=True)
+            self._writer.write(records.Activated(is_unchecked=not self._replied_ids), sync=True)
             self._connections.broadcast(Activation(self._writer.sequence))
 
     def start_round(self) -> None:
+        self._unlocated_forks = {
+            peer_id: (evidence, deadline)
+            for peer_id, (evidence, deadline) in self._unlocated_forks.items()
+            if any(_loses_fork(key, chain, evidence) for key, chain in self._list_chains())
+        }
         self._announcements = {
             peer_id: replace(each, age_rounds=each.age_rounds + 1)
             for peer_id, each in self._announcements.items()
@@ -61,16 +82,18 @@ class ForkDetector(Component):
 
     def list_local_evidence(self) -> list[Lineage]:
         """Return the lineages on this disk that prove a fork of its own chain or of a leaver's."""
-        chains: dict[int, list[Lineage]] = {}
+        lineages: dict[int, list[Lineage]] = {}
         for _, chain in self._list_chains():
-            chains.setdefault(chain[0].incarnation, []).append(build_lineage(chain, len(chain)))
-        observations = self._ledger.observations
+            lineages.setdefault(chain[0].incarnation, []).append(build_lineage(chain, len(chain)))
+        for peer_id in lineages.keys() & self._ledger.observations.keys():
+            history = self._ledger.lineage_histories.get(peer_id, ())
+            lineages[peer_id] += append_lineage(history, self._ledger.observations[peer_id].lineage)
         return [
             evidence
-            for peer_id, lineages in chains.items()
-            for evidence in lineages + ([observations[peer_id].lineage] if peer_id in observations else [])
-            if any(find_fork(lineage, evidence) for lineage in lineages)
-        ]
+            for key, chain in self._list_chains()
+            for evidence in lineages[chain[0].incarnation]
+            if _loses_fork(key, chain, evidence)
+        ] + [evidence for evidence, _ in self._unlocated_forks.values()]
 
     def list_announcements(self) -> tuple[LineageAnnouncement, ...]:
         """Return the recent ones and a random sample, since an observer and an old disk may never connect."""
@@ -89,8 +112,10 @@ class ForkDetector(Component):
         if hello.is_unconfirmed:
             self._announce(conflict or lineage, address)
         evidence = known.lineage if known is not None and known.lineage.ends_before(lineage) else conflict
-        if hello.is_unconfirmed or evidence is not None:
-            self._connections.send(connection, ForkCheckReply(evidence))
+        if evidence is not None:
+            self._send_evidence(connection, lineage, evidence)
+        elif hello.is_unconfirmed:
+            self._connections.send(connection, ForkCheckReply(None))
         other = self._connections.get_by_peer_id(lineage.peer_id)
         if other is not None and other.contact.incarnation != lineage.head.incarnation:
             self._connections.send(other, ForkCheckReply(lineage))
@@ -103,7 +128,7 @@ class ForkDetector(Component):
         """Count the `ForkCheckReply` of `peer_id`, whose evidence has been through `check_evidence`."""
         self._replied_ids.add(peer_id)
         has_majority = 2 * len(self._replied_ids & self._partner_ids) > len(self._partner_ids)
-        if has_majority and not self._ledger.head.is_confirmed:
+        if has_majority and not (self._ledger.head.is_confirmed or self._ledger.peer_id in self._unlocated_forks):
             self._writer.write(records.RestartConfirmed())
 
     def handle_announcement(self, connection: Connection, announcement: LineageAnnouncement) -> None:
@@ -112,12 +137,12 @@ class ForkDetector(Component):
         known = self._ledger.observations.get(lineage.peer_id)
         if known is not None and known.lineage.ends_before(lineage):
             # Only the holder of the whole chain can compare the two. The sender may be it.
-            self._connections.send(connection, ForkCheckReply(known.lineage))
+            self._send_evidence(connection, lineage, known.lineage)
             known = None
-        if known is not None and find_fork(lineage, known.lineage) is not None:
+        if known is not None and find_fork(lineage, self._extend_lineage(known.lineage)) is not None:
             self.add_observation(replace(known, lineage=lineage, address=address))
             self._announce(known.lineage, known.address)
-            self._connections.send(connection, ForkCheckReply(known.lineage))
+            self._send_evidence(connection, lineage, known.lineage)
             if address is not None:
                 self._connections.dial(address)
         elif known is not None and find_fork(known.lineage, lineage) is not None:
@@ -131,15 +156,20 @@ class ForkDetector(Component):
         """Keep the stronger of `observation` and what is known. Return the known lineage if it is a conflict."""
         claim = observation.lineage
         known = self._ledger.observations.get(claim.peer_id)
-        if known is not None and choose_lineage(known.lineage, claim) is not claim:
-            self._keep_losing_branch(observation, known.lineage)
-            return known.lineage if find_fork(claim, known.lineage) is not None else None
         if known is not None:
-            if self._keep_losing_branch(known, claim):
+            extended = self._extend_lineage(known.lineage)
+            if choose_lineage(extended, claim) is not claim:
+                self._keep_losing_branch(observation, extended)
+                return known.lineage if find_fork(claim, extended) is not None else None
+            if has_lost := self._keep_losing_branch(replace(known, lineage=extended), claim):
                 self._announce(claim, observation.address)
+            if (extended.ends_before(claim) or not has_lost) and known.lineage.first_depth < claim.first_depth:
+                self._writer.write(records.LineageArchived(known.lineage))
             observation = replace(observation, joined_weight=observation.joined_weight or known.joined_weight)
             if known.has_left and known.lineage.head.incarnation == claim.head.incarnation:
                 observation = replace(observation, has_left=True, successor=known.successor)
+        elif len(claim.entries) > 1:
+            self._withdraw_former_claims(claim)
         self._writer.write(records.PeerObserved(observation))
         return None
 
@@ -160,7 +190,7 @@ class ForkDetector(Component):
                 connection.lineage.advance(sequence), 0, contact.address, self._clock.local_time
             )
             if (conflict := self.add_observation(observation)) is not None:
-                self._connections.send(connection, ForkCheckReply(conflict))
+                self._send_evidence(connection, observation.lineage, conflict)
 
     def check_evidence(self, evidence: Lineage) -> bool:
         """Roll back each chain that `evidence` proves to have resumed an old disk. Return whether there was any.
@@ -172,14 +202,15 @@ class ForkDetector(Component):
         for key, chain in self._list_chains():
             if key is not None and key not in self._ledger.liabilities:
                 continue
-            # The first incarnation resumed nothing, so evidence against it is malformed.
-            if chain[0].incarnation == evidence.peer_id and (
-                depth := find_fork(build_lineage(chain, len(chain)), evidence)
-            ):
+            if _loses_fork(key, chain, evidence) and (depth := self._locate_fork(chain, evidence)):
                 self._roll_back(key, chain, depth)
-                self.add_observation(PeerObservation(evidence, 0, None, self._clock.local_time))
-                self._announce(evidence, None)
+                min_depth = min(depth - 1, evidence.depth + 1 - MAX_LINEAGE_LENGTH)
+                proof = evidence.select_entries(min_depth, MAX_LINEAGE_LENGTH)
+                self.add_observation(PeerObservation(proof, 0, None, self._clock.local_time))
+                self._announce(proof, None)
                 has_rolled_back = True
+        if has_rolled_back:
+            self._unlocated_forks.pop(evidence.peer_id, None)
         head = self._ledger.head
         if (
             not (self.is_fenced or has_rolled_back)
@@ -190,8 +221,42 @@ class ForkDetector(Component):
             self._announce(build_lineage(self._ledger.chain), None)
         return has_rolled_back
 
+    def _locate_fork(self, chain: list[Incarnation], evidence: Lineage) -> int | None:
+        """Return the depth at which `chain` loses to `evidence`, or None while an observer may yet locate it."""
+        lineage, now = build_lineage(chain, len(chain)), self._clock.now
+        if have_common_entry(lineage, evidence):
+            return find_fork(lineage, evidence)
+        deadline = now + self._connections.timeouts.failure_s
+        _, deadline = self._unlocated_forks.setdefault(evidence.peer_id, (evidence, deadline))
+        return estimate_fork(lineage, evidence) if now >= deadline else None
+
+    def _withdraw_former_claims(self, claim: Lineage) -> None:
+        """Drop what the peer of `claim` announced before a rollback, if it could be taken for the winner's lineage."""
+        depths = {entry.incarnation: depth for depth, entry in enumerate(claim.entries, claim.first_depth)}
+        for known in [each for each in self._ledger.observations.values() if each.lineage.head.incarnation in depths]:
+            former, peer_id = known.lineage, known.lineage.peer_id
+            # A rollback lowers the depth of each incarnation by that of the fork.
+            if 0 < former.depth - depths[former.head.incarnation] <= former.first_depth:
+                root = Lineage(peer_id, 0, (LineageEntry(peer_id, 0, 0),))
+                earlier = [root, *append_lineage(self._ledger.lineage_histories.get(peer_id, ()), former)][-2]
+                self._writer.write(records.PeerObserved(replace(known, lineage=earlier, address=None)))
+
+    def _extend_lineage(self, lineage: Lineage) -> Lineage:
+        """Return `lineage` with the archived entries that directly precede it."""
+        return append_lineage(self._ledger.lineage_histories.get(lineage.peer_id, ()), lineage)[-1]
+
+    def _send_evidence(self, connection: Connection, accused: Lineage, evidence: Lineage) -> None:
+        """Send `evidence` on `connection`, after its peer's history if it has no entry in common with `accused`."""
+        history = (
+            () if have_common_entry(accused, evidence) else self._ledger.lineage_histories.get(accused.peer_id, ())
+        )
+        for lineage in append_lineage(history, evidence):
+            self._connections.send(connection, ForkCheckReply(lineage))
+
     def _can_activate(self) -> bool:
         clock, started_at = self._clock, self._started_at
+        if self._ledger.peer_id in self._unlocated_forks:
+            return False
         if len(self._ledger.chain) == 1 or self._membership.is_alone:
             return True
         # A minority that answers a moment later may be the only one to know of a fork.
@@ -233,10 +298,34 @@ class ForkDetector(Component):
             if mass.blob_name is not None
             for block in self._writer.load_blocks(mass.blob_name, mass.weight)
         )
+        former_id = self._ledger.peer_id
         self._writer.write(records.RolledBack(liability_key, fork_depth, owed_blocks), sync=True)
+        for index, saved in self._state.publications.items():
+            if (renamed := _rename_peer(saved, former_id, self._ledger.peer_id)) != saved:
+                self._writer.write(records.PublicationNoted(index, renamed))
         _logger.warning(
             "%s is an old copy. Its weight of %g was already spent, and is written off; "
             "updates saved since its restart are kept.",
             "The data directory" if liability_key is None else "The data directory of a peer that left",
             to_float(sum(mass.sign * mass.weight for mass in debts)),
         )
+
+
+def _rename_peer(saved: StripePublication, former_id: int, peer_id: int) -> StripePublication:
+    """Return `saved` with `peer_id` in place of `former_id`, under which nobody may answer for this disk's sums."""
+    doubts = tuple(replace(each, holder_id=peer_id) if each.holder_id == former_id else each for each in saved.doubts)
+    return replace(saved, owner_id=peer_id if saved.owner_id == former_id else saved.owner_id, doubts=doubts)
+
+
+def _loses_fork(liability_key: int | None, chain: list[Incarnation], evidence: Lineage) -> bool:
+    """Return whether `evidence` shows that `chain`, a leaver's unless `liability_key` is None, resumed an old disk."""
+    if chain[0].incarnation != evidence.peer_id:
+        return False
+    lineage = build_lineage(chain, len(chain))
+    # After an interrupted leave, the honest peer continues the chain that its successor has.
+    if liability_key is not None and lineage.ends_before(evidence):
+        return False
+    # The first incarnation resumed nothing, so evidence against it is malformed.
+    if not find_fork(lineage, evidence):
+        return False
+    return have_common_entry(lineage, evidence) or bool(estimate_fork(lineage, evidence))

@@ -4,7 +4,7 @@
     sender: forget      <-- Acknowledgment --
 
 No timeout refunds a share. An outbox is delivered again, on any connection to whoever answers for its receiver, until
-it is acknowledged or its retention ends. Meanwhile it is in nobody's estimate and blocks nothing.
+it is acknowledged. Meanwhile it is in nobody's estimate and blocks nothing.
 """
 
 from collections import deque
@@ -17,14 +17,32 @@ from pushsum.ledger import records
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import Location
 from pushsum.ledger.share_transitions import attach_stripes
-from pushsum.ledger.shares import CodedBlock, Contact, MassShare, Outbox, PublishShare, Share, ShareKind, WeightShare
+from pushsum.ledger.shares import (
+    Contact,
+    MassShare,
+    Outbox,
+    PublishShare,
+    RecordsShare,
+    Share,
+    ShareKind,
+    WeightShare,
+    measure_share_bytes,
+)
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.transfer.forwarding import PublishForwarder, replace_data_by_hash
+from pushsum.transfer.handover_batches import split_into_batches
 from pushsum.transfer.outbox_retention import apply_retention, restore_outbox
 from pushsum.transfer.share_receiver import Arrival, Origin, ShareReceiver
 from pushsum.transfer.upload_settlement import Settlement, UploadSettlement
-from pushsum.wire.messages import Acknowledgment, Delivery, ForwardedDelivery, LocateReply, LocateRequest
+from pushsum.wire.messages import (
+    Acknowledgment,
+    Delivery,
+    ForwardedDelivery,
+    LocateReply,
+    LocateRequest,
+    get_max_message_size,
+)
 
 # Bounds the memory of one frame, and how long it keeps other messages waiting.
 _MAX_DELIVERY_SHARE_COUNT = 8
@@ -309,8 +327,10 @@ class Transfers(Component):
             self._postpone(attempts)
         else:
             restore_outbox(self._writer, channel)
-            shares = [] if channel.is_upload else outbox.list_shares_after(number - 1)
-            self._send_shares(connection, channel, outbox, number, shares[:_MAX_DELIVERY_SHARE_COUNT])
+            shares = [] if channel.is_upload else outbox.list_shares_after(number - 1)[:_MAX_DELIVERY_SHARE_COUNT]
+            # The other half is for the stripes that `_prepare_share` adds to weight shares.
+            batches = split_into_batches(shares, measure_share_bytes, get_max_message_size(self._state.schema) / 2)
+            self._send_shares(connection, channel, outbox, number, next(batches, []))
         return None
 
     def _build_local_delivery(self, channel: Channel, outbox: Outbox, number: int) -> LocalDelivery:
@@ -357,17 +377,16 @@ class Transfers(Component):
 
     def _prepare_share(self, share: Share, attempts: _Attempts) -> Share:
         """Return the share as it is sent, and count its bytes."""
-        category, size_bytes = "handover", 0
+        category = "handover"
         if isinstance(share, WeightShare):
             stripes = [self._state.stripes[index] for index in sorted(attempts.missing_stripes)]
             copies = attach_stripes(self._state, share, stripes).copies
             share = replace(share, copies={stripe.index: copies[stripe.index] for stripe in stripes})
-            size_bytes = sum(map(len, share.copies.values()))
         elif isinstance(share, PublishShare):
-            category, size_bytes = "publish", len(share.publish.data)
+            category = "publish"
         elif isinstance(share, MassShare):
             category = {ShareKind.GOSSIP: "gossip", ShareKind.RETURN: "handover"}.get(share.kind, "upload")
-            size_bytes = len(share.block.data) if isinstance(share.block, CodedBlock) else share.block.values.nbytes
+        size_bytes = 0 if isinstance(share, RecordsShare) else measure_share_bytes(share)
         self._counters[f"{category}_bytes_sent"] += size_bytes
         self._counters["payload_bytes_sent"] += size_bytes
         self._counters["shares_sent"] += 1

@@ -49,7 +49,9 @@ class SumRelease(MixingComponent):
 
     def handle_request(self, connection: Connection, request: ReleaseRequest) -> None:
         """Keep `request` until `advance` can answer it, if this peer answers for its former owner."""
-        if self._follow_successors(request.owner_id) == self._state.ledger.peer_id:
+        ledger = self._state.ledger
+        # The member asks this peer in place of an owner only if it has inherited that owner's last known inbox.
+        if request.owner_id in ledger.inboxes or self._follow_successors(request.owner_id) == ledger.peer_id:
             self._open_requests[connection, request.owner_id] = request
 
     def handle_reply(self, reply: ReleaseReply) -> list[Released]:
@@ -166,9 +168,14 @@ class SumRelease(MixingComponent):
         A peer that has missed a departure learns of the successor only as the new receiver of its shares to the leaver.
         """
         peer_id = self._follow_successors(owner_id)
-        known = self._state.ledger.observations.get(peer_id)
+        ledger = self._state.ledger
+        known = ledger.observations.get(peer_id)
+        # A peer id is the peer's first incarnation, whose inbox a successor inherits even if it misses the notice.
+        incarnation = known.contact.incarnation if known else peer_id
+        if peer_id in ledger.inboxes and incarnation in ledger.inboxes:
+            return ledger.peer_id
         for channel, outbox in self._state.outboxes.items():
-            if known and channel.receiver == known.contact.incarnation and outbox.receiver.peer_id != peer_id:
+            if channel.receiver == incarnation and outbox.receiver.peer_id != peer_id:
                 return self._follow_successors(outbox.receiver.peer_id)
         return peer_id
 

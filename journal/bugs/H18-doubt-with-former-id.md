@@ -1,0 +1,14 @@
+# H18: a restored owner waited for its own former id
+
+**Found by.** A language model's independent check of the operator's tools.
+
+**Symptom.** The wait timed out with no peer absent.
+
+**Cause.** The backup named the peer itself as the holder of its update. The rollback changed its id, and nobody
+answered for the old one.
+
+**Fix.** A rollback renames the peer in its saved publications.
+
+**Test.** `tests/protocol/test_doubt_release.py`: `test_a_restored_owner_does_not_wait_for_its_former_id`.
+
+**Cost.** None.
