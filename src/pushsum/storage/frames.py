@@ -188,7 +188,7 @@ def _has_single_byte_sector(parts: Iterable[Buffer], offset: int) -> bool:
     """Return whether `parts`, written at `offset`, fill a whole sector that has exactly one nonzero byte."""
     # The first and the last sector also hold the frame's header and its padding.
     partial = bytearray(b"\xff") * (offset % _SECTOR_SIZE)
-    for part in map(memoryview, parts):
+    for part in (memoryview(each) for each in parts):
         start = _SECTOR_SIZE - len(partial)
         partial += part[:start]
         if len(partial) < _SECTOR_SIZE:
