@@ -43,6 +43,7 @@ if TYPE_CHECKING:
     from pushsum.results import Estimate as Estimate
     from pushsum.results import Holdings as Holdings
     from pushsum.results import JoinReceipt as JoinReceipt
+    from pushsum.results import Rebase as Rebase
     from pushsum.results import Receipt as Receipt
     from pushsum.results import Status as Status
     from pushsum.training.jax import JaxTrainer as JaxTrainer
@@ -74,7 +75,9 @@ _LAZY_MODULES = {
     "install_certificate": "pushsum.identity.installation",
     "read_holdings": "pushsum.peer.holdings",
     **dict.fromkeys(("sign_certificate_request", "sign_generation", "sign_settings"), "pushsum.identity.authority"),
-    **dict.fromkeys(("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Receipt", "Status"), "pushsum.results"),
+    **dict.fromkeys(
+        ("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Rebase", "Receipt", "Status"), "pushsum.results"
+    ),
     **dict.fromkeys(("FleetMetrics", "MetricsWindow", "MetricValue"), "pushsum.fleet.metrics_results"),
     **dict.fromkeys(("Health", "describe_health"), "pushsum.health"),
     **dict.fromkeys(("fetch_estimate", "fetch_fleet_metrics"), "pushsum.peer.remote"),

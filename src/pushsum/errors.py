@@ -16,7 +16,7 @@ class InvalidInputError(PushsumError, ValueError):
 
 
 class UpdateConflictError(InvalidInputError):
-    """The `update_id` was already used for different data."""
+    """The `update_id` was already used for different data, or a later session has replaced `session_number`."""
 
 
 class StaleUpdateError(PushsumError):

@@ -33,6 +33,16 @@ class Receipt:
 
 
 @dataclass(frozen=True, slots=True)
+class Rebase:
+    """An update that the peer has saved by itself after a long absence. See `PeerInterface.configure_rebase`."""
+
+    delta: Tensors
+    receipt: Receipt
+    # Whether it only takes back a part of the previous rebase, which a late share has made redundant.
+    is_correction: bool
+
+
+@dataclass(frozen=True, slots=True)
 class JoinReceipt:
     """Proof of the join. `adopted_tensors` is what the peer contributed in place of its own model."""
 
@@ -128,6 +138,8 @@ class Status:
     wait_reason: str | None = None
     # The time by which that wait ends unless its cause recurs, or None if it has no timeout.
     wait_remaining_s: float | None = None
+    # The updates that `get_rebase` has yet to return. None if the peer runs a release that does not rebase.
+    unacknowledged_rebase_count: int | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -20,6 +20,15 @@ class SimulatedPeer:
     def get_checkpoint(self):
         return self._call_core(lambda core, now: core.get_checkpoint())
 
+    def start_session(self):
+        return self._call_core(lambda core, now: core.start_session())
+
+    def configure_rebase(self, **arguments):
+        return self._call_core(lambda core, now: core.configure_rebase(now, **arguments))
+
+    def get_rebase(self):
+        return self._call_core(lambda core, now: core.get_rebase())
+
     def submit_update(self, delta, *, update_id, base, **options):
         values = self.device.history.client.updates[update_id] = self.swarm.schema.flatten(delta)
         options["base_round_index"] = base and base.round_index

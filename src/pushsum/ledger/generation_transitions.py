@@ -16,6 +16,7 @@ from pushsum.ledger import records
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records, encode_handover_records
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation
 from pushsum.ledger.local_mass import LocalMass
+from pushsum.ledger.rebase_state import SavedDistance
 from pushsum.ledger.shares import EMPTY_SHARE, RecordsShare, Share, WeightShare
 from pushsum.ledger.staged_shares import StagedShare
 from pushsum.ledger.state import Download, PeerState
@@ -33,6 +34,7 @@ def switch_generation(state: PeerState, record: records.GenerationSwitched) -> N
     state.set_generation(_get_download(state).generation)
     state.download, state.counted, state.publications = None, (), {}
     state.has_adopted = state.has_late_mass = False
+    state.training, state.rebases, state.trailing_estimate = SavedDistance(), replace(state.rebases, updates=()), None
     state.holding = LocalMass(np.empty(state.schema.size, state.schema.estimate_dtype), state.holding.weight)
     for stripe, data in zip(state.stripes, record.pieces, strict=True):
         stripe.select(state.holding.estimate)[:] = state.holding.cast_values(decode_vector(data, stripe.bounds))

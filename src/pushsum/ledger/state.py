@@ -14,6 +14,7 @@ from pushsum.ledger.channels import Channel
 from pushsum.ledger.generations import Generation
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Ledger
 from pushsum.ledger.local_mass import LocalMass
+from pushsum.ledger.rebase_state import SavedDistance, SavedRebases
 from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.shares import (
     BLOCKS_SERIALIZER,
@@ -160,6 +161,10 @@ class PeerState:
     publications: dict[int, StripePublication] = field(default_factory=dict)
     # Whether the last update that was not zero was submitted with `as_step`.
     is_last_update_step: bool = False
+    training: SavedDistance = field(default_factory=SavedDistance)
+    rebases: SavedRebases = field(default_factory=SavedRebases)
+    # A moving average of the estimate. Only a peer that mixes in pairs and rebases has one.
+    trailing_estimate: Array | None = None
 
     @property
     def own_contact(self) -> Contact:
@@ -250,6 +255,7 @@ class PeerState:
             *(mass.blob_name for chain in chains for entry in chain for mass in entry.resumed if mass.blob_name),
             *(outbox.archived.blob_name for outbox in self.outboxes.values() if outbox.archived),
             *(staged.blob_name for staged in self.staged.values()),
+            *(update.blob_name for update in self.rebases.updates),
         }
 
     def verify(self) -> None:

@@ -67,13 +67,13 @@ class Adoption(Component):
 
     def handle_request(self, connection: Connection, *, is_suitable: bool, is_current: bool) -> None:
         """Send a copy of the estimate if `is_suitable` and the round's limit allow it, or else an empty reply."""
-        clock, stripes = self._clock, self._copy_estimate() if is_suitable else ()
+        clock, stripes = self._clock, self.copy_estimate() if is_suitable else ()
         mixed_at = clock.to_swarm_time(clock.mixed_at) if is_current and clock.mixed_at is not None else None
         self._connections.send(connection, EstimateReply(stripes, mixed_at))
 
     def handle_export_request(self, connection: Connection, refusal: str | None) -> None:
         """Send the estimate on `connection`, or else `refusal`, which says why the estimate is not current."""
-        clock, stripes = self._clock, () if refusal else self._copy_estimate()
+        clock, stripes = self._clock, () if refusal else self.copy_estimate()
         if not (stripes or refusal):
             refusal = "it has reached its limit of copies for this round"
         round_index = int(clock.to_swarm_time(clock.mixed_at or 0.0) / clock.period_s)
@@ -100,7 +100,7 @@ class Adoption(Component):
         self._writer.write(Adopted(has_estimate=True), sync=True)
         self.adopted_mixed_at = reply.mixed_at
 
-    def _copy_estimate(self) -> tuple[bytes, ...]:
+    def copy_estimate(self) -> tuple[bytes, ...]:
         state = self._state
         if self._copy_count >= max(
             tuning.MAX_COPIES_PER_ROUND, tuning.MIN_COPIED_VALUES_PER_ROUND // state.schema.size

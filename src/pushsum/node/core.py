@@ -12,11 +12,13 @@ import numpy as np
 from pushsum.base import tuning
 from pushsum.base.arrays import Array, Buffer
 from pushsum.base.documents import DocumentKind, SignedDocument
-from pushsum.errors import PeerStateError
+from pushsum.errors import PeerStateError, UpdateConflictError
 from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.fleet.signed_settings import decode_settings
 from pushsum.ledger import audit
 from pushsum.ledger.generations import Generation, decode_generation
+from pushsum.ledger.local_mass import LocalMass
+from pushsum.ledger.records import CheckpointSaved
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState
 from pushsum.ledger.weights import to_float, to_units
 from pushsum.mixing.member.step_scale import StepScaler
@@ -28,7 +30,7 @@ from pushsum.node.protocol_node import ProtocolNode
 from pushsum.node.status import build_ledger_report, build_status
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.effects import Archive, Effects
-from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
 from pushsum.settings import SwarmSettings
 from pushsum.wire.messages import DocumentDelivery, Message
 from pushsum.wire.versions import IncompatibleProtocolError
@@ -77,6 +79,8 @@ class PeerCore:
         )
         self._dispatcher = Dispatcher(self._protocol)
         self._started_round = self._clock.swarm_round
+        # A random start, so that no run of the peer repeats a number. It fits the integers of any JSON parser.
+        self._session_number = state.ledger.head.incarnation % 2**52
         self.advance(now)
 
     @property
@@ -227,6 +231,7 @@ class PeerCore:
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
         generation: int | None = None,
+        session_number: int | None = None,
     ) -> Receipt:
         """Add `delta` to the pending mass, and return its receipt. A later `advance` uploads it.
 
@@ -234,6 +239,8 @@ class PeerCore:
         describes the other parameters and the errors.
         """
         protocol = self._set_time(now)
+        if session_number is not None and self.get_receipt(update_id) is None:
+            self._check_session(session_number)
         units = None if step_weight is None else to_units(step_weight)
         return updates.save_update(protocol, delta, update_id, base_round_index, as_step, checkpoint, units, generation)
 
@@ -249,6 +256,20 @@ class PeerCore:
 
     def get_checkpoint(self) -> bytes | None:
         return self.state.checkpoint
+
+    def save_checkpoint(self, checkpoint: bytes, session_number: int | None = None) -> None:
+        self._check_session(session_number)
+        self._protocol.writer.write(CheckpointSaved(checkpoint), sync=True)
+
+    def start_session(self) -> int:
+        self._session_number += 1
+        return self._session_number
+
+    def configure_rebase(self, now: float, *, is_enabled: bool, acknowledged_index: int = 0) -> None:
+        self._set_time(now).rebaser.configure(is_enabled=is_enabled, acknowledged_index=acknowledged_index)
+
+    def get_rebase(self) -> Rebase | None:
+        return self._protocol.rebaser.get_unacknowledged()
 
     def get_estimate(self, now: float) -> Estimate:
         """Return a copy of the estimate. It includes an update, even an own one, only once that is published."""
@@ -310,6 +331,17 @@ class PeerCore:
     def get_status(self, now: float) -> Status:
         self._set_time(now).refresh_estimate()
         return build_status(self._protocol)
+
+    def release_memory(self) -> None:
+        """Free the model-sized state of a core that has stopped. Its components are in reference cycles."""
+        state = self.state
+        state.holding = LocalMass(state.holding.estimate[:0].copy(), state.holding.weight)
+        state.outboxes, state.checkpoint, state.trailing_estimate = {}, None, None
+        self._protocol.rebaser.discard_pending_work()
+
+    def _check_session(self, session_number: int | None) -> None:
+        if session_number not in (None, self._session_number):
+            raise UpdateConflictError(f"session_number {session_number} is not the last that start_session returned")
 
     def _build_estimate(self, values: Array, round_index: int, is_current: bool) -> Estimate:
         return Estimate(self.state.schema.unflatten(values), round_index, is_current, self.state.generation_number)

@@ -18,7 +18,13 @@ from pushsum.wire.validation import check_message
 
 _DOCUMENT_TYPES = (messages.DocumentInventory, messages.DocumentDelivery)
 # These do not keep a connection from being closed as idle.
-_BACKGROUND_TYPES = (messages.Ping, messages.UnknownMessage, *_DOCUMENT_TYPES, *get_args(MetricsMessage))
+_BACKGROUND_TYPES = (
+    messages.Ping,
+    messages.UnknownMessage,
+    messages.DistanceReport,
+    *_DOCUMENT_TYPES,
+    *get_args(MetricsMessage),
+)
 _Handlers = dict[type, Callable[[Connection, Any], object]]
 
 
@@ -48,6 +54,9 @@ class Dispatcher:
             messages.LocateReply: transfers.handle_locate_reply,
             messages.EstimateRequest: self._handle_estimate_request,
             messages.EstimateReply: protocol.adoption.handle_reply,
+            messages.DistanceReport: self._handle_distance_report,
+            messages.RebaseRequest: self._handle_rebase_request,
+            messages.RebaseReply: protocol.rebaser.handle_reply,
             messages.Addresses: self._handle_addresses,
             messages.DialBackRequest: protocol.reachability.handle_dial_back_request,
             messages.Keepalive: connections.handle_keepalive,
@@ -150,6 +159,7 @@ class Dispatcher:
             protocol.handshake.record_compatibility(connection, hello)
             if connection.can_mix:
                 protocol.clock.observe(hello.swarm_time)
+                protocol.distances.handle_connected(connection)
             protocol.traversal.targets.record_connection(connection)
             protocol.reachability.handle_hello(connection, hello)
             protocol.membership.add_partner(connection)
@@ -204,6 +214,15 @@ class Dispatcher:
         is_current = protocol.is_current
         is_suitable = is_current if request.needs_current else protocol.mixer is not None
         protocol.adoption.handle_request(connection, is_suitable=is_suitable, is_current=is_current)
+
+    def _handle_distance_report(self, connection: Connection, report: messages.DistanceReport) -> None:
+        self._protocol.distances.handle_report(connection, report)
+        self._protocol.stop_mixer_for_rebase()
+
+    def _handle_rebase_request(self, connection: Connection, _: messages.RebaseRequest) -> None:
+        protocol = self._protocol
+        reply = messages.RebaseReply(protocol.adoption.copy_estimate(), protocol.distances.build_report())
+        protocol.connections.send(connection, reply)
 
     def _handle_addresses(self, connection: Connection, addresses: messages.Addresses) -> None:
         protocol = self._protocol

@@ -6,6 +6,7 @@ from pushsum.ledger.handover_records import HandoverRecords, decode_handover_rec
 from pushsum.ledger.records import Location
 from pushsum.ledger.shares import MassShare, PublishShare, RecordsShare, WeightShare, get_weight
 from pushsum.mixing.interface import Mixer
+from pushsum.node.rebase import Rebaser
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
 from pushsum.overlay.writer import StateWriter
@@ -28,6 +29,7 @@ class ShareDispatcher:
     transfers: Transfers
     forks: ForkDetector
     joins: JoinReplication
+    rebaser: Rebaser
 
     def handle_delivery(self, connection: Connection, delivery: Delivery, mixer: Mixer | None) -> None:
         """Have `mixer` credit the due shares of `delivery`, and acknowledge the channel's cursor on `connection`.
@@ -75,7 +77,10 @@ class ShareDispatcher:
         receiver, origin, ledger = self.transfers.receiver, arrival.origin, self.writer.state.ledger
         for share in receiver.iterate_due_shares(arrival):
             if isinstance(share, MassShare | PublishShare | WeightShare):
+                credited_count = receiver.count_credited(arrival)
                 mixer.handle_share(origin, share)
+                if receiver.count_credited(arrival) > credited_count:
+                    self.rebaser.record_credit(origin, share)
             elif isinstance(share, RecordsShare):
                 handover = decode_handover_records(share)
                 # Both sides of a fork have a copy of an inbox, and the rollback decides which one is kept.

@@ -64,6 +64,7 @@ def build_status(protocol: ProtocolNode) -> Status:
         is_withholding_mass=mixing.is_withholding_mass,
         wait_reason=mixing.wait_reason,
         wait_remaining_s=mixing.wait_remaining_s,
+        unacknowledged_rebase_count=len(state.rebases.list_unacknowledged()),
         generation=state.generation_number,
         pending_generation=state.download.generation.number if state.download else None,
         settings_version=protocol.settings_version,

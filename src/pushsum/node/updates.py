@@ -3,10 +3,9 @@
 import math
 
 import numpy as np
-import xxhash
 
 from pushsum.base.arrays import Array
-from pushsum.codec.updates import encode_update
+from pushsum.codec.updates import compute_update_digest, encode_update
 from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, StaleUpdateError, UpdateConflictError
 from pushsum.ledger.receipts import Receipts
 from pushsum.ledger.records import UpdateSaved
@@ -15,7 +14,6 @@ from pushsum.node.protocol_node import ProtocolNode
 from pushsum.results import Receipt
 
 MAX_UPDATE_ID_LENGTH = 256
-_DIGEST_CHUNK_SIZE = 32_768
 
 
 def save_update(
@@ -30,7 +28,7 @@ def save_update(
 ) -> Receipt:
     """Save `delta` and return its receipt, or return the earlier receipt of `update_id`. An error saves nothing."""
     state, clock, mixer, settings = protocol.state, protocol.clock, protocol.mixer, protocol.settings
-    digest = _compute_digest(delta, as_step)
+    digest = compute_update_digest(delta, as_step)
     receipt = get_receipt(state.receipts, update_id)
     if receipt is not None:
         if receipt.digest != digest:
@@ -43,11 +41,14 @@ def save_update(
     if reason := _describe_staleness(protocol, base_round_index, generation):
         protocol.counters["stale_updates_refused"] += 1
         raise StaleUpdateError(reason)
-    _check_norm(delta, settings.max_update_norm)
+    norm = math.sqrt(np.einsum("i,i", delta, delta, dtype=np.float64))
+    if settings.max_update_norm is not None and norm > settings.max_update_norm:
+        raise InvalidInputError(f"the update's L2 norm is {norm:g}; max_update_norm is {settings.max_update_norm:g}")
     scale = _scale_step(protocol, step_weight or state.joined_weight) if as_step else 1.0
     receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest, state.generation_number)
     protocol.writer.write(clock.build_record())
     protocol.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint, as_step), sync=True)
+    protocol.distances.record_update(receipt.update_index, norm)
     if mixer is not None:
         mixer.record_update(is_nonzero_delta=not as_step and bool(delta.any()))
     clock.schedule(clock.now)
@@ -85,18 +86,3 @@ def _describe_staleness(protocol: ProtocolNode, base_round_index: int | None, ge
     if age_rounds < -limit_rounds:
         return f"base is {-age_rounds} rounds ahead of the peer, so its age is unknown; pass an estimate of this peer"
     return None
-
-
-def _check_norm(delta: Array, max_update_norm: float | None) -> None:
-    if max_update_norm is not None:
-        norm = math.sqrt(np.einsum("i,i", delta, delta, dtype=np.float64))
-        if norm > max_update_norm:
-            raise InvalidInputError(f"the update's L2 norm is {norm:g}; max_update_norm is {max_update_norm:g}")
-
-
-def _compute_digest(delta: Array, as_step: bool) -> str:
-    """Hash the values as float64, so that a retry in another dtype is still the same data."""
-    digest = xxhash.xxh3_64(seed=as_step)
-    for start in range(0, len(delta), _DIGEST_CHUNK_SIZE):
-        digest.update(delta[start : start + _DIGEST_CHUNK_SIZE].astype(np.float64).data)
-    return digest.hexdigest()

@@ -13,7 +13,7 @@ from pushsum.fleet.metrics_results import FleetMetrics, MetricsWindow, MetricVal
 from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER
 from pushsum.ledger.generations import MAX_GENERATION_FILE_SIZE_BYTES
-from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.safetensors_io import decode_safetensors, encode_safetensors, get_max_encoded_size
 
@@ -82,6 +82,16 @@ def _decode_join_receipt(body: Buffer) -> JoinReceipt:
     return JoinReceipt(fields["weight"], tensors or None, fields["generation"])
 
 
+def _encode_rebase(rebase: Rebase) -> list[Buffer]:
+    receipt_text = json.dumps(dataclasses.asdict(rebase.receipt))
+    return encode_safetensors(rebase.delta, _build_metadata(rebase, "is_correction") | {"receipt": receipt_text})
+
+
+def _decode_rebase(body: Buffer) -> Rebase:
+    delta, fields = _decode_tensors(body)
+    return Rebase(delta, Receipt(**fields["receipt"]), fields["is_correction"])
+
+
 def _encode_update(arguments: Arguments) -> tuple[list[Buffer], dict[str, int]]:
     # In name order, the peer can use the request body as its flat vector.
     parts = encode_safetensors(dict(sorted(arguments["delta"].items())))
@@ -137,6 +147,7 @@ UPDATE_BODY = RequestFormat(
 DOCUMENT_BODY = RequestFormat(
     lambda arguments: ([arguments["data"]], {}), lambda body: {"data": bytes(body)}, lambda _: MAX_DOCUMENT_SIZE_BYTES
 )
+CHECKPOINT_BODY = RequestFormat(DOCUMENT_BODY.encode, DOCUMENT_BODY.decode, UPDATE_BODY.get_max_size)
 # It contains a whole model, so decoding does not copy it.
 GENERATION_BODY = RequestFormat(
     DOCUMENT_BODY.encode, lambda body: {"data": body}, lambda _: MAX_GENERATION_FILE_SIZE_BYTES
@@ -146,6 +157,7 @@ NO_RESULT: ResultFormat[None] = ResultFormat(lambda _: (), lambda _: None)
 BYTES: ResultFormat[bytes] = ResultFormat(lambda data: [data], bytes)
 ESTIMATE = ResultFormat(_encode_estimate, _decode_estimate)
 JOIN_RECEIPT = ResultFormat(_encode_join_receipt, _decode_join_receipt)
+REBASE = ResultFormat(_encode_rebase, _decode_rebase)
 LEDGER_REPORT = ResultFormat(LEDGER_REPORT_SERIALIZER.encode, LEDGER_REPORT_SERIALIZER.decode)
 RECEIPT = _create_json_format(lambda fields: Receipt(**fields))
 STATUS = _create_json_format(_parse_status)

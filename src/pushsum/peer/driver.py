@@ -14,6 +14,7 @@ from pushsum.base.arrays import Buffer, Tensors
 from pushsum.base.documents import DocumentKind
 from pushsum.base.forking import release_on_fork
 from pushsum.errors import (
+    BudgetError,
     InvalidInputError,
     PeerStateError,
     PeerTimeoutError,
@@ -41,7 +42,7 @@ from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.peer.operations import Operation
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
-from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import Store
 from pushsum.tensors.schema import TensorSchema
@@ -83,15 +84,12 @@ class PeerDriver:
         self._is_new = False
 
     @classmethod
-    async def open(cls, config: PeerConfig, inspect_core: Callable[[PeerCore, float], None] | None = None) -> Self:
-        """Return the peer once its join is saved. On failure or cancellation every resource is released.
-
-        `inspect_core` is called before the peer has contacted any other.
-        """
+    async def open(cls, config: PeerConfig) -> Self:
+        """Return the peer once its join is saved. On failure or cancellation every resource is released."""
         config.validate()
         driver = cls()
         try:
-            await driver._start(config, inspect_core)
+            await driver._start(config)
         except BaseException:
             await driver._release_resources()
             raise
@@ -129,6 +127,7 @@ class PeerDriver:
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
         generation: int | None = None,
+        session_number: int | None = None,
         delta_buffer: Buffer = b"",
     ) -> Receipt:
         """Flatten `delta`, pass it to `PeerCore.submit_update` in the next batch, and return its receipt once synced.
@@ -153,6 +152,7 @@ class PeerDriver:
                 checkpoint=checkpoint,
                 step_weight=step_weight,
                 generation=generation,
+                session_number=session_number,
             )
 
         return await self._batches.submit_call(submit)
@@ -165,6 +165,26 @@ class PeerDriver:
 
     async def get_checkpoint(self) -> bytes | None:
         return await self._batches.submit_call(lambda core, _: core.get_checkpoint())
+
+    async def save_checkpoint(self, data: bytes, *, session_number: int | None = None) -> None:
+        def save(core: PeerCore, _: float) -> None:
+            # A write beyond the limit would stop the peer.
+            if 2 * len(data) > self._store.max_bytes_written - self._store.counters["disk_bytes_written"]:
+                raise BudgetError(f"too little remains of disk_bytes to save a checkpoint of {len(data)} bytes")
+            core.save_checkpoint(data, session_number)
+
+        await self._batches.submit_call(save)
+
+    async def start_session(self) -> int:
+        return await self._batches.submit_call(lambda core, _: core.start_session())
+
+    async def configure_rebase(self, *, is_enabled: bool, acknowledged_index: int = 0) -> None:
+        await self._batches.submit_call(
+            lambda core, now: core.configure_rebase(now, is_enabled=is_enabled, acknowledged_index=acknowledged_index)
+        )
+
+    async def get_rebase(self) -> Rebase | None:
+        return await self._batches.submit_call(lambda core, _: core.get_rebase())
 
     async def wait_for_estimate(self, *, mixed_after: Receipt | str | None = None, timeout_s: float) -> Estimate:
         """Return the estimate once it is current and `mixed_after`, a receipt or id of this peer, is published.
@@ -265,7 +285,7 @@ class PeerDriver:
         """Return once the peer has stopped and released its directory. Raise the error that stopped it, if any."""
         await self._batches.wait_closed()
 
-    async def _start(self, config: PeerConfig, inspect_core: Callable[[PeerCore, float], None] | None) -> None:
+    async def _start(self, config: PeerConfig) -> None:
         run, data_directory = self._worker.run, Path(config.data_directory)
         credentials = load_credentials(config.credentials)
         self.identity = credentials.identity
@@ -301,10 +321,11 @@ class PeerDriver:
             if listener and config.advertise is None
             else None,
         )
+        self._resources.callback(core.release_memory)
         # It runs after the last batch, and while the directory is still locked.
         self._resources.callback(self._discard_refused_join, core, data_directory)
-        if inspect_core is not None:
-            await run(inspect_core, core, now)
+        if config.rebase is not None:
+            core.configure_rebase(now, is_enabled=config.rebase)
         wakeup = asyncio.Event()
         self._transport = Transport(
             credentials,

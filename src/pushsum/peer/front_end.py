@@ -12,7 +12,7 @@ from pushsum.peer.api_formats import Arguments
 from pushsum.peer.config import check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
 from pushsum.peer.operations import Operation
-from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
 
 T = TypeVar("T")
 
@@ -39,6 +39,7 @@ class FrontEnd(PeerInterface):
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
         generation: int | None = None,
+        session_number: int | None = None,
     ) -> Receipt:
         check_type("base", base, Estimate, is_optional=True)
         if base is not None:
@@ -55,6 +56,7 @@ class FrontEnd(PeerInterface):
             as_step=as_step,
             step_weight=step_weight,
             checkpoint=checkpoint,
+            session_number=session_number,
         )
 
     def get_receipt(self, update_id: str) -> Receipt | None:
@@ -65,6 +67,18 @@ class FrontEnd(PeerInterface):
 
     def get_checkpoint(self) -> bytes | None:
         return self._call_operation(operations.GET_CHECKPOINT)
+
+    def save_checkpoint(self, data: bytes, *, session_number: int | None = None) -> None:
+        self._call_operation(operations.SAVE_CHECKPOINT, data=data, session_number=session_number)
+
+    def start_session(self) -> int:
+        return self._call_operation(operations.START_SESSION)
+
+    def configure_rebase(self, *, is_enabled: bool, acknowledged_index: int = 0) -> None:
+        self._call_operation(operations.CONFIGURE_REBASE, is_enabled=is_enabled, acknowledged_index=acknowledged_index)
+
+    def get_rebase(self) -> Rebase | None:
+        return self._call_operation(operations.GET_REBASE)
 
     def wait_for_estimate(
         self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S

@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING, Protocol, SupportsFloat
 
 from pushsum.base.arrays import Tensors
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics
-from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
 
 if TYPE_CHECKING:
     from pushsum.fleet.signed_settings import SignedSettings
@@ -33,6 +33,7 @@ class PeerInterface(Protocol):
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
         generation: int | None = None,
+        session_number: int | None = None,
     ) -> Receipt:
         """Add `delta` to the peer's contribution, and return once it is on disk.
 
@@ -42,6 +43,7 @@ class PeerInterface(Protocol):
         With `as_step`, `delta` is scaled so that one step of every training member moves the estimate by their mean,
         weighted by `step_weight`: the current amount of local data, by default the joined weight.
         `checkpoint` is saved atomically with the update, and replaces the previous one.
+        `session_number` is described at `start_session`.
         """
 
     def get_receipt(self, update_id: str) -> Receipt | None:
@@ -52,6 +54,24 @@ class PeerInterface(Protocol):
 
     def get_checkpoint(self) -> bytes | None:
         """Return the last `checkpoint` passed to `submit_update`."""
+
+    def save_checkpoint(self, data: bytes, *, session_number: int | None = None) -> None:
+        """Replace the checkpoint without an update, and return once `data` is on disk."""
+
+    def start_session(self) -> int:
+        """Return a new `session_number`. A call with an earlier one saves nothing, and raises `UpdateConflictError`.
+
+        Call it before `get_checkpoint`, so that no request of a crashed process is saved after that read.
+        """
+
+    def configure_rebase(self, *, is_enabled: bool, acknowledged_index: int = 0) -> None:
+        """Save whether the peer moves mass that it has held for over K rounds without mixing to a newer estimate.
+
+        `get_rebase` no longer returns the updates whose `update_index` is at most `acknowledged_index`.
+        """
+
+    def get_rebase(self) -> Rebase | None:
+        """Return the oldest unacknowledged update that the peer has saved for a rebase, or None."""
 
     def wait_for_estimate(
         self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S

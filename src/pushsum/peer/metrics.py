@@ -87,6 +87,7 @@ _DESCRIPTIONS = {
     "sync_bytes_sent": "Payload sent to members whose estimate differed from the group's.",
     "syncs": "Syncs of a file or of the data directory.",
     "timeouts": "Connections closed because the other end was silent.",
+    "unacknowledged_rebase_count": "Updates from rebases that the trainer has not read.",
     "unacknowledged_share_count": "Committed shares that their receivers have not acknowledged.",
     "unknown_messages": "Messages of a later release that were ignored.",
     "update_count": "Updates saved since the join.",

@@ -18,7 +18,7 @@ from pushsum.peer import api_formats as formats
 from pushsum.peer.api_formats import Arguments, RequestFormat, ResultFormat
 from pushsum.peer.config import check_step_weight, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
-from pushsum.results import Receipt
+from pushsum.results import Rebase, Receipt
 from pushsum.tensors.schema import convert_to_arrays
 
 T_co = TypeVar("T_co", covariant=True)
@@ -114,6 +114,7 @@ def _convert_window_count(arguments: Arguments) -> Arguments:
 
 _UPDATE_ID = Parameter("update_id", Encoding.UPDATE_ID, str)
 _TIMEOUT = Parameter("timeout_s", Encoding.FLOAT, default=DEFAULT_TIMEOUT_S)
+_SESSION_NUMBER = Parameter("session_number", Encoding.INT, int, default=None)
 _DATA = Parameter("data", Encoding.BODY, bytes)
 
 GET_STATUS = Operation("get_status", "GET /v1/status", formats.STATUS)
@@ -139,6 +140,7 @@ SUBMIT_UPDATE = Operation(
         Parameter("generation", Encoding.INT, int, default=None),
         Parameter("as_step", Encoding.BOOL, bool, default=False),
         Parameter("step_weight", Encoding.FLOAT, default=None),
+        _SESSION_NUMBER,
         Parameter("checkpoint", Encoding.BODY, bytes, default=None),
     ),
     _convert_update,
@@ -147,6 +149,21 @@ SUBMIT_UPDATE = Operation(
 GET_RECEIPT: Operation[Receipt | None] = Operation("get_receipt", "GET /v1/receipt", formats.RECEIPT, (_UPDATE_ID,))
 GET_JOIN_RECEIPT = Operation("get_join_receipt", "GET /v1/join-receipt", formats.JOIN_RECEIPT)
 GET_CHECKPOINT: Operation[bytes | None] = Operation("get_checkpoint", "GET /v1/checkpoint", formats.BYTES)
+SAVE_CHECKPOINT = Operation(
+    "save_checkpoint",
+    "PUT /v1/checkpoint",
+    formats.NO_RESULT,
+    (_DATA, _SESSION_NUMBER),
+    request_format=formats.CHECKPOINT_BODY,
+)
+START_SESSION = Operation("start_session", "POST /v1/sessions", formats.DOCUMENT_NUMBER)
+CONFIGURE_REBASE = Operation(
+    "configure_rebase",
+    "PUT /v1/rebase",
+    formats.NO_RESULT,
+    (Parameter("is_enabled", Encoding.BOOL, bool), Parameter("acknowledged_index", Encoding.INT, int, default=0)),
+)
+GET_REBASE: Operation[Rebase | None] = Operation("get_rebase", "GET /v1/rebase", formats.REBASE)
 RECORD_METRIC = Operation(
     "record_metric",
     "POST /v1/metrics",
@@ -202,6 +219,10 @@ OPERATIONS: tuple[Operation[Any], ...] = (
     GET_RECEIPT,
     GET_JOIN_RECEIPT,
     GET_CHECKPOINT,
+    SAVE_CHECKPOINT,
+    START_SESSION,
+    CONFIGURE_REBASE,
+    GET_REBASE,
     RECORD_METRIC,
     GET_FLEET_METRICS,
     GET_LEDGER_REPORT,

@@ -1,7 +1,6 @@
 """`Peer`: the blocking, thread-safe front end of a `PeerDriver` that runs on its own event loop thread."""
 
 import asyncio
-import contextlib
 import os
 import queue
 import threading
@@ -13,7 +12,6 @@ from pushsum.base.arrays import Tensors
 from pushsum.base.escaping import escape_library_logs
 from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableError
 from pushsum.network.shaping import Shaping
-from pushsum.node.core import PeerCore
 from pushsum.peer.api_formats import Arguments
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig, check_type
 from pushsum.peer.driver import PeerDriver
@@ -28,7 +26,6 @@ from pushsum.tensors.schema import TensorSchema
 
 T = TypeVar("T")
 _INTERRUPT_CHECK_INTERVAL_S = 0.2
-_STALE_HOLDING_RETENTION_S = 10.0
 
 
 class Peer(FrontEnd):
@@ -52,6 +49,7 @@ class Peer(FrontEnd):
         budget: Limits the bytes that the peer sends and writes in `duration_s`, across restarts. It is off by default,
             because the peer meets it by being dormant for part of the time, and then takes no updates. Set it on a
             metered link, or to limit flash wear; see journal/budget.md.
+        rebase: Unless it is None, the `is_enabled` of `configure_rebase`, saved before the peer contacts any other.
     """
 
     def __init__(
@@ -70,6 +68,7 @@ class Peer(FrontEnd):
         constants: Mapping[str, str] | None = None,
         interrupt_event: threading.Event | None = None,
         budget: Budget | None = None,
+        rebase: bool | None = None,
     ) -> None:
         check_type("interrupt_event", interrupt_event, threading.Event, is_optional=True)
         config = PeerConfig(
@@ -85,15 +84,13 @@ class Peer(FrontEnd):
             shaping,
             constants,
             budget,
+            rebase,
         )
         escape_library_logs()
-        self._stale_holdings: list[tuple[Estimate, float]] = []
         self._stop_callbacks: list[weakref.WeakMethod[Callable[[], None]]] = []
         self._loop_thread = _LoopThread()
         try:
-            self._driver = self._loop_thread.run(
-                lambda: PeerDriver.open(config, self._keep_stale_holding), interrupt_event
-            )
+            self._driver = self._loop_thread.run(lambda: PeerDriver.open(config), interrupt_event)
         except BaseException:
             self._loop_thread.stop()
             raise
@@ -115,15 +112,6 @@ class Peer(FrontEnd):
         """Call the bound `method` before each `close`, `suspend` and `leave`, for as long as its object exists."""
         self._stop_callbacks = [*(each for each in self._stop_callbacks if each()), weakref.WeakMethod(method)]
 
-    def take_stale_holding(self) -> tuple[Estimate, float] | None:
-        """Return, once, the estimate and weight with which the peer has just opened, if they were over K rounds old.
-
-        The trainer's rebase needs them, and the group's estimate can replace them before the constructor returns.
-        """
-        with contextlib.suppress(IndexError):
-            return self._stale_holdings.pop()
-        return None
-
     def _run_stop_callbacks(self) -> None:
         for reference in self._stop_callbacks:
             if callback := reference():
@@ -143,12 +131,6 @@ class Peer(FrontEnd):
         if isinstance(result, Estimate) and result.generation:
             check_schema(result.generation, TensorSchema.from_tensors(result.tensors), self._driver.model_schema)
         return result
-
-    def _keep_stale_holding(self, core: PeerCore, now: float) -> None:
-        status = core.get_status(now)
-        if status.weight and status.rounds_since_mix > status.staleness_limit_rounds:
-            self._stale_holdings.append((core.get_estimate(now), status.weight))
-            self._loop_thread.call_later(_STALE_HOLDING_RETENTION_S, self._stale_holdings.clear)
 
 
 class _LoopThread:
@@ -192,9 +174,6 @@ class _LoopThread:
             else:
                 return task.result()
         raise PeerUnavailableError("the peer is closed")
-
-    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
-        self._loop.call_soon_threadsafe(self._loop.call_later, delay_s, callback)
 
     def stop(self, create_cleanup: Callable[[], Coroutine[Any, Any, None]] | None = None) -> None:
         """Run the cleanup, which ends all calls in progress, or else cancel them. Then join the thread."""

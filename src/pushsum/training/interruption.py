@@ -5,6 +5,7 @@ in the waiting thread could deadlock.
 """
 
 import contextlib
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -17,6 +18,8 @@ from pushsum.peer.system_clock import read_clock
 T = TypeVar("T")
 
 _CHECK_INTERVAL_S = 0.2
+# A call that saves progress is not abandoned sooner than this.
+_MIN_SAVE_DURATION_S = 0.8
 
 
 class CallInterruptedError(PeerUnavailableError):
@@ -24,9 +27,18 @@ class CallInterruptedError(PeerUnavailableError):
 
 
 class Waiter:
-    def __init__(self, interrupt_event: threading.Event) -> None:
+    """`is_remote` says that the peer is another process, which may stop answering while this one runs."""
+
+    def __init__(self, interrupt_event: threading.Event, *, is_remote: bool = False) -> None:
         self.interrupt_event = interrupt_event
+        self._is_remote = is_remote
         self._finishes_calls = False
+        self._interrupt_count = 0
+        self._deadline = math.inf
+
+    def interrupt_waits(self) -> None:
+        self._interrupt_count += 1
+        self.interrupt_event.set()
 
     def read_clock(self) -> float:
         return read_clock()
@@ -39,13 +51,32 @@ class Waiter:
         """Return `function()`. It runs in a thread, so that a peer that has stopped answering can be abandoned."""
         future: futures.Future[T] = futures.Future()
         thread = threading.Thread(target=_set_result, args=(future, function), name="pushsum-call", daemon=True)
-        thread.start()
+        min_end_time, interrupt_count = self.read_clock() + _MIN_SAVE_DURATION_S, self._interrupt_count
+        if not start_thread(thread):
+            return function()
         while thread.is_alive():
             is_last_interval = self.interrupt_event.is_set() and not self._finishes_calls
             thread.join(_CHECK_INTERVAL_S)
+            if self._is_remote and (now := self.read_clock()) >= min_end_time and not future.done():
+                if now >= self._deadline + _MIN_SAVE_DURATION_S:
+                    raise PeerUnavailableError("the peer did not answer within timeout_s")
+                is_last_interval |= self._interrupt_count > interrupt_count
             if is_last_interval and not future.done():
                 raise CallInterruptedError("the trainer was interrupted before the peer answered")
-        return future.result()
+        try:
+            return future.result()
+        finally:
+            # The traceback of an exception refers to this frame, and `future` to that exception.
+            del future
+
+    @contextlib.contextmanager
+    def limit_calls(self, deadline: float) -> Iterator[None]:
+        """In the block, raise PeerUnavailableError if a remote peer is silent shortly after `deadline`."""
+        self._deadline = deadline
+        try:
+            yield
+        finally:
+            self._deadline = math.inf
 
     @contextlib.contextmanager
     def finish_calls_if_interrupted(self) -> Iterator[None]:
@@ -57,8 +88,18 @@ class Waiter:
             self._finishes_calls = False
 
 
+def start_thread(thread: threading.Thread) -> bool:
+    """Return whether `thread` has started. Python 3.12.1 starts none once the main thread has returned."""
+    try:
+        thread.start()
+    except RuntimeError:
+        return False
+    return True
+
+
 def _set_result(future: futures.Future[T], function: Callable[[], T]) -> None:
     try:
         future.set_result(function())
     except BaseException as error:
         future.set_exception(error)
+        del future

@@ -201,15 +201,6 @@ class LocalModel:
         self._apply_write(_Write({}, remainder, remainder))
         return self._add_local_zeros(step)
 
-    def compute_difference(self, target: Tensors, estimate: Tensors, scale: float) -> Tensors:
-        """Return `scale * (target - estimate)` as a delta for the peer."""
-        return self._add_local_zeros(
-            {
-                name: np.asarray(scale * np.subtract(target[name], estimate[name], dtype=self._origin[name].dtype))
-                for name in self._select_roles()
-            }
-        )
-
     def create_zero_delta(self) -> Tensors:
         return self._add_local_zeros({name: np.zeros(each.shape, each.dtype) for name, each in self._origin.items()})
 

@@ -3,14 +3,13 @@
 import contextlib
 import logging
 import threading
-from collections.abc import Callable
 from typing import SupportsFloat
 
-from pushsum.errors import InvalidInputError, PushsumError
+from pushsum.errors import InvalidInputError, PeerUnavailableError, PushsumError
 from pushsum.fleet.metrics_recorder import MetricRecorder
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.peer import Peer
-from pushsum.training.interruption import CallInterruptedError, Waiter
+from pushsum.training.interruption import Waiter, start_thread
 
 _logger = logging.getLogger(__name__)
 
@@ -20,10 +19,11 @@ _FLUSH_DELAY_ROUNDS = 0.1
 class MetricBuffer:
     """Sends each value to `peer` after a short delay, on `flush_values`, or before a `Peer` stops."""
 
-    def __init__(self, peer: PeerInterface, waiter: Waiter, get_round_period_s: Callable[[], float]) -> None:
+    def __init__(self, peer: PeerInterface, waiter: Waiter) -> None:
         self._peer = peer
         self._waiter = waiter
-        self._get_round_period_s = get_round_period_s
+        # The caller sets it whenever it reads the status.
+        self.round_period_s = 0.0
         # Guards `_recorder` and `_timer`, which is None while no value is buffered.
         self._buffer_lock = threading.Lock()
         self._recorder = MetricRecorder()
@@ -40,18 +40,19 @@ class MetricBuffer:
         with self._buffer_lock:
             self._recorder.record_value(name, value, example_count)
             if self._timer is None:
-                self._timer = threading.Timer(_FLUSH_DELAY_ROUNDS * self._get_round_period_s(), self._send_values)
+                self._timer = threading.Timer(_FLUSH_DELAY_ROUNDS * self.round_period_s, self._send_values)
                 self._timer.daemon = True
-                self._timer.start()
+                # Without the thread, the values wait for the next flush.
+                start_thread(self._timer)
         if self._waiter.read_clock() >= self._flush_at and not self._waiter.interrupt_event.is_set():
             self.flush_values()
 
     def flush_values(self) -> None:
         """Send the buffered values. Those that the peer does not confirm are dropped: a retry could count twice."""
         if self._timer or self._send_lock.locked():
-            with contextlib.suppress(CallInterruptedError):
+            with contextlib.suppress(PeerUnavailableError):
                 self._waiter.run_call(self._send_values)
-        self._flush_at = self._waiter.read_clock() + self._get_round_period_s()
+        self._flush_at = self._waiter.read_clock() + self.round_period_s
 
     def _send_values(self) -> None:
         with self._send_lock, contextlib.suppress(PushsumError):

@@ -12,7 +12,6 @@ from pushsum.base.arrays import Tensors
 from pushsum.errors import PeerTimeoutError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.model_check import check_schema
-from pushsum.peer.peer import Peer
 from pushsum.results import Estimate, Receipt
 from pushsum.tensors.schema import TensorSchema
 from pushsum.training.interruption import Waiter
@@ -40,18 +39,16 @@ class PeerMonitor:
         self._peer = peer
         self._waiter = waiter
         self._counters = counters
-        self.metrics = MetricBuffer(peer, waiter, lambda: self.status.round_period_s)
+        self.metrics = MetricBuffer(peer, waiter)
         self.unpublished: list[UnpublishedUpdate] = []
         self._has_timed_out = False
         # Since when the peer has been waiting for weight.
         self._weight_wait_time = math.inf
         self.app_settings: dict[str, Any] = {}
         self._settings_version = 0
-        # The estimate and the weight with which the peer became stale. The trainer clears it.
-        self.stale_holding = peer.take_stale_holding() if isinstance(peer, Peer) else None
         self._read_status()
-        # Any of an earlier trainer's updates may be unpublished.
-        self._initial_update_count = self.status.update_count
+        # Any of an earlier trainer's updates may be unpublished. Steps need not wait for a rebase.
+        self._initial_update_count = self.status.update_count - (self.status.unacknowledged_rebase_count or 0)
         self.estimate = waiter.run_call(peer.get_estimate)
         self._record_estimate(self.estimate)
 
@@ -63,11 +60,6 @@ class PeerMonitor:
     @property
     def is_isolated(self) -> bool:
         return not self.status.contact_count and not self.status.connection_count
-
-    @property
-    def is_stale(self) -> bool:
-        # Unlike `Status.is_stale`, this includes a peer that stopped before it had saved the time of its first mix.
-        return self.status.rounds_since_mix > self.status.staleness_limit_rounds
 
     @property
     def is_mixing(self) -> bool:
@@ -97,9 +89,13 @@ class PeerMonitor:
         )
 
     @property
-    def can_submit_last(self) -> bool:
-        """Whether a trainer that is stopping may add its unfinished interval to updates that are not overdue."""
-        return self.is_mixing and not self._has_timed_out and 0 < len(self.unpublished) <= _MAX_UNPUBLISHED_COUNT
+    def is_mixing_on_time(self) -> bool:
+        return self.is_mixing and not self._has_timed_out
+
+    def can_submit_early(self, *, is_last: bool) -> bool:
+        """Return whether a trainer that is stopping may add its progress to updates that are not overdue."""
+        count = len(self.unpublished)
+        return self.is_mixing_on_time and count > 0 and (is_last or count <= _MAX_UNPUBLISHED_COUNT)
 
     def measure_unpublished(self) -> float:
         """Return the sum of the unpublished updates' L2 norms."""
@@ -117,14 +113,10 @@ class PeerMonitor:
             self.status.is_current != self.estimate.is_current
             or self.status.generation != self.estimate.generation
             or self.status.settled_update_index != self._estimate_update_index
-            or (self.is_stale and self.stale_holding is None)
             or (self.has_mixed_since(self._estimate_mix_time) and not self.is_alone)
         )
         if estimate or has_changed or must_read_estimate:
             self._record_estimate(estimate or self._waiter.run_call(self._peer.get_estimate))
-        if self.status.is_throttled:
-            # It can submit no rebase now, and a later one must not count weight that has mixed or moved meanwhile.
-            self.stale_holding = (self.estimate, self.status.weight) if self.is_stale else None
         if self.can_submit and not self.unpublished:
             self._has_timed_out = False
 
@@ -167,6 +159,7 @@ class PeerMonitor:
 
     def _read_status(self) -> None:
         self.status = self._waiter.run_call(self._peer.get_status)
+        self.metrics.round_period_s = self.status.round_period_s
         start_time = min(self._weight_wait_time, self._waiter.read_clock())
         self._weight_wait_time = start_time if self.status.is_waiting_for_weight else math.inf
         # When the estimate last mixed, on the waiter's clock.
@@ -182,12 +175,8 @@ class PeerMonitor:
                 estimate.generation, *(TensorSchema.from_tensors(each.tensors) for each in (estimate, self.estimate))
             )
             self.unpublished = []
-        if self.stale_holding and self.stale_holding[0].generation != estimate.generation:
-            self.stale_holding = None
         self.estimate = estimate
         self._estimate_mix_time, self._estimate_update_index = self.mix_time, status.settled_update_index
         self.unpublished = [
             each for each in self.unpublished if each.receipt.update_index > status.settled_update_index
         ]
-        if self.is_stale and self.stale_holding is None:
-            self.stale_holding = estimate, status.weight

@@ -9,6 +9,7 @@ import contextlib
 import logging
 import os
 import threading
+import weakref
 from collections import Counter
 from collections.abc import Collection, Iterator, MutableMapping, Sequence
 from typing import Any, Generic, Self, SupportsFloat, TypeVar
@@ -25,6 +26,7 @@ from pushsum.errors import (
 from pushsum.ledger.weights import to_units
 from pushsum.peer.config import check_path, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, PeerInterface
+from pushsum.peer.peer import Peer
 from pushsum.results import Estimate
 from pushsum.storage.store import STATE_NAME
 from pushsum.training.adapters import ModelAdapter, NumpyAdapter, copy_shared_tensors, select_adapter
@@ -33,6 +35,7 @@ from pushsum.training.interruption import CallInterruptedError, Waiter
 from pushsum.training.local_model import LocalModel
 from pushsum.training.peer_monitor import POLL_INTERVAL_ROUNDS, PeerMonitor
 from pushsum.training.peer_opening import close_peer, open_peer
+from pushsum.training.peer_session import PeerSession
 from pushsum.training.replacement import ReplacementTracker
 from pushsum.training.rounding import UPDATE_STEP_RATIO
 from pushsum.training.selection import TensorSelection
@@ -71,8 +74,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         # Event totals. docs/training.md lists them.
         self.counters: Counter[str] = Counter()
         self._owns_peer = self._is_suspended = False
-        self._waiter = Waiter(interrupt_event or threading.Event())
+        self._waiter = Waiter(interrupt_event or threading.Event(), is_remote=not isinstance(peer, Peer))
         with self._waiter.finish_calls_if_interrupted():
+            session = PeerSession(peer, self._waiter, rebase=self.settings.rebase)
             checkpoint = decode_checkpoint(self._waiter.run_call(peer.get_checkpoint))
             self._monitor = PeerMonitor(peer, self._waiter, self.counters)
         # `user_state` is a small JSON-serializable dict for the caller, such as the position in its data.
@@ -87,24 +91,27 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             has_trained=self.step_count > 0,
         )
         self._replacements = ReplacementTracker(self._adapter, self._local_model, self.counters)
+        # A reference cycle would keep the copies of the model until a full garbage collection.
+        proxy = weakref.proxy(self)
         self._saver = UpdateSaver(
             peer,
+            session,
             self._waiter,
             self._monitor,
             self._local_model,
             self.settings,
             self.counters,
             checkpoint,
-            lambda: Checkpoint(self.step_count, self.user_state, self._weight),
+            lambda: Checkpoint(proxy.step_count, proxy.user_state, proxy.weight),
             on_update,
         )
         self._next_poll_time = self._next_update_time = 0.0
         self._start_interval()
-        if not self._monitor.can_submit or self._saver.is_deferring or self._monitor.stale_holding:
+        if not self._monitor.can_submit or self._saver.is_deferring or self._monitor.status.unacknowledged_rebase_count:
             # A resumed peer gets a few rounds to reach the swarm, so that the first steps start from a current model.
             with self._tolerate_unavailable_peer():
                 self._monitor.wait_until(lambda: self._monitor.can_submit, self.settings.mix_timeout_rounds)
-                self._saver.follow_peer()
+                self._saver.follow_peer(is_resuming=True)
         self._start_interval()
         self._watch_model()
 
@@ -202,6 +209,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             seeds=seeds,
             adopt=bool(seeds) if adopt is None else adopt,
             interrupt_event=interrupt_event,
+            rebase=(settings or TrainerSettings()).rebase,
             **peer_arguments,
         )
         try:
@@ -264,7 +272,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
 
         From then on `step` leaves the peer alone, and `synchronize` and `suspend` still save the progress.
         """
-        self._waiter.interrupt_event.set()
+        self._waiter.interrupt_waits()
 
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> bool:
         """Save the progress, hand the peer's mass to the swarm, and close. Return whether the mass was handed over.
@@ -275,10 +283,10 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         check_timeout("timeout_s", timeout_s)
         monitor, waiter, deadline = self._monitor, self._waiter, self._waiter.read_clock() + timeout_s
         self._is_suspended = True
-        with contextlib.closing(self), self._prepare_save():
+        with waiter.limit_calls(deadline), contextlib.closing(self), self._prepare_save():
             timeout_rounds = min(self.settings.mix_timeout_rounds, timeout_s / 2 / monitor.status.round_period_s)
-            with contextlib.suppress(BudgetError, GenerationMismatchError):
-                self._saver.save_progress(0.0, timeout_rounds if monitor.status.connection_count else 0.0, is_last=True)
+            with contextlib.suppress(GenerationMismatchError):
+                self._saver.save_last_progress(timeout_rounds if monitor.status.connection_count else 0.0)
             is_offline = not (monitor.status.connection_count or monitor.is_alone or monitor.status.phase == "dormant")
             remaining_s = 0.0 if is_offline else max(0.0, deadline - waiter.read_clock())
             try:
@@ -348,8 +356,11 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     def _finish_interval(self) -> None:
         monitor, now = self._monitor, self._waiter.read_clock()
         self._interval_step_count = self.step_count
+        if self.is_interrupted:
+            self._saver.record_interrupted_interval()
+            return
         # A peer with no contacts trains at full speed, and saves only as often as any other.
-        if self.is_interrupted or (monitor.is_isolated and now < self._next_update_time):
+        if monitor.is_isolated and now < self._next_update_time:
             self._saver.defer_interval()
             return
         duration_s, period_s = now - self._interval_start_time, monitor.status.round_period_s

@@ -12,9 +12,10 @@ import secrets
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 from pushsum.base.arrays import Tensors
-from pushsum.errors import BudgetError, InvalidInputError, PeerUnavailableError, StaleUpdateError
+from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, PeerUnavailableError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
 from pushsum.results import Estimate, Receipt
 from pushsum.training.checkpoint import Checkpoint, Deferral, encode_checkpoint
@@ -22,7 +23,8 @@ from pushsum.training.divergence import DivergenceGuard
 from pushsum.training.interruption import Waiter
 from pushsum.training.local_model import LocalModel
 from pushsum.training.peer_monitor import PeerMonitor, UnpublishedUpdate
-from pushsum.training.rounding import CHECKPOINT_STEP_RATIO, UPDATE_STEP_RATIO, compute_total_norm
+from pushsum.training.peer_session import PeerSession
+from pushsum.training.rounding import CHECKPOINT_STEP_RATIO, UPDATE_STEP_RATIO
 from pushsum.training.settings import TrainerSettings
 
 logger = logging.getLogger(__name__)
@@ -44,7 +46,6 @@ class _Update:
     base: Estimate | None = None
     # None unless the update is a step.
     step_weight: float | None = None
-    # Random, because a request of a crashed trainer may still be saved after its successor has read the checkpoint.
     update_id: str = field(default_factory=lambda: f"trainer-{secrets.token_hex(8)}")
 
 
@@ -54,6 +55,7 @@ class UpdateSaver:
     def __init__(
         self,
         peer: PeerInterface,
+        session: PeerSession,
         waiter: Waiter,
         monitor: PeerMonitor,
         local_model: LocalModel,
@@ -64,6 +66,7 @@ class UpdateSaver:
         on_update: UpdateCallback | None,
     ) -> None:
         self._peer = peer
+        self._session = session
         self._waiter = waiter
         self._monitor = monitor
         self._local_model = local_model
@@ -83,9 +86,12 @@ class UpdateSaver:
         local_model.add_progress(checkpoint.deferred_progress)
         self._loaded_estimate: Estimate | None = monitor.estimate
         self._unsaved_update: _Update | None = None
+        self._reported_rebase_index = 0
         self._deferral = checkpoint.deferral
         # The norm of the progress when an interval was last added to `_deferral`.
         self._deferred_norm = self._local_model.measure_progress() if self._deferral else 0.0
+        # The intervals that have ended since the interrupt, and are not in `_deferral`.
+        self._interrupted_interval_count = 0
         self.start_interval()
 
     @property
@@ -106,14 +112,17 @@ class UpdateSaver:
             self._save_update(self._unsaved_update)
         self._monitor.refresh_state()
 
-    def follow_peer(self) -> None:
-        """Act on the state that was last read: settle an absence that has ended, and load a new estimate."""
+    def follow_peer(self, *, is_resuming: bool = False) -> None:
+        """Act on the state that was last read: settle an absence that has ended, and load a new estimate.
+
+        With `is_resuming`, the progress is an earlier run's, so its refusal is logged instead of raised.
+        """
         monitor = self._monitor
         self._follow_generation()
-        self._rebase_stale_mass()
+        self._report_rebases()
         if self._deferral and monitor.can_submit:
             self._local_model.check_model()
-            self._submit_step(UPDATE_STEP_RATIO)
+            self._submit_deferred_step(is_resuming=is_resuming)
             monitor.refresh_state()
         if monitor.estimate is not self._loaded_estimate:
             self._load_estimate(keep_progress=True)
@@ -132,9 +141,11 @@ class UpdateSaver:
             raise
         if self._follow_generation():
             return False
-        self._rebase_stale_mass()
-        is_last = (is_last or self._waiter.interrupt_event.is_set()) and not self._deferral
-        if monitor.can_submit or (is_last and monitor.can_submit_last):
+        self._report_rebases()
+        deferral = self._deferral
+        is_whole = deferral is None or (deferral.interval_count == 1 and not deferral.unpublished_norm)
+        is_stopping = is_last or self._waiter.interrupt_event.is_set()
+        if monitor.can_submit or (is_stopping and is_whole and monitor.can_submit_early(is_last=is_last)):
             return self._submit_step(step_ratio)
         self.defer_interval()
         with self._undo_invalid_progress():
@@ -144,6 +155,18 @@ class UpdateSaver:
         self._counters["deferred_updates"] += is_saved
         return is_saved
 
+    def save_last_progress(self, timeout_rounds: float) -> None:
+        """End the last interval. If the peer's budget allows no update, save the progress as deferred."""
+        try:
+            self.save_progress(0.0, timeout_rounds, is_last=True)
+        except BudgetError:
+            if self._session.is_supported:
+                self._save_throttled_progress()
+
+    def record_interrupted_interval(self) -> None:
+        """End an interval without calling the peer. It counts as a deferred one only if the peer cannot mix."""
+        self._interrupted_interval_count += 1
+
     def defer_interval(self) -> None:
         """Count the training since the last call as one interval, if there was any."""
         monitor = self._monitor
@@ -151,9 +174,14 @@ class UpdateSaver:
             return
         deferral = self._deferral or Deferral(self._base_round_index, generation=self.generation)
         previous_norm, self._deferred_norm = self._deferred_norm, self._local_model.measure_progress()
+        new_count = max(self._interrupted_interval_count, self._deferred_norm != previous_norm)
+        self._interrupted_interval_count = 0
+        if self._waiter.interrupt_event.is_set() and monitor.is_mixing_on_time:
+            # Only the interrupt has kept this training from being submitted whole.
+            new_count = 0
         self._deferral = replace(
             deferral,
-            interval_count=deferral.interval_count + (self._deferral is None or self._deferred_norm != previous_norm),
+            interval_count=max(1, deferral.interval_count + new_count),
             unpublished_norm=deferral.unpublished_norm or (0.0 if monitor.is_mixing else monitor.measure_unpublished()),
         )
 
@@ -163,6 +191,30 @@ class UpdateSaver:
             return False
         self._load_estimate(keep_progress=False)
         return True
+
+    def _save_throttled_progress(self) -> None:
+        self.defer_interval()
+        with self._undo_invalid_progress():
+            progress = self._local_model.round_progress(CHECKPOINT_STEP_RATIO)
+        if (update := self._unsaved_update) and update.step_weight is not None:
+            progress = {name: values + update.delta[name] for name, values in progress.items()}
+            if update.base and self._deferral:
+                self._deferral = replace(self._deferral, base_round_index=update.base.round_index)
+        has_progress = any(values.any() for values in progress.values())
+        checkpoint = self._encode_checkpoint(progress if has_progress else None)
+        try:
+            self._session.run_write(partial(self._peer.save_checkpoint, checkpoint))
+        except BudgetError as error:
+            logger.warning("the steps since the last update are not saved: %s", error)
+
+    def _submit_deferred_step(self, *, is_resuming: bool) -> None:
+        try:
+            self._submit_step(UPDATE_STEP_RATIO)
+        except InvalidInputError as error:
+            if not is_resuming:
+                raise
+            logger.warning("dropped the progress that an earlier run had deferred: %s", error)
+            self._counters["diverged_updates"] += 1
 
     def _submit_step(self, step_ratio: float) -> bool:
         scale, base_round_index, total_step_count = 1.0, self._base_round_index, self._build_checkpoint().step_count
@@ -175,6 +227,9 @@ class UpdateSaver:
         if self._drop_diverged_step(scale, step_count):
             return False
         checkpoint, self._origin_step_count = self._encode_checkpoint(), total_step_count
+        self._interrupted_interval_count = 0
+        if scale != 1:
+            self._counters["scaled_updates"] += 1
         # With no other peer the estimate has not moved, so the base is never outdated.
         base = None if self._monitor.is_alone else Estimate({}, base_round_index, is_current=True)
         self._deferral = self._loaded_estimate = None
@@ -234,8 +289,9 @@ class UpdateSaver:
         """Return False if the peer refused `update` as stale. After other errors it is kept for a retry."""
         self._unsaved_update = update
         try:
-            receipt = self._waiter.run_call(
-                lambda: self._peer.submit_update(
+            receipt = self._session.run_write(
+                partial(
+                    self._peer.submit_update,
                     update.delta,
                     update_id=update.update_id,
                     base=update.base,
@@ -248,6 +304,9 @@ class UpdateSaver:
         except BudgetError:
             self._monitor.refresh_state()
             raise
+        except PeerStateError as error:
+            # Another caller is suspending the peer, which then either stops or resumes.
+            raise PeerUnavailableError(str(error)) from error
         except (InvalidInputError, StaleUpdateError) as error:
             self._unsaved_update = None
             if isinstance(error, InvalidInputError):
@@ -261,9 +320,7 @@ class UpdateSaver:
         self._unsaved_update = None
         if update.step_weight is not None and receipt.generation == self._monitor.estimate.generation:
             self._monitor.unpublished.append(UnpublishedUpdate(update.delta, receipt, self._waiter.read_clock()))
-        self._counters["updates"] += 1
-        if self._on_update:
-            self._on_update(update.delta, receipt)
+        self._report_update(update.delta, receipt)
         return True
 
     def _load_estimate(self, *, keep_progress: bool) -> None:
@@ -273,6 +330,7 @@ class UpdateSaver:
         self._local_model.load_estimate(self._monitor.estimate.tensors, keep_progress=keep_progress, offset=offset)
         self._loaded_estimate = self._monitor.estimate
         if not keep_progress:
+            self._interrupted_interval_count = 0
             self._deferral, self._origin_step_count = None, self._build_checkpoint().step_count
         if self._loaded_estimate.generation != self.generation:
             self.generation = self._loaded_estimate.generation
@@ -280,24 +338,17 @@ class UpdateSaver:
             self._reset_generation_state()
             self.start_interval()
 
-    def _rebase_stale_mass(self) -> None:
-        """Move the mass that the peer held during its absence to the swarm's estimate, which it would pull back."""
-        monitor, local_model = self._monitor, self._local_model
-        if monitor.stale_holding is None or not monitor.estimate.is_current:
-            return
-        (stale_estimate, weight), monitor.stale_holding = monitor.stale_holding, None
-        if not self._settings.rebase or not weight or monitor.is_alone:
-            return
-        local_model.check_model()
-        scale = weight / monitor.status.joined_weight
-        delta = local_model.compute_difference(monitor.estimate.tensors, stale_estimate.tensors, scale)
-        if self._deferral and compute_total_norm(delta) <= scale * self._deferral.unpublished_norm:
-            # The estimate may have moved only by this peer's own update, which must not count again.
-            return
-        try:
-            progress = local_model.round_progress(CHECKPOINT_STEP_RATIO) if self._deferral else None
-            self._save_update(_Update(delta, self._encode_checkpoint(progress), self.generation))
-        except InvalidInputError as error:
-            logger.info("skipped the rebase: %s", error)
-        else:
-            self._counters["rebases"] += 1
+    def _report_rebases(self) -> None:
+        """Count the updates that the peer has saved for rebases, pass them to `on_update`, and acknowledge them."""
+        peer, run_call = self._peer, self._waiter.run_call
+        while self._monitor.status.unacknowledged_rebase_count and (rebase := run_call(peer.get_rebase)):
+            if (index := rebase.receipt.update_index) != self._reported_rebase_index:
+                self._reported_rebase_index = index
+                self._counters["rebases"] += not rebase.is_correction
+                self._report_update(rebase.delta, rebase.receipt)
+            run_call(partial(peer.configure_rebase, is_enabled=self._settings.rebase, acknowledged_index=index))
+
+    def _report_update(self, delta: Tensors, receipt: Receipt) -> None:
+        self._counters["updates"] += 1
+        if self._on_update:
+            self._on_update(delta, receipt)

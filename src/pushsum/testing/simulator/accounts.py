@@ -9,10 +9,12 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from pushsum.base.arrays import Buffer, Float64Array
+from pushsum.codec.updates import decode_update
 from pushsum.codec.vectors import decode_vector
 from pushsum.ledger import records
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import decode_handover_records
+from pushsum.ledger.rebase_state import REBASE_ID_PREFIX
 from pushsum.ledger.shares import MassShare, RawBlock, RecordsShare, Share, WeightShare
 from pushsum.ledger.state import PeerState
 from pushsum.testing.simulator.history import (
@@ -87,6 +89,8 @@ class BatchAccountant:
                 require(receipt.update_id not in version.receipts, "saved", f"{self._name} applied {receipt} twice")
                 version.receipts = version.receipts | {receipt.update_id: receipt}
                 version.change_count += 1
+                if receipt.update_id.startswith(REBASE_ID_PREFIX):
+                    self._add_rebase(record)
                 delta = self._client.updates[receipt.update_id].astype(np.float64) * receipt.scale
                 version.held.add(Amount(0, delta, 0, self._client.weight, version.held.generation))
                 # The same batch may upload the update, which was held all the same.
@@ -113,6 +117,15 @@ class BatchAccountant:
                 version.held.add(replace(_NOTHING, generation=self._oracle.generations[self._state.generation_number]))
             case records.Left():
                 self._oracle.left_ids.add(version.chain[0].incarnation)
+
+    def _add_rebase(self, record: records.UpdateSaved) -> None:
+        """Count an update that the peer has saved by itself as one of its client. This does not check its size."""
+        state = self._state
+        require(state.rebases.is_enabled, "saved", f"{self._name} saved a rebase that its client has not enabled")
+        delta = self._client.updates[record.receipt.update_id] = np.zeros(state.schema.size)
+        for stripe in state.stripes:
+            if (values := decode_update(record.delta, stripe, state.schema.size)) is not None:
+                stripe.select(delta)[:] = values
 
     def _start_incarnation(self, record: records.Started) -> None:
         version, chain = self._version, self._version.chain if self._version.has_joined else ()

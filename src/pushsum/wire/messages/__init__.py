@@ -54,6 +54,7 @@ from pushsum.wire.messages.queries import (
     ExportReply,
     ExportRequest,
 )
+from pushsum.wire.messages.rebase import DistanceReport, RebaseReply, RebaseRequest
 from pushsum.wire.messages.routing import (
     MAX_CHAIN_VISIT_COUNT,
     DialBackRequest,
@@ -134,6 +135,9 @@ Message = (
     | KeepaliveReply
     | DocumentInventory
     | DocumentDelivery
+    | DistanceReport
+    | RebaseRequest
+    | RebaseReply
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 

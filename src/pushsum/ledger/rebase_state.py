@@ -1,0 +1,63 @@
+"""What a peer saves in order to rebase its mass after a long absence. See `node/rebase.py`."""
+
+from dataclasses import dataclass
+from typing import Annotated
+
+from pushsum.base.constraints import Range
+from pushsum.results import Receipt
+
+REBASE_ID_PREFIX = "rebase-"
+Distance = Annotated[float, Range(0, 1e100)]
+
+
+@dataclass(frozen=True, slots=True)
+class TrainingDistance:
+    """Upper bounds on how far an estimate has moved in its generation, as L2 path lengths. None ever decreases."""
+
+    # By updates that were published within K rounds of being saved, and so among the weight that they were meant for.
+    published: Distance = 0.0
+    # By all saved updates. It is at least `published`.
+    saved: Distance = 0.0
+    # Backward, by outdated mass that has entered without a rebase.
+    reverted: Distance = 0.0
+
+    def merge(self, other: "TrainingDistance") -> "TrainingDistance":
+        return TrainingDistance(
+            max(self.published, other.published), max(self.saved, other.saved), max(self.reverted, other.reverted)
+        )
+
+    def compute_lead(self, other: "TrainingDistance") -> float:
+        """Return how far training has moved this estimate beyond `other`. It is positive only if this one is newer."""
+        return self.published - other.saved - abs(self.reverted - other.reverted)
+
+
+@dataclass(frozen=True, slots=True)
+class SavedDistance:
+    distance: TrainingDistance = TrainingDistance()
+    # The local time at which any peer last raised `distance.published`.
+    published_at: float = 0.0
+
+
+@dataclass(frozen=True, slots=True)
+class RebaseUpdate:
+    """An update that the peer has saved by itself."""
+
+    receipt: Receipt
+    # The archive blob with the blocks of its delta.
+    blob_name: str
+    # The local time of the rebase. A correction takes back a part of a rebase, and has the time of that rebase.
+    rebased_at: float
+    is_correction: bool
+
+
+@dataclass(frozen=True, slots=True)
+class SavedRebases:
+    # None until the application has chosen.
+    is_enabled: bool | None = None
+    # The updates of the last rebase, and earlier ones above `acknowledged_index`.
+    updates: tuple[RebaseUpdate, ...] = ()
+    # The `update_index` up to which the application has read them.
+    acknowledged_index: int = 0
+
+    def list_unacknowledged(self) -> list[RebaseUpdate]:
+        return [each for each in self.updates if each.receipt.update_index > self.acknowledged_index]

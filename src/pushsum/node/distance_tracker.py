@@ -1,0 +1,187 @@
+"""Tells which of two estimates is newer, by the distance that training has moved each.
+
+The time of the last mix cannot tell: peers with an old model are current once they have mixed with each other.
+Current peers share one `TrainingDistance`, the maximum of theirs. Any other peer keeps that of its own estimate.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+from pushsum.ledger.rebase_state import SavedDistance, TrainingDistance
+from pushsum.mixing.interface import Mixer
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
+from pushsum.wire.messages import DistanceReport
+
+# The receivers of one announcement, and the announcements a round that only pass on another peer's change.
+_FANOUT = 8
+_MAX_RELAY_COUNT = 2
+# Two peers that become current together exchange their reports within this time.
+_RETURN_ROUNDS = 4
+
+
+class _UnpublishedUpdate(NamedTuple):
+    update_index: int
+    # `TrainingDistance.published` once the update is.
+    distance: float
+    saved_at: float
+
+
+@dataclass(slots=True)
+class _Return:
+    # The weight with which the peer became stale or joined, or 0 once its mass is rebased.
+    weight: int
+    # The largest reported lead over this peer that stems from updates before its return.
+    lead: float = 0.0
+    ends_at: float = math.inf
+
+
+class DistanceTracker(Component):
+    def __init__(self, context: PeerContext) -> None:
+        super().__init__(context)
+        self._received: dict[Connection, DistanceReport] = {}
+        self._sent: dict[Connection, DistanceReport] = {}
+        self._unpublished: deque[_UnpublishedUpdate] = deque()
+        self._return = _Return(self._state.holding.weight) if self._clock.mixed_at is None else None
+        self._is_current = False
+        self._relay_count = 0
+
+    @property
+    def distance(self) -> TrainingDistance:
+        return self._state.training.distance
+
+    @property
+    def _is_provisional(self) -> bool:
+        return bool(self._state.holding.provisional_mass)
+
+    def list_reports(self) -> list[tuple[Connection, DistanceReport]]:
+        return [(each, self._received[each]) for each in self._connections if each in self._received]
+
+    def build_report(self) -> DistanceReport:
+        clock, weight = self._clock, max(0, self._state.holding.weight)
+        age_s = max(0.0, clock.local_time - self._state.training.published_at)
+        is_returning = self._return is not None or clock.is_stale
+        is_current = self._is_current and not clock.is_stale
+        return DistanceReport(self.distance, age_s, weight, is_current, is_returning, self._is_provisional)
+
+    def record_update(self, update_index: int, norm: float) -> None:
+        """Count an update of the application, whose delta has the L2 norm `norm`."""
+        if norm:
+            total = max(self.distance.published, self._unpublished[-1].distance if self._unpublished else 0.0) + norm
+            self._unpublished.append(_UnpublishedUpdate(update_index, total, self._clock.local_time))
+            self._merge_distance(TrainingDistance(saved=total))
+
+    def record_rebase(self, report: DistanceReport) -> None:
+        """Take the distance in `report`, on whose estimate the peer has rebased its mass."""
+        own, other = self.distance, report.distance
+        saved = max(other.saved, other.published + own.saved - own.published)
+        self._merge_distance(replace(other, saved=saved), report.age_s)
+        self._return = _Return(0)
+
+    def discard_updates(self) -> None:
+        self._unpublished.clear()
+
+    def _merge_distance(self, other: TrainingDistance, age_s: float = 0.0) -> None:
+        """Raise the saved distance to `other`, whose `published` was last raised `age_s` ago."""
+        saved = self._state.training
+        if (merged := saved.distance.merge(other)) != saved.distance:
+            is_raised = merged.published > saved.distance.published
+            self._writer.write(
+                SavedDistance(merged, self._clock.local_time - age_s if is_raised else saved.published_at)
+            )
+
+    def handle_connected(self, connection: Connection) -> None:
+        if self.distance.saved:
+            self._send_report(connection, self.build_report())
+
+    def handle_report(self, connection: Connection, report: DistanceReport) -> None:
+        self._track_return()
+        if self._return is not None and (not self._is_current or report.age_s > self._clock.staleness_limit_s):
+            self._return.lead = max(self._return.lead, report.distance.compute_lead(self.distance))
+        self._received[connection], previous = report, self.distance
+        self._merge_reports([report])
+        if connection not in self._sent:
+            self._send_report(connection, self.build_report())
+        if self.distance != previous and self._relay_count < _MAX_RELAY_COUNT:
+            self._relay_count += 1
+            self._announce_distance()
+
+    def start_round(self) -> None:
+        self._relay_count = 0
+        while self._unpublished and not self._clock.is_recent(self._unpublished[0].saved_at):
+            self._unpublished.popleft()
+        if self._sent:
+            self._received = dict(self.list_reports())
+            self._sent = {each: self._sent[each] for each in self._connections if each in self._sent}
+        self._announce_distance()
+
+    def advance(self, mixer: Mixer | None, *, is_current: bool) -> None:
+        previous, was_current, self._is_current = self.distance, self._is_current, is_current
+        self._track_return()
+        if is_current and not was_current:
+            self._merge_reports([report for _, report in self.list_reports()])
+        if self._unpublished and mixer is not None and is_current:
+            settled_index = mixer.settled_update_index
+            while self._unpublished and self._unpublished[0].update_index <= settled_index:
+                update = self._unpublished.popleft()
+                if self._clock.is_recent(update.saved_at) and not self._is_provisional:
+                    self._merge_distance(TrainingDistance(update.distance, update.distance))
+        if is_current and (self.distance != previous or not was_current):
+            self._announce_distance()
+
+    def _track_return(self) -> None:
+        clock, weight = self._clock, max(0, self._state.holding.weight)
+        if clock.is_stale and (self._return is None or self._return.ends_at < math.inf):
+            self._return = _Return(weight)
+        if self._return is None:
+            return
+        if self._is_current and not clock.is_stale:
+            self._return.ends_at = min(self._return.ends_at, clock.now + _RETURN_ROUNDS * clock.period_s)
+        if clock.now >= self._return.ends_at:
+            self._return = None
+
+    def _merge_reports(self, reports: list[DistanceReport]) -> None:
+        """Merge the furthest current one of `reports`, and count what mixing with it reverts of the newer estimate."""
+        self._track_return()
+        report = max((each for each in reports if each.is_current), key=_get_published, default=None)
+        if report is None:
+            return
+        own, other = self.distance, report.distance
+        gap = other.published - own.published
+        if gap < 0 and self._clock.is_stale and not report.is_returning:
+            # This peer is about to take the older estimate, and may stop before its own mass has entered that.
+            self._merge_distance(TrainingDistance(reverted=other.reverted - gap))
+        if not self._is_current or self._clock.is_stale:
+            return
+        reverted = other.reverted
+        if gap > 0 and self._return is not None:
+            weight, lead, self._return.lead = self._return.weight, self._return.lead, 0.0
+            total_weight = weight + sum(each.weight for _, each in self.list_reports())
+            reverted += max(0.0, min(lead, other.compute_lead(own))) * weight / max(1, total_weight)
+        elif gap > 0 and report.age_s > self._clock.staleness_limit_s:
+            # The peers that this one mixes with have all lacked that training.
+            reverted = max(reverted, own.reverted + gap)
+        self._merge_distance(replace(other, reverted=reverted), report.age_s)
+
+    def _announce_distance(self) -> None:
+        """Send a report to at most `_FANOUT` of the peers that lack it, starting with those that know the least."""
+        if not self.distance.saved:
+            return
+        report, known_distances = self.build_report(), dict[Connection, float]()
+        for connection in self._connections:
+            sent, received = self._sent.get(connection), self._received.get(connection)
+            known = sent.distance.merge((received or sent).distance) if sent and sent.is_current else TrainingDistance()
+            if connection.can_mix and report.is_current and known.merge(report.distance) != known:
+                known_distances[connection] = known.published
+        for connection in sorted(known_distances, key=known_distances.__getitem__)[:_FANOUT]:
+            self._send_report(connection, report)
+
+    def _send_report(self, connection: Connection, report: DistanceReport) -> None:
+        self._sent[connection] = report
+        self._connections.send(connection, report, resets_idle_time=False)
+
+
+def _get_published(report: DistanceReport) -> float:
+    return report.distance.published

@@ -1,0 +1,250 @@
+"""Moves the mass that a trainer's peer held during a long absence to a newer estimate, which it would pull back.
+
+A stale peer that meets a peer with a newer estimate stops mixing, copies that estimate, and saves the difference as an
+update. Its old mass therefore never reaches the estimate that it rebases on, and a crash leaves all or nothing.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from pushsum.base.arrays import Array, Buffer, Float64Array
+from pushsum.codec.updates import compute_update_digest, encode_update
+from pushsum.codec.vectors import decode_vector, encode_exact
+from pushsum.errors import ProtocolError
+from pushsum.ledger.ledger import MODEL_MASS_NAME
+from pushsum.ledger.rebase_state import REBASE_ID_PREFIX, RebaseUpdate, TrainingDistance
+from pushsum.ledger.records import StripeRebased, TrailingEstimateMoved, UpdateSaved
+from pushsum.ledger.shares import Block, MassShare, PublishShare, RawBlock, Share
+from pushsum.ledger.state import ADOPTED_BLOB_NAME
+from pushsum.ledger.weights import to_float, to_units
+from pushsum.mixing.interface import Mixer
+from pushsum.node.distance_tracker import DistanceTracker
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
+from pushsum.results import Rebase, Receipt
+from pushsum.transfer.share_receiver import Origin
+from pushsum.wire.messages import RebaseReply, RebaseRequest
+
+# Each keeps a blob of the model's size. A peer whose application reads none of them stops rebasing.
+MAX_UNACKNOWLEDGED_REBASE_COUNT = 8
+# In each round. The trailing estimate must follow more slowly than an update spreads, which halves it in each exchange.
+_TRAILING_FRACTION = 0.2
+_REQUEST_KEY = "rebase"
+
+
+@dataclass(frozen=True, slots=True)
+class StaleHolding:
+    weight: int
+    distance: TrainingDistance
+    # Mass over weight, which includes unmixed updates and shares; the estimate without those; and the first estimate.
+    mean: Float64Array
+    base: Array
+    origin: Array
+
+    def compute_delta(self, estimate: Array, distance: TrainingDistance) -> Float64Array:
+        """Return the change of `mean` that adds the training which `estimate`, at `distance`, has had since.
+
+        A value moves only by what separates `estimate` from both `mean` and `base`. Unmixed mass is therefore neither
+        erased nor, if `estimate` already has it, added again.
+        """
+        delta: Float64Array = estimate - np.clip(
+            estimate, np.minimum(self.mean, self.base), np.maximum(self.mean, self.base)
+        )
+        # Up to this length, a move toward `origin` may only mean that `estimate` lacks updates that this holding has.
+        own = self.distance
+        uncertain_norm = abs(distance.reverted - own.reverted) + own.saved - own.published
+        is_backward = delta * (self.mean - self.origin) < 0
+        if backward_norm := float(np.linalg.norm(delta[is_backward])):
+            delta[is_backward] *= max(0.0, 1 - uncertain_norm / backward_norm)
+        if norm := float(np.linalg.norm(delta)):
+            delta *= np.clip(distance.compute_lead(own) / norm, 0, 1)
+        return delta
+
+
+@dataclass(slots=True)
+class _Proposal:
+    """A rebase for a peer that has never had a trainer, in case one attaches within K rounds."""
+
+    weight: int
+    distance: TrainingDistance
+    expires_at: float
+    # The holding until the peer is current, and then the delta to its first current estimate.
+    content: StaleHolding | Float64Array
+
+
+class Rebaser(Component):
+    def __init__(self, context: PeerContext, distances: DistanceTracker) -> None:
+        super().__init__(context)
+        self._distances = distances
+        self._retry_at = self._clock.now
+        self._proposal: _Proposal | None = None
+        self._late_blocks: list[Block] = []
+
+    @property
+    def is_due(self) -> bool:
+        """Whether the peer must rebase before it mixes."""
+        return bool(self._state.rebases.is_enabled and self._list_sources())
+
+    def configure(self, *, is_enabled: bool, acknowledged_index: int) -> None:
+        saved = self._state.rebases
+        index = max(saved.acknowledged_index, min(acknowledged_index, self._state.receipts.count))
+        if (new := replace(saved, is_enabled=is_enabled, acknowledged_index=index)) != saved:
+            self._writer.write(new, sync=True)
+            self._clock.schedule(self._clock.now)
+
+    def get_unacknowledged(self) -> Rebase | None:
+        updates = self._state.rebases.list_unacknowledged()
+        if not updates:
+            return None
+        update = updates[0]
+        return Rebase(self._state.schema.split(self._load_delta(update)), update.receipt, update.is_correction)
+
+    def discard_pending_work(self) -> None:
+        self._late_blocks.clear()
+        self._proposal = None
+
+    def start_round(self, *, is_pairwise: bool, is_current: bool) -> None:
+        """Move the trailing estimate. In pairs, the estimate itself has updates that few other peers have yet."""
+        if is_pairwise and self._state.rebases.is_enabled:
+            if is_current:
+                self._writer.write(TrailingEstimateMoved(_TRAILING_FRACTION))
+        elif self._state.trailing_estimate is not None:
+            self._writer.write(TrailingEstimateMoved(None))
+
+    def advance(self, mixer: Mixer | None, *, is_pairwise: bool, is_fenced: bool) -> None:
+        """Request an estimate if a rebase is due, or else save the updates that concern the running `mixer`."""
+        state = self._state
+        if is_pairwise and state.rebases.is_enabled and state.trailing_estimate is None and not state.is_joining:
+            self._writer.write(TrailingEstimateMoved(1.0))
+        if state.rebases.is_enabled is None and self._proposal is None and (sources := self._list_sources()):
+            holding, expires_at = self._capture_holding(), self._clock.now + self._clock.staleness_limit_s
+            self._proposal = _Proposal(holding.weight, sources[0][1], expires_at, holding)
+        if self.is_due and not is_fenced:
+            self._request_estimate()
+        if mixer is not None:
+            update_count = state.receipts.count
+            self._advance_proposal(mixer)
+            self._cancel_late_shares()
+            if state.receipts.count > update_count:
+                mixer.record_update(is_nonzero_delta=True)
+
+    def handle_reply(self, connection: Connection, reply: RebaseReply) -> None:
+        if self._connections.complete_request(connection, _REQUEST_KEY) is None:
+            return
+        self._distances.handle_report(connection, reply.report)
+        if not (reply.stripes and self.is_due and connection in dict(self._list_sources())):
+            return
+        estimate, holding = self._decode_estimate(reply.stripes), self._capture_holding()
+        delta = holding.compute_delta(estimate, reply.report.distance)
+        # What still differs from `estimate` is stale mass, which the mixer lets in at a limited rate.
+        rebased = self._state.holding.cast_values(self._state.holding.estimate + delta)
+        for stripe in self._state.stripes:
+            self._writer.write(StripeRebased(stripe.index, encode_exact(stripe.select(rebased), stripe.bounds)))
+        self._counters["stale_shares_limited"] += 1
+        self._save_rebase(delta, holding.weight)
+        self._distances.record_rebase(reply.report)
+        if self._state.trailing_estimate is not None:
+            self._writer.write(TrailingEstimateMoved(1.0))
+
+    def record_credit(self, origin: Origin, share: Share) -> None:
+        """Note `share` if it was committed before the last rebase, which may already have added the same training."""
+        updates, inboxes = self._state.rebases.updates, self._state.ledger.inboxes
+        if not (updates and isinstance(share, MassShare | PublishShare)) or origin.channel.sender in inboxes:
+            return
+        rebased_at, ended_at = updates[-1].rebased_at, inboxes[origin.channel.receiver].ended_at
+        if (ended_at is not None and ended_at < rebased_at) or (origin.is_stale and self._clock.is_recent(rebased_at)):
+            self._late_blocks += self._state.list_share_blocks(share)
+            self._clock.schedule(self._clock.now)
+
+    def _list_sources(self) -> list[tuple[Connection, TrainingDistance]]:
+        """Return the connections to peers with a newer estimate, newest first, if this peer has stale mass."""
+        clock, own = self._clock, self._distances.distance
+        # A peer may have stopped before its first mix.
+        if self._state.holding.weight <= 0 or clock.is_recent(clock.mixed_at or 0.0):
+            return []
+        unacknowledged_times = {each.rebased_at for each in self._state.rebases.list_unacknowledged()}
+        if len(unacknowledged_times) >= MAX_UNACKNOWLEDGED_REBASE_COUNT:
+            return []
+        reports = self._distances.list_reports()
+        sources = [(connection, report.distance) for connection, report in reports if not report.is_provisional]
+        sources.sort(key=lambda each: -each[1].compute_lead(own))
+        return [each for each in sources if each[1].compute_lead(own) > 0]
+
+    def _request_estimate(self) -> None:
+        clock, sources, own = self._clock, self._list_sources(), self._distances.distance
+        if not any(_REQUEST_KEY in connection.requests for connection, _ in sources) and clock.is_due(self._retry_at):
+            self._retry_at = clock.now + clock.poll_s
+            # A random choice among nearly equal estimates avoids a peer that has reached its limit of copies.
+            min_lead = 0.95 * sources[0][1].compute_lead(own)
+            connection = self._rng.choice([each for each, other in sources if other.compute_lead(own) >= min_lead])
+            self._connections.send_request(connection, RebaseRequest(), _REQUEST_KEY)
+
+    def _decode_estimate(self, stripes: tuple[Buffer, ...]) -> Array:
+        state = self._state
+        if len(stripes) != state.stripe_count:
+            raise ProtocolError(f"expected an estimate of {state.stripe_count} stripes, got {len(stripes)}")
+        parts = [decode_vector(data, stripe.bounds) for stripe, data in zip(state.stripes, stripes, strict=True)]
+        return state.holding.cast_values(np.concatenate(parts))
+
+    def _capture_holding(self) -> StaleHolding:
+        state, weight = self._state, self._state.holding.weight
+        base = state.holding.estimate if state.trailing_estimate is None else state.trailing_estimate
+        origin: Array
+        if state.has_adopted:
+            origin = np.frombuffer(self._writer.archive.load_blob(ADOPTED_BLOB_NAME), state.schema.estimate_dtype)
+        else:
+            origin = state.sum_blocks(self._writer.load_blocks(MODEL_MASS_NAME, to_units(1.0)))
+        mean = state.compute_mass() / to_float(weight)
+        return StaleHolding(weight, self._distances.distance, mean, base.copy(), origin)
+
+    def _advance_proposal(self, mixer: Mixer) -> None:
+        proposal, state = self._proposal, self._state
+        if proposal is None:
+            return
+        if state.rebases.is_enabled is False or self._clock.now > proposal.expires_at:
+            self._proposal = None
+            return
+        if isinstance(proposal.content, StaleHolding):
+            if not mixer.is_current:
+                return
+            proposal.content = proposal.content.compute_delta(state.holding.estimate, proposal.distance)
+        # An update enters at once, so it must not precede stale mass that the peer has deferred as shares to itself.
+        inboxes, outboxes = state.ledger.inboxes, state.outboxes
+        has_deferred_share = any(key.receiver in inboxes and each.count_open_shares() for key, each in outboxes.items())
+        if state.rebases.is_enabled and state.holding.weight > 0 and not has_deferred_share:
+            self._save_rebase(proposal.content, proposal.weight)
+
+    def _cancel_late_shares(self) -> None:
+        """Take back as much of the last rebase as it would have omitted, had `_late_blocks` been in the holding."""
+        if not self._late_blocks:
+            return
+        state, last = self._state, self._state.rebases.updates[-1]
+        late_delta = state.sum_blocks(self._late_blocks) / (to_float(state.joined_weight) * last.receipt.scale)
+        self._late_blocks.clear()
+        rebased = sum(self._load_delta(each) for each in state.rebases.updates if each.rebased_at == last.rebased_at)
+        delta = -np.clip(late_delta, np.minimum(rebased, 0), np.maximum(rebased, 0))
+        self._save_update(delta, last.receipt.scale, last.rebased_at, is_correction=True)
+
+    def _save_rebase(self, delta: Float64Array, weight: int) -> None:
+        self._proposal = None
+        self._save_update(delta, weight / self._state.joined_weight, self._clock.local_time, is_correction=False)
+
+    def _save_update(self, delta: Float64Array, scale: float, rebased_at: float, *, is_correction: bool) -> None:
+        state, clock, writer = self._state, self._clock, self._writer
+        values = state.holding.cast_values(delta)
+        blocks = (RawBlock(stripe.index, 1.0, stripe.select(values)) for stripe in state.stripes)
+        if (blob_name := writer.save_blocks(tuple(each for each in blocks if each.values.any()))) is None:
+            return
+        update_id = f"{REBASE_ID_PREFIX}{self._rng.getrandbits(64):016x}"
+        index, saved, digest = state.receipts.count + 1, state.rebases, compute_update_digest(values, as_step=False)
+        receipt = Receipt(update_id, index, clock.round_index, scale, digest, state.generation_number)
+        writer.write(clock.build_record())
+        writer.write(UpdateSaved(receipt, encode_update(values, state.stripes), None, state.is_last_update_step))
+        unacknowledged = saved.list_unacknowledged()
+        kept = [each for each in saved.updates if each.rebased_at == rebased_at or each in unacknowledged]
+        kept.append(RebaseUpdate(receipt, blob_name, rebased_at, is_correction))
+        writer.write(replace(saved, updates=tuple(kept)), sync=True)
+
+    def _load_delta(self, update: RebaseUpdate) -> Float64Array:
+        return self._state.sum_blocks(self._writer.load_blocks(update.blob_name, 0))

@@ -1,0 +1,40 @@
+"""Steps that a loop takes after `interrupt`, in the simulator."""
+
+import pytest
+
+from tests.protocol.support import create_swarm, restart_peer
+from tests.training.simulated_peer import Phone
+
+
+@pytest.fixture(params=["groups", "pairs"])
+def swarm(request):
+    return create_swarm("abc", mixing=request.param)
+
+
+def sum_submitted_steps(swarm):
+    return swarm.schema.split(sum(swarm.devices["a"].history.client.updates.values()))["w"]
+
+
+@pytest.mark.parametrize("save_count", [1, 6])
+def test_a_connected_trainer_submits_all_steps_after_an_interrupt(monkeypatch, swarm, save_count):
+    phone = Phone(monkeypatch, swarm, "a", steps_per_update=2)
+    phone.trainer.interrupt()
+    for _ in range(save_count):
+        phone.take_steps(5, 0.01, duration_rounds=0)
+        assert phone.trainer.synchronize()
+    swarm.run_rounds(5)
+    assert Phone(monkeypatch, swarm, "a").trainer.step_count == 5 * save_count
+    assert sum_submitted_steps(swarm) == pytest.approx(0.05 * save_count)
+
+
+def test_offline_steps_after_an_interrupt_count_as_their_mean(monkeypatch, swarm):
+    swarm.network.set_partition({"a"})
+    restart_peer(swarm, "a")
+    phone = Phone(monkeypatch, swarm, "a")
+    phone.trainer.interrupt()
+    phone.take_steps(4)
+    assert phone.trainer.synchronize()
+    swarm.network.heal()
+    swarm.run_rounds(10)
+    assert Phone(monkeypatch, swarm, "a").trainer.counters["scaled_updates"] == 1
+    assert sum_submitted_steps(swarm) == pytest.approx(1)

@@ -1,0 +1,164 @@
+"""Trainers that return after over K rounds, in the simulator."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+from pushsum import Trainer
+from tests.protocol.support import wait_until
+from tests.training.night_search import MODEL_SIZE, PHONE_WEIGHT, Fleet, NightSearch
+from tests.training.simulated_peer import SimulatedPeer
+
+
+@pytest.fixture(params=["groups", "pairs"])
+def mixing(request):
+    return request.param
+
+
+@pytest.fixture
+def create_fleet(monkeypatch, mixing):
+    return partial(Fleet, monkeypatch, mixing)
+
+
+def train_without(fleet, *absent_names, step_size=1.0):
+    """Stop `absent_names`, take 10 steps on the last phone, and return the estimate once the absent ones are stale."""
+    fleet.stop_phones(*absent_names)
+    fleet.swarm.run_rounds(3)
+    fleet.phones[fleet.names[-1]].take_steps(10, step_size)
+    fleet.wait_until_stale()
+    return fleet.get_estimate()
+
+
+def start_phones(fleet, names):
+    for name in names:
+        fleet.start_phone(name)
+        fleet.swarm.run_rounds(2)
+    fleet.swarm.run_rounds(30)
+
+
+def save_and_stop(fleet, name, delta):
+    phone = fleet.phones[name]
+    phone.model["w"] += delta
+    phone.trainer.interrupt()
+    assert phone.trainer.synchronize()
+    fleet.stop_phones(name)
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+@pytest.mark.parametrize("order", [1, -1])
+def test_the_average_ends_at_the_newest_model_in_any_order_of_return(create_fleet, order, has_outage):
+    fleet = create_fleet()
+    newest = train_without(fleet, "phone0")
+    fleet.stop_phones()
+    if has_outage:
+        fleet.swarm.devices["seed"].stop()
+    fleet.wait_until_stale()
+    if has_outage:
+        fleet.swarm.devices["seed"].start()
+    start_phones(fleet, fleet.names[::order])
+    assert fleet.compute_average() == pytest.approx(newest, rel=0.01)
+
+
+def test_no_phone_rebases_on_an_estimate_that_old_mass_has_pulled_back(create_fleet):
+    fleet = create_fleet()
+    fleet.start_phone("phone0", rebase=False)
+    train_without(fleet, "phone0")
+    train_without(fleet, "phone1", step_size=0.2)
+    fleet.stop_phones()
+    fleet.wait_until_stale()
+    average = fleet.compute_average()
+    start_phones(fleet, fleet.names)
+    assert (fleet.compute_average() >= 0.99 * average).all()
+
+
+def test_updates_that_were_unpublished_during_the_absence_count_once(create_fleet):
+    fleet = create_fleet(phone_count=3)
+    for name, delta in zip(fleet.names, (1.0, 0.5, -1.0), strict=True):
+        save_and_stop(fleet, name, delta)
+    fleet.wait_until_stale()
+    start_phones(fleet, fleet.names)
+    assert fleet.compute_average() == pytest.approx(fleet.compute_step_average(), rel=0.01)
+
+
+def test_a_rebase_keeps_the_own_unmixed_update_and_adds_later_ones(create_fleet):
+    fleet, (own_delta, later_delta) = create_fleet(seed_weight=PHONE_WEIGHT), np.eye(MODEL_SIZE)[:2]
+    save_and_stop(fleet, "phone0", own_delta)
+    newest = train_without(fleet, "phone1", step_size=later_delta)
+    start_phones(fleet, fleet.names[:2])
+    assert fleet.compute_average()[0] >= 0.99 * fleet.compute_step_average()[0]
+    assert 0.95 * newest[1] <= fleet.compute_average()[1] <= 1.01 * newest[1]
+
+
+def test_many_returning_phones_never_move_an_estimate_beyond_the_newest_model(create_fleet):
+    fleet, values = create_fleet(phone_count=8, seed_weight=PHONE_WEIGHT), []
+    newest = train_without(fleet, *fleet.names[:7])
+    holding = fleet.swarm.devices["seed"].state.holding
+    for name in fleet.names[:7]:
+        fleet.start_phone(name)
+        fleet.swarm.run_rounds(2, lambda: values.append(holding.estimate[0]))
+    assert values == pytest.approx([newest[0]] * len(values), rel=0.01)
+    assert fleet.compute_average() == pytest.approx(newest, rel=0.01)
+
+
+def test_max_update_norm_does_not_limit_a_rebase(create_fleet):
+    fleet = create_fleet(max_update_norm=10)
+    newest = train_without(fleet, "phone0")
+    start_phones(fleet, ["phone0"])
+    assert fleet.get_estimate() == pytest.approx(newest, rel=0.01)
+
+
+def test_a_phone_that_suspends_as_it_returns_rebases_first(create_fleet):
+    fleet = create_fleet()
+    newest, device = train_without(fleet, "phone0"), fleet.swarm.devices["phone0"]
+    device.start()
+    device.hand_over(100, is_permanent=False)
+    wait_until(fleet.swarm, lambda: device.node is None)
+    fleet.swarm.run_rounds(30)
+    assert fleet.get_estimate() == pytest.approx(newest, rel=0.01)
+
+
+@pytest.mark.parametrize("operation_count", range(1, 60, 6))
+def test_a_crash_during_the_return_leaves_one_rebase_which_a_late_trainer_reports(create_fleet, operation_count):
+    fleet, updates = create_fleet(phone_count=2), []
+    newest, device = train_without(fleet, "phone0"), fleet.swarm.devices["phone0"]
+    device.start()
+    device.arm_crash("power_loss", operation_count)
+    wait_until(fleet.swarm, lambda: device.node is None, 60)
+    device.start()
+    fleet.swarm.run_rounds(40)
+    assert fleet.get_estimate() == pytest.approx(newest, rel=0.01)
+    for _ in range(2):
+        model = {"w": np.zeros(MODEL_SIZE)}
+        Trainer(SimulatedPeer(fleet.swarm, "phone0"), model, on_update=lambda *update: updates.append(update))
+    [(delta, receipt)] = updates
+    expected = fleet.compute_step_average() + PHONE_WEIGHT * receipt.scale * delta["w"] / (2 * PHONE_WEIGHT + 1)
+    assert fleet.compute_average() == pytest.approx(expected)
+
+
+def test_a_publish_that_waited_for_the_absent_phone_counts_once(monkeypatch):
+    fleet = Fleet(monkeypatch, "groups", seed=1)
+    trainer_phone = fleet.phones["phone3"]
+    trainer_phone.take_steps(3)
+    fleet.swarm.run_rounds(0.6)
+    fleet.swarm.network.set_partition({"phone0"})
+    trainer_phone.take_steps(1, duration_rounds=0)
+    newest = train_without(fleet, "phone0")
+    assert fleet.swarm.devices["seed"].get_status().unacknowledged_share_count
+    fleet.swarm.network.heal()
+    start_phones(fleet, ["phone0"])
+    assert fleet.get_estimate() == pytest.approx(newest, rel=0.003)
+
+
+def test_a_running_phone_rebases_after_a_long_partition(create_fleet):
+    fleet = create_fleet()
+    fleet.swarm.network.set_partition({"phone0"})
+    newest = train_without(fleet, "phone1")
+    fleet.swarm.network.heal()
+    fleet.swarm.run_rounds(40)
+    assert fleet.get_estimate("phone0") == pytest.approx(newest, rel=0.01)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_rebases_over_several_nights_erase_and_repeat_nothing(monkeypatch, mixing, seed):
+    NightSearch(monkeypatch, mixing, seed).run_nights()
