@@ -7,7 +7,8 @@ from functools import partial
 
 import pytest
 
-from pushsum import BudgetError, Peer, PeerStateError, PeerUnavailableError, Trainer
+from pushsum import BudgetError, CredentialsError, Peer, PeerStateError, PeerUnavailableError, Trainer
+from pushsum.training.interruption import Waiter
 from tests.training.test_trainer import LISTEN, UNPACED, FaultyPeer, create_model, take_steps
 
 
@@ -94,6 +95,20 @@ def test_suspend_abandons_a_silent_peer_after_its_timeout_or_another_interrupt(p
         trainer.interrupt()
     assert not trainer.suspend(timeout_s)
     is_released.set()
+
+
+def test_a_revocation_ends_the_wait_for_the_budget(peer, monkeypatch):
+    revoked_peer, model = FaultyPeer(peer), create_model()
+    trainer = Trainer(revoked_peer, model, UNPACED)
+    revoked_peer.status_overrides.update(is_current=False, budget_remaining_s=1e6)
+
+    def revoke_peer(*_):
+        assert "credentials_error" not in revoked_peer.status_overrides, "step is still waiting"
+        revoked_peer.status_overrides["credentials_error"] = "revoked"
+
+    monkeypatch.setattr(Waiter, "sleep_until", revoke_peer)
+    with pytest.raises(CredentialsError, match="revoked"):
+        take_steps(trainer, model, 5)
 
 
 def test_progress_is_saved_when_no_thread_can_start(peer, monkeypatch):

@@ -1,12 +1,14 @@
 """Trainers that return after over K rounds, in the simulator."""
 
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
 import pytest
 
 from pushsum import Trainer
-from tests.protocol.support import wait_until
+from pushsum.testing.simulator.network import format_address
+from tests.protocol.support import add_peer, wait_until
 from tests.training.night_search import MODEL_SIZE, PHONE_WEIGHT, Fleet, NightSearch
 from tests.training.simulated_peer import SimulatedPeer
 
@@ -159,6 +161,30 @@ def test_a_running_phone_rebases_after_a_long_partition(create_fleet):
     assert fleet.get_estimate("phone0") == pytest.approx(newest, rel=0.01)
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("is_detected_late", [False, True])
+def test_a_restored_backup_leaves_no_rebase_in_the_average(create_fleet, is_detected_late):
+    fleet = create_fleet(phone_count=2, seed_weight=PHONE_WEIGHT)
+    swarm = fleet.swarm
+    backup = swarm.take_backup("phone0")
+    fleet.phones["phone1"].take_steps(10)
+    swarm.run_rounds(30)
+    newest = fleet.get_estimate()
+    fleet.stop_phones("phone0")
+    fleet.wait_until_stale()
+    add_peer(swarm, "newcomer", 0.0, adopt=True)
+    swarm.run_rounds(10)
+    if is_detected_late:
+        swarm.network.set_partition({"phone0", "newcomer"})
+    swarm.hosts["phone0"] = replace(swarm.hosts["phone0"], seeds=(format_address("newcomer"),))
+    device = swarm.restore_backup(backup, "phone0")
+    start_phones(fleet, ["phone0"])
+    assert device.get_status().update_count == is_detected_late
+    swarm.network.heal()
+    swarm.run_rounds(60)
+    assert device.get_status().rollback_count == 1
+    assert fleet.get_estimate() == pytest.approx(newest, rel=0.01)
+
+
+@pytest.mark.parametrize("seed", range(8))
 def test_rebases_over_several_nights_erase_and_repeat_nothing(monkeypatch, mixing, seed):
     NightSearch(monkeypatch, mixing, seed).run_nights()

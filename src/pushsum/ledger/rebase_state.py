@@ -43,7 +43,7 @@ class RebaseUpdate:
     """An update that the peer has saved by itself."""
 
     receipt: Receipt
-    # The archive blob with the blocks of its delta.
+    # The archive blob with the blocks of its mass, whose values are its delta.
     blob_name: str
     # The local time of the rebase. A correction takes back a part of a rebase, and has the time of that rebase.
     rebased_at: float

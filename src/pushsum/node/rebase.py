@@ -12,9 +12,9 @@ from pushsum.base.arrays import Array, Buffer, Float64Array
 from pushsum.codec.updates import compute_update_digest, encode_update
 from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import ProtocolError
-from pushsum.ledger.ledger import MODEL_MASS_NAME
+from pushsum.ledger.ledger import MODEL_MASS_NAME, ResumedMass
 from pushsum.ledger.rebase_state import REBASE_ID_PREFIX, RebaseUpdate, TrainingDistance
-from pushsum.ledger.records import StripeRebased, TrailingEstimateMoved, UpdateSaved
+from pushsum.ledger.records import MassResumed, StripeRebased, TrailingEstimateMoved, UpdateSaved
 from pushsum.ledger.shares import Block, MassShare, PublishShare, RawBlock, Share
 from pushsum.ledger.state import ADOPTED_BLOB_NAME
 from pushsum.ledger.weights import to_float, to_units
@@ -233,7 +233,8 @@ class Rebaser(Component):
     def _save_update(self, delta: Float64Array, scale: float, rebased_at: float, *, is_correction: bool) -> None:
         state, clock, writer = self._state, self._clock, self._writer
         values = state.holding.cast_values(delta)
-        blocks = (RawBlock(stripe.index, 1.0, stripe.select(values)) for stripe in state.stripes)
+        weight = to_float(state.joined_weight) * scale
+        blocks = (RawBlock(stripe.index, weight, stripe.select(values)) for stripe in state.stripes)
         if (blob_name := writer.save_blocks(tuple(each for each in blocks if each.values.any()))) is None:
             return
         update_id = f"{REBASE_ID_PREFIX}{self._rng.getrandbits(64):016x}"
@@ -241,10 +242,13 @@ class Rebaser(Component):
         receipt = Receipt(update_id, index, clock.round_index, scale, digest, state.generation_number)
         writer.write(clock.build_record())
         writer.write(UpdateSaved(receipt, encode_update(values, state.stripes), None, state.is_last_update_step))
+        # If this disk turns out to be an old copy, the rebase is written off with the mass that it was for.
+        writer.write(MassResumed(ResumedMass(blob_name, 0, 0)))
         unacknowledged = saved.list_unacknowledged()
         kept = [each for each in saved.updates if each.rebased_at == rebased_at or each in unacknowledged]
         kept.append(RebaseUpdate(receipt, blob_name, rebased_at, is_correction))
         writer.write(replace(saved, updates=tuple(kept)), sync=True)
 
     def _load_delta(self, update: RebaseUpdate) -> Float64Array:
-        return self._state.sum_blocks(self._writer.load_blocks(update.blob_name, 0))
+        blocks = self._writer.load_blocks(update.blob_name, 0)
+        return self._state.sum_blocks(replace(block, scale=1.0) for block in blocks)

@@ -1,6 +1,8 @@
 """`Peer`: the blocking, thread-safe front end of a `PeerDriver` that runs on its own event loop thread."""
 
 import asyncio
+import contextlib
+import copy
 import os
 import queue
 import threading
@@ -10,7 +12,7 @@ from typing import Any, TypeVar
 
 from pushsum.base.arrays import Tensors
 from pushsum.base.escaping import escape_library_logs
-from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableError
+from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableError, PushsumError
 from pushsum.network.shaping import Shaping
 from pushsum.peer.api_formats import Arguments
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig, check_type
@@ -172,6 +174,9 @@ class _LoopThread:
                 if interrupt_event is not None and interrupt_event.is_set():
                     raise PeerTimeoutError("interrupt_event was set before the peer had opened") from None
             else:
+                if isinstance(error := task.exception(), PushsumError):
+                    # `error` is in a reference cycle with `task`, so its traceback would keep the caller's objects.
+                    raise copy.copy(error).with_traceback(error.__traceback__) from error.__cause__
                 return task.result()
         raise PeerUnavailableError("the peer is closed")
 

@@ -73,7 +73,7 @@ class PeerMonitor:
         """Deferred progress is worth at most one update, so a peer that cannot mix spends no budget on it either."""
         status = self.status
         is_saving_credit = bool(status.budget_remaining_s) and not self.is_mixing
-        return (status.is_throttled or is_saving_credit) and not status.is_budget_spent
+        return (status.is_throttled or is_saving_credit) and not (status.is_budget_spent or status.credentials_error)
 
     @property
     def can_submit(self) -> bool:

@@ -126,6 +126,8 @@ class BatchAccountant:
         for stripe in state.stripes:
             if (values := decode_update(record.delta, stripe, state.schema.size)) is not None:
                 stripe.select(delta)[:] = values
+        amount = Amount(0, delta, 0, self._client.weight * record.receipt.scale, self._version.held.generation)
+        self._add_owed({None: self._version.chain[0].incarnation}, amount, 1)
 
     def _start_incarnation(self, record: records.Started) -> None:
         version, chain = self._version, self._version.chain if self._version.has_joined else ()
