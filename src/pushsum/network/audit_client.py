@@ -42,13 +42,11 @@ def audit_swarm(
     """
     for seed in seeds:
         parse_address(seed)
-    return run_requests(
-        lambda client: _audit_swarm(client, credentials, seeds, stopped_reports), credentials, timeout_s
-    )
+    return run_requests(lambda client: _audit_swarm(client, seeds, stopped_reports), credentials, timeout_s)
 
 
 async def _audit_swarm(
-    client: RequestClient, credentials: Credentials, seeds: Sequence[str], stopped_reports: Sequence[LedgerReport]
+    client: RequestClient, seeds: Sequence[str], stopped_reports: Sequence[LedgerReport]
 ) -> AuditReport:
     reader = _ReportReader(client)
     first_pass = await reader.discover_reports(seeds)
@@ -73,7 +71,8 @@ async def _audit_swarm(
     audit = compute_running_audit(stopped | reports, stopped | stable)
     absent = _find_absent_contacts(first_pass, {report.peer_id for report in (stopped | stable).values()})
     unreachable = {contact.address or f"{contact.peer_id} (not public)" for contact in absent}
-    may_return = any(contact.silence_s < credentials.settings.departure_timeout_s for contact in absent)
+    departure_timeout_s = client.get_settings().departure_timeout_s
+    may_return = any(contact.silence_s < departure_timeout_s for contact in absent)
     return replace(
         audit,
         unreachable=tuple(sorted(unreachable | (reader.failures.keys() & seeds))),

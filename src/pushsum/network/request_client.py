@@ -14,6 +14,7 @@ from pushsum.identity.document_store import DocumentStore
 from pushsum.network.events import Disconnected, FrameProgressed, FrameReceived, NetworkEvent
 from pushsum.network.transport import Transport
 from pushsum.serialization import DecodeError
+from pushsum.settings import SwarmSettings
 from pushsum.wire.messages import (
     MAX_SCALAR_MESSAGE_SIZE_BYTES,
     MESSAGE_SERIALIZER,
@@ -44,15 +45,18 @@ class RequestClient:
         self._connection_ids = itertools.count(1)
         self._events: dict[int, asyncio.Queue[NetworkEvent]] = {}
 
+    def get_settings(self) -> SwarmSettings:
+        """Return the newest settings of the credentials and of the peers that have replied."""
+        return self._documents.get_settings().swarm
+
     async def fetch_reply(self, address: str, request: Message, reply_type: type[T]) -> T:
         """Return the first message of `reply_type`, or raise PeerUnavailableError with the cause."""
         connection_id = next(self._connection_ids)
         events = self._events[connection_id] = asyncio.Queue()
         self._transport.dial(connection_id, address)
         # A client needs no other kind of document.
-        self._send_message(
-            connection_id, DocumentInventory((self._documents.get_number(DocumentKind.REVOCATION_LIST),))
-        )
+        numbers = map(self._documents.get_number, (DocumentKind.REVOCATION_LIST, DocumentKind.SETTINGS))
+        self._send_message(connection_id, DocumentInventory(tuple(numbers)))
         self._send_message(connection_id, request)
         try:
             while not isinstance(event := await asyncio.wait_for(events.get(), self._timeout_s), Disconnected):

@@ -13,7 +13,7 @@ def build_ledger_report(protocol: ProtocolNode) -> audit.LedgerReport:
         audit.ContactReport(
             audit.format_peer_id(key),
             each.address,
-            protocol.clock.local_time - each.seen_at,
+            min(protocol.clock.local_time - each.seen_at, protocol.connections.get_silence_s(key)),
             each.has_left,
             protocol.connections.get_by_peer_id(key) is not None,
         )

@@ -78,7 +78,9 @@ class Clock:
         jump_s = self.swarm_time * (period_s / self.period_s - 1)
         self._swarm_offset += jump_s
         self._saved_swarm_offset += jump_s
-        self._round_offset += self.local_time * (1 / self.period_s - 1 / period_s)
+        # The swarm may have had a shorter period since the last mix. A longer one must not set `round_index` back.
+        changed_at = self.mixed_at if self.mixed_at is not None and period_s < self.period_s else self.local_time
+        self._round_offset += changed_at * (1 / self.period_s - 1 / period_s)
         self.period_s = period_s
         self.retry_s = min(tuning.RETRY_ROUNDS * period_s, tuning.MAX_RETRY_S)
         self.staleness_limit_s = settings.staleness_limit_rounds * period_s

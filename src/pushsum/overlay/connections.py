@@ -9,6 +9,7 @@ from collections.abc import Container, Hashable, Iterator
 from dataclasses import dataclass
 
 from pushsum.base import tuning
+from pushsum.base.limits import BoundedDict
 from pushsum.errors import ProtocolError
 from pushsum.ledger.shares import Contact
 from pushsum.overlay.clock import Clock
@@ -26,6 +27,7 @@ from pushsum.wire.versions import IncompatibleProtocolError
 __all__ = ["AddressFailed", "Connection", "Connections", "RequestsLost", "RouteRequested"]
 
 _KEEPALIVE = "keepalive"
+_MAX_HEARD_PEER_COUNT = 4096
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +80,9 @@ class Connections:
         self._relay_ids: set[int] = set()
         self._by_id: dict[int, Connection] = {}
         self._by_peer_id: dict[int, Connection] = {}
+        # By peer id, the last message on a connection that has been closed.
+        self._heard_at = BoundedDict[int, float](_MAX_HEARD_PEER_COUNT)
+        self._started_at = clock.now
         self._next_id = 1
         self._keepalive_at = clock.now
 
@@ -145,6 +150,11 @@ class Connections:
     def find_carrier(self, tunnel: Connection) -> Connection | None:
         """Return the connection to the relay of `tunnel`."""
         return self._by_id.get(ids[0]) if (ids := self._carrier_ids.get(tunnel.connection_id)) else None
+
+    def get_silence_s(self, peer_id: int) -> float:
+        """Return the time since the last message of `peer_id`. That is not saved, so it is at most this run's time."""
+        connection = self._by_peer_id.get(peer_id)
+        return self._clock.now - (connection.heard_at if connection else self._heard_at.get(peer_id, self._started_at))
 
     def has_failed(self, contact: Contact, since: float) -> bool:
         """Return whether `contact` is not connected, and has failed to answer on every route after `since`."""
@@ -338,6 +348,7 @@ class Connections:
             self._counters["dials_failed"] += address is not None and failure is not None
         elif self._by_peer_id.get(connection.remote.peer_id) is connection:
             del self._by_peer_id[connection.remote.peer_id]
+            self._heard_at.put(connection.remote.peer_id, connection.heard_at)
         if failure is not None and address is not None:
             self.dials.record_failure(address, failure)
             self._events.append(AddressFailed(address, connection.is_incompatible))

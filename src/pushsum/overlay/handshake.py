@@ -114,13 +114,13 @@ class Handshake:
         return has_same_period and hello.generation_number == self._state.generation_number
 
     def has_compatible_model(self, hello: Hello) -> bool:
-        """Raise ProtocolError if the sender belongs to another swarm. Another generation may have any model."""
+        """Raise ProtocolError if the sender belongs to another swarm. Another generation may have any schema."""
         if hello.swarm_id != self._state.swarm_id:
             raise ProtocolError(f"the peer belongs to swarm {hello.swarm_id!r:.80}, not {self._state.swarm_id!r}")
-        if hello.generation_number != self._state.generation_number:
-            return True
+        if hello.schema_fingerprint != self._state.schema.fingerprint:
+            return hello.generation_number != self._state.generation_number
         fingerprints = {hello.constants_fingerprint, self._constants_fingerprint} - {None}
-        return hello.schema_fingerprint == self._state.schema.fingerprint and len(fingerprints) < 2
+        return len(fingerprints) < 2
 
     def describe_model(self) -> ModelDescription:
         return ModelDescription(self._state.schema, self._constants)

@@ -36,6 +36,8 @@ class BudgetTracker:
 
     # Set by `start_schedule`.
     schedule: BudgetSchedule
+    _schema: TensorSchema
+    _settings: SwarmSettings
 
     def __init__(self, budget: Budget, data_directory: Path, store: Store) -> None:
         self._budget = budget
@@ -53,6 +55,9 @@ class BudgetTracker:
             raise StorageError(f"cannot open {self._path}: {error.strerror}") from error
         usage = self._resume_usage(data)
         self._is_new = usage is None
+        # The record of the budget that this one replaces, if any.
+        self._replaced_data = data if self._is_new else b""
+        self._is_opening_refused = False
         self._resumed = self._saved = usage or BudgetUsage(budget.duration_s)
         self._start_time = read_clock() - self._resumed.elapsed_s
         if budget.disk_bytes is not None:
@@ -68,7 +73,20 @@ class BudgetTracker:
         self._read_sent_bytes = read_sent_bytes
         if self._is_new:
             self._saved = self._saved._replace(opening_written_bytes=self._count_written_bytes())
-        now = self._start_time + self._resumed.elapsed_s
+        self._create_schedule(schema, settings)
+
+    def update_schedule(self, schema: TensorSchema, settings: SwarmSettings) -> None:
+        """Size the bursts and the reserve for `schema` and `settings`, if either has been replaced."""
+        if schema is not self._schema or settings is not self._settings:
+            self._create_schedule(schema, settings)
+
+    def record_refused_opening(self) -> None:
+        """Make `close` restore the budget that this one would have replaced."""
+        self._is_opening_refused = True
+
+    def _create_schedule(self, schema: TensorSchema, settings: SwarmSettings) -> None:
+        self._schema, self._settings = schema, settings
+        now = self._start_time + self._saved.elapsed_s
         self.schedule = BudgetSchedule(
             self._budget, schema, settings, self._count_sent_bytes, self._count_written_bytes, now, self._saved
         )
@@ -90,7 +108,10 @@ class BudgetTracker:
     def close(self) -> None:
         """Save the exact usage. Nothing may be sent afterwards."""
         try:
-            self._write_usage(self._count_sent_bytes(), self._count_written_bytes(), self._saved.is_throttled)
+            if self._is_opening_refused and self._replaced_data:
+                self._write_data(self._replaced_data)
+            else:
+                self._write_usage(self._count_sent_bytes(), self._count_written_bytes(), self._saved.is_throttled)
         finally:
             self._file.close()
 
@@ -122,8 +143,11 @@ class BudgetTracker:
         self._saved = self._saved._replace(
             elapsed_s=elapsed_s, sent_bytes=sent_bytes, written_bytes=written_bytes, is_throttled=is_throttled
         )
+        self._write_data(_append_checksum(_RECORD.pack(*self._limits, time.time(), *self._saved)))
+
+    def _write_data(self, data: bytes) -> None:
         try:
-            self._file.write(0, [_append_checksum(_RECORD.pack(*self._limits, time.time(), *self._saved))])
+            self._file.write(0, [data])
             self._file.sync()
         except OSError as error:
             raise StorageError(f"cannot write {self._path}: {error.strerror}") from error

@@ -90,12 +90,14 @@ class PeerDriver:
         driver = cls()
         try:
             await driver._start(config)
-        except BaseException:
+        except BaseException as error:
+            driver._record_failed_opening(error)
             await driver._release_resources()
             raise
         try:
             await driver._wait_for_join(config)
-        except BaseException:
+        except BaseException as error:
+            driver._record_failed_opening(error)
             await driver.close()
             raise
         driver._is_new = False
@@ -300,7 +302,7 @@ class PeerDriver:
             listener = self._resources.enter_context(await startup.bind_listener(config.listen, data_directory))
             release_on_fork(listener)
             self.address = startup.get_advertised_address(config.advertise, listener)
-        state = await run(startup.load_state, config, credentials, schema, store)
+        state = await run(startup.load_state, config, credentials, self.documents.get_settings().swarm, schema, store)
         await run(recover_staged_generation, self.documents, state, data_directory)
         self._is_new = (state.is_joining or not state.ledger.chain) and not state.receipts.count
         settings, shaping, now = self.documents.get_settings(), config.shaping or Shaping(), read_clock()
@@ -377,6 +379,10 @@ class PeerDriver:
             lambda core, now: PENDING if core.is_making_first_contact and now < deadline else None, deadline
         )
         await self._wait_for_result(poll, config.join_timeout_s, describe_timeout, "join_timeout_s")
+
+    def _record_failed_opening(self, error: BaseException) -> None:
+        if self._budget and isinstance(error, InvalidInputError):
+            self._budget.record_refused_opening()
 
     def _discard_refused_join(self, core: PeerCore, data_directory: Path) -> None:
         if self._is_new and core.find_model_mismatch():

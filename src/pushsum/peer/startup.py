@@ -18,6 +18,7 @@ from pushsum.network.addresses import open_listener, parse_address
 from pushsum.network.sockets import Listener
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.model_check import check_saved_schema
+from pushsum.settings import SwarmSettings
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.store import MARKER_NAME, STATE_NAME, Store
 from pushsum.tensors.schema import TensorSchema
@@ -57,16 +58,20 @@ def open_store(config: PeerConfig, resources: contextlib.ExitStack) -> Store:
     return resources.enter_context(contextlib.closing(Store(LocalDirectory(config.data_directory))))
 
 
-def load_state(config: PeerConfig, credentials: Credentials, schema: TensorSchema | None, store: Store) -> PeerState:
+def load_state(
+    config: PeerConfig, credentials: Credentials, settings: SwarmSettings, schema: TensorSchema | None, store: Store
+) -> PeerState:
     """Return the saved state, or save and return a new peer's."""
     state = store.recover()
     if state is not None:
         _check_resume(config, credentials, schema, state)
+        if config.budget:
+            config.budget.check_minimums(state.schema, settings)
         return state
     if config.model is None or schema is None:
         raise _create_missing_model_error(config)
     if config.budget:
-        config.budget.check_minimums(schema, credentials.settings)
+        config.budget.check_minimums(schema, settings)
     weight = _DEFAULT_WEIGHT if config.weight is None else config.weight
     state = create_state(credentials.swarm_id, schema, schema.flatten(config.model), weight, config.adopt)
     store.create(state)
@@ -142,8 +147,6 @@ def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSc
         check_saved_schema(config, state, schema)
     if state.has_left:
         raise PeerStateError(f"the peer in {directory} has left its swarm; join again with a new data directory")
-    if config.budget:
-        config.budget.check_minimums(state.schema, credentials.settings)
     if config.weight is not None and to_units(config.weight) != state.joined_weight:
         _logger.warning(
             "ignoring weight=%g: the peer in %s joined with weight %g",
