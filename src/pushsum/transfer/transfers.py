@@ -5,6 +5,9 @@
 
 No timeout refunds a share. An outbox is delivered again, on any connection to whoever answers for its receiver, until
 it is acknowledged. Meanwhile it is in nobody's estimate and blocks nothing.
+
+Most receivers that are absent for the departure timeout have been uninstalled, so their outboxes become passive: they
+cause no dials until a neighbor reports the receiver or its successor. A peer probes one of them an hour.
 """
 
 from collections import deque
@@ -47,6 +50,9 @@ from pushsum.wire.messages import (
 # Bounds the memory of one frame, and how long it keeps other messages waiting.
 _MAX_DELIVERY_SHARE_COUNT = 8
 _MAX_LOCATE_COUNT = 16
+# In each run, since the sender may have been the one that was absent.
+_MAX_OVERDUE_SEARCH_COUNT = 2
+_PROBE_INTERVAL_S = 3600.0
 _DURATION_SAMPLE_COUNT = 256
 
 
@@ -56,6 +62,8 @@ class _Attempts:
 
     failing_since: float | None = None
     retry_at: float = 0.0
+    # The searches for the receiver after the departure timeout, while this peer had a connection.
+    overdue_search_count: int = 0
     # The last share sent, and the last one committed at that time.
     sent_number: int = 0
     committed_number: int = 0
@@ -67,6 +75,10 @@ class _Attempts:
     refuser_incarnation: int | None = None
     # For an outbox of mass shares to this disk: its last number, and the kinds and weights of its shares.
     waiting_shares: tuple[int, set[tuple[ShareKind, float]]] | None = None
+
+    @property
+    def is_passive(self) -> bool:
+        return self.overdue_search_count >= _MAX_OVERDUE_SEARCH_COUNT
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,6 +106,7 @@ class Transfers(Component):
         self.durations_s: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._fastest_upload_s: float | None = None
         self._reviewed_round = self._clock.swarm_round
+        self._probed_at = self._clock.now
 
     @property
     def is_delivering(self) -> bool:
@@ -187,24 +200,30 @@ class Transfers(Component):
         self._active = dict.fromkeys(self._state.outboxes) | self._active
         if self._state.outboxes and (connections := list(self._connections)):
             self.locate_receivers(self._rng.choice(connections))
+        if self._clock.now - self._probed_at > _PROBE_INTERVAL_S:
+            self._probed_at = self._clock.now
+            if passive := [each for key, each in self._state.outboxes.items() if self._get_attempts(key).is_passive]:
+                self._dial_receiver(self._rng.choice(passive), may_have_left=True)
 
     def resume_with(self, connection: Connection) -> None:
         """Deliver at once to a peer that has connected or become active."""
         for channel, outbox in self._state.outboxes.items():
             if outbox.receiver.peer_id == connection.contact.peer_id:
-                self._active[channel] = None
-                self._get_attempts(channel).retry_at = self._clock.now
+                self._restart_search(channel)
         self.locate_receivers(connection)
 
     def locate_receivers(self, connection: Connection) -> None:
         """Ask who now answers for the receivers that have failed, or for which another incarnation has acknowledged."""
-        receivers = [
-            (channel.receiver, outbox.receiver.peer_id)
-            for channel, outbox in self._state.outboxes.items()
-            if self._needs_locating(channel, outbox)
-        ]
-        if receivers:
-            sample = self._rng.sample(receivers, min(_MAX_LOCATE_COUNT, len(receivers)))
+        sample: list[tuple[int, int]] = []
+        # Passive outboxes accumulate, and must not displace the others.
+        for is_passive in (False, True):
+            receivers = [
+                (channel.receiver, outbox.receiver.peer_id)
+                for channel, outbox in self._state.outboxes.items()
+                if self._needs_locating(channel, outbox) and self._get_attempts(channel).is_passive == is_passive
+            ]
+            sample += self._rng.sample(receivers, min(_MAX_LOCATE_COUNT, len(receivers)))
+        if sample:
             self._connections.send(connection, LocateRequest(dict(sample)))
 
     def handle_locate_reply(self, connection: Connection, reply: LocateReply) -> None:
@@ -213,6 +232,9 @@ class Transfers(Component):
             if contact is not None and self._needs_locating(channel, outbox):
                 is_own_claim = contact.incarnation == connection.contact.incarnation
                 if is_own_claim or contact.incarnation != self._get_attempts(channel).refuser_incarnation:
+                    # A reply names the peer that was asked about only if that is running.
+                    if contact.peer_id == outbox.receiver.peer_id and self._get_attempts(channel).is_passive:
+                        self._restart_search(channel)
                     self._redirect(channel, connection.resolve(contact))
 
     def redirect_to_successor(self, peer_id: int, successor: Contact) -> None:
@@ -288,8 +310,27 @@ class Transfers(Component):
         outbox = self._state.outboxes.get(channel)
         if outbox is not None and outbox.receiver != receiver and receiver.peer_id != self._state.ledger.peer_id:
             self._writer.write(records.OutboxRedirected(channel, receiver))
-            self._active[channel] = None
-            self._get_attempts(channel).retry_at = self._clock.now
+            self._restart_search(channel)
+
+    def _restart_search(self, channel: Channel) -> None:
+        attempts, self._active[channel] = self._get_attempts(channel), None
+        attempts.retry_at, attempts.overdue_search_count = self._clock.now, 0
+
+    def _search_receiver(self, outbox: Outbox, attempts: _Attempts) -> None:
+        since = attempts.failing_since
+        may_have_left = since is not None and self._clock.now - since > self._connections.timeouts.successor_search_s
+        self._dial_receiver(outbox, may_have_left=may_have_left)
+        if may_have_left and self._connections and self._is_overdue(outbox):
+            attempts.overdue_search_count += 1
+
+    def _dial_receiver(self, outbox: Outbox, *, may_have_left: bool) -> None:
+        self._connections.connect(outbox.receiver)
+        # If the receiver has left, a former fellow member knows its successor, and is asked once it connects.
+        if may_have_left and self._state.recent_partners and not self._connections.is_congested:
+            self._connections.connect(self._rng.choice(self._state.recent_partners))
+
+    def _is_overdue(self, outbox: Outbox) -> bool:
+        return self._clock.local_time - outbox.committed_at > self._departure_timeout_s
 
     def _postpone(self, attempts: _Attempts, *, is_local: bool = False) -> None:
         clock = self._clock
@@ -316,12 +357,8 @@ class Transfers(Component):
             self._postpone(attempts, is_local=True)
             return self._build_local_delivery(channel, outbox, number)
         if connection is None:
-            self._connections.connect(outbox.receiver)
-            # If the receiver has left, a former fellow member knows its successor, and is asked once it connects.
-            since, partners = attempts.failing_since, self._state.recent_partners
-            is_overdue = since is not None and self._clock.now - since > self._connections.timeouts.successor_search_s
-            if partners and is_overdue and not self._connections.is_congested:
-                self._connections.connect(self._rng.choice(partners))
+            if not attempts.is_passive:
+                self._search_receiver(outbox, attempts)
             self._postpone(attempts)
         elif not connection.can_mix:
             self._postpone(attempts)
@@ -340,8 +377,7 @@ class Transfers(Component):
             weights = [(each.kind, abs(each.block.scale)) for each in shares if isinstance(each, MassShare)]
             attempts.waiting_shares = (outbox.last_number, set(weights)) if len(weights) == len(shares) else None
         last_number, mass_shares = attempts.waiting_shares or (None, None)
-        is_overdue = self._clock.local_time - outbox.committed_at > self._departure_timeout_s
-        origin = Origin(None, is_direct=False, channel=channel, is_stale=True, is_overdue=is_overdue)
+        origin = Origin(None, is_direct=False, channel=channel, is_stale=True, is_overdue=self._is_overdue(outbox))
         return LocalDelivery(origin, number, mass_shares if last_number == outbox.last_number else None)
 
     def _send_shares(

@@ -1,0 +1,17 @@
+# H8: shares for uninstalled peers kept an idle swarm dialing (partly open)
+
+**Found by.** An earlier check by a language model.
+
+**Symptom.** After 10 of 40 peers were destroyed, the others made 610 handshakes in 40 idle rounds.
+
+**Cause.** Each outbox searched for its receiver for good, and dialed a former partner too. Each restart reset its backoff.
+
+**Fix.** After the departure timeout, an outbox gets two more searches in each run. It then waits for its receiver to
+connect, for a neighbor to report it, or for the peer's hourly probe.
+
+Two other parts were not attempted. Join records grow without bound, since the audit needs each of them. Public peers
+send many times the median, since peers behind NAT can reach only them.
+
+**Test.** `tests/protocol/test_passive_outboxes.py`.
+
+**Cost.** A receiver that returns after the departure timeout, and shares no neighbor with the sender, is found later.
