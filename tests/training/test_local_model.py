@@ -2,16 +2,20 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from pushsum.codec.vectors import encode_exact, is_coarsely_rounded
 from pushsum.errors import InvalidInputError
 from pushsum.training.adapters import NumpyAdapter, copy_shared_tensors
 from pushsum.training.local_model import LocalModel
-from pushsum.training.rounding import UPDATE_STEP_RATIO
 
 
 def create_local_model(model):
     adapter = NumpyAdapter(model)
     return LocalModel(adapter, copy_shared_tensors(adapter))
+
+
+def take_step(local_model, scale=1.0):
+    step = local_model.compute_step(scale)
+    local_model.clear_progress()
+    return step
 
 
 def test_loading_an_estimate_keeps_the_progress():
@@ -20,8 +24,8 @@ def test_loading_an_estimate_keeps_the_progress():
     model["w"] += 1
     local_model.load_estimate({"w": np.array([10, 20], np.float32)}, keep_progress=True)
     assert model["w"].tolist() == [11, 21]
-    assert local_model.take_step(2.0, 0.0)["w"].tolist() == [2, 2]
-    assert local_model.take_step(2.0, 0.0)["w"].tolist() == [0, 0]
+    assert take_step(local_model, 2.0)["w"].tolist() == [2, 2]
+    assert take_step(local_model, 2.0)["w"].tolist() == [0, 0]
 
 
 @pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16])
@@ -32,7 +36,7 @@ def test_rounding_to_16_bits_is_neither_progress_nor_loses_progress(dtype):
     # At 1000.1 the progress is far below the spacing of both dtypes.
     local_model.load_estimate({"w": np.array([1000.1], np.float32)}, keep_progress=True)
     assert model["w"].dtype == dtype
-    assert local_model.take_step(1.0, 0.0)["w"].tolist() == [2**-10]
+    assert take_step(local_model)["w"].tolist() == [2**-10]
 
 
 def test_an_estimate_beyond_float16_is_clipped():
@@ -41,27 +45,24 @@ def test_an_estimate_beyond_float16_is_clipped():
     assert model["w"].tolist() == [65504]
 
 
-def test_rounded_steps_take_a_few_bits_in_the_log_and_lose_nothing():
+def test_steps_leave_no_remainder():
     rng = np.random.default_rng(0)
     model = {"w": np.zeros(50_000, np.float32)}
     local_model, total = create_local_model(model), 0
     for _ in range(5):
         model["w"] += rng.standard_t(3, 50_000)
-        step = local_model.take_step(1.0, UPDATE_STEP_RATIO)["w"]
-        assert is_coarsely_rounded(step, (0, 50_000))
-        assert len(encode_exact(step, (0, 50_000))) < 50_000 * 4.5 / 8
-        total += step
-    np.testing.assert_allclose(total + local_model.take_step(1.0, 0.0)["w"], model["w"], atol=1e-4)
+        total += take_step(local_model)["w"]
+    np.testing.assert_allclose(total, model["w"], atol=1e-4)
 
 
-def test_statistics_are_neither_rounded_nor_offset():
+def test_statistics_start_from_all_of_the_unpublished_updates_and_parameters_from_half():
     values = np.random.default_rng(0).lognormal(0, 5, 1000)
     model = {"running_var": np.ones(1000), "w": np.ones(1000)}
     local_model = create_local_model(model)
     local_model.load_estimate(dict.fromkeys(model, values), keep_progress=False, offset=dict.fromkeys(model, values))
-    assert np.array_equal(model["running_var"], values) and np.array_equal(model["w"], 2 * values)
+    assert np.array_equal(model["running_var"], 2 * values) and np.array_equal(model["w"], 1.5 * values)
     model["running_var"] *= 2
-    assert np.array_equal(local_model.take_step(1.0, UPDATE_STEP_RATIO)["running_var"], values)
+    assert np.array_equal(take_step(local_model)["running_var"], 2 * values)
 
 
 def test_a_negative_variance_keeps_its_local_value_and_is_repaired():
@@ -70,7 +71,7 @@ def test_a_negative_variance_keeps_its_local_value_and_is_repaired():
     estimate = {"running_var": np.array([0.75, -0.125])}
     local_model.load_estimate(estimate, keep_progress=True)
     assert model["running_var"].tolist() == [0.75, 0.25]
-    assert (estimate["running_var"] + local_model.take_step(1.0, 0.0)["running_var"]).tolist() == [0.75, 0.25]
+    assert (estimate["running_var"] + take_step(local_model)["running_var"]).tolist() == [0.75, 0.25]
 
 
 def test_tied_arrays_are_shared_once_and_integers_not_at_all():
