@@ -42,3 +42,13 @@ def test_constant_integer_buffers_are_compared():
         module.register_buffer("permutation", torch.tensor(permutation))
         constants.append(pushsum.TorchTrainer.compute_constants(module))
     assert constants[0] != constants[1]
+
+
+@pytest.mark.xfail(reason="W20", strict=True, raises=AssertionError)
+def test_an_unreachable_copy_of_the_weights_does_not_undo_a_small_update(join_trainer):
+    trainer = join_trainer(model := {"w": np.zeros(2)}, trainer_class=pushsum.Trainer, settings=SETTINGS)
+    trainer.peer.submit_update({"w": np.array([0, 1.0])}, update_id="remote")
+    for value in range(1, 4):
+        model["w"][...] = [value, 0]
+        trainer.step()
+    assert trainer.mixed_estimate.tensors["w"][1] == pytest.approx(1)

@@ -18,13 +18,16 @@ from pushsum.training.initialization import InitializationFlags
 from pushsum.training.lazy_buffers import LazyBuffers
 from pushsum.training.model_guard import ModelGuard
 from pushsum.training.roles import TensorRole, is_mean
-from pushsum.training.rounding import compute_total_norm, round_tensor
+from pushsum.training.rounding import compute_total_norm
 from pushsum.training.step_history import StepHistory
 
 # A statistic other than a mean is non-negative if it has this many local values, some positive and none negative,
 # unless the estimate has a negative value above this fraction of its RMS.
 _MIN_SIGN_SAMPLE_SIZE = 32
 _MAX_NOISE_RATIO = 0.1
+# Steps that start from none of an unpublished update repeat it. Steps that start from all of it undo the part that
+# averaging is about to remove. A statistic starts from all of it, because each interval would repeat the whole rest.
+_UNPUBLISHED_FRACTION = 0.5
 
 
 class _Write(NamedTuple):
@@ -54,7 +57,7 @@ class LocalModel:
         self.history = StepHistory(adapter, sizes, max_step_ratio)
         averaged = {name: estimate[name] for name in self._roles}
         self._flags = InitializationFlags(adapter, averaged, has_trained=has_trained)
-        # The part of the progress that is from saved steps: a rounding remainder, or deferred progress.
+        # The part of the progress that is saved in a checkpoint.
         self._saved_progress: Tensors = {}
         self._held_change: Tensors = {}
         self._unfinished_write: _Write | None = None
@@ -64,7 +67,7 @@ class LocalModel:
     def load_estimate(self, estimate: Tensors, *, keep_progress: bool, offset: Tensors | None = None) -> None:
         """Set the model to `estimate`, plus the progress since the last step if `keep_progress`.
 
-        `offset` moves the parameters until the next load, and is not progress.
+        `offset` is the sum of the unpublished updates. It moves the model until the next load, and is not progress.
         """
         self._guard.check_structure()
         self.finish_write()
@@ -75,9 +78,9 @@ class LocalModel:
         for name, role in self._select_roles().items():
             current = self._adapter.read_tensor(name)
             base = np.asarray(estimate[name], dtype=current.dtype)
+            if offset:
+                base = base + (_UNPUBLISHED_FRACTION if role is TensorRole.PARAMETER else 1) * offset[name]
             values = base + progress.setdefault(name, np.zeros((), base.dtype))
-            if offset and role is TensorRole.PARAMETER:
-                values = values + offset[name]
             if role is not TensorRole.PARAMETER:
                 values = _repair_statistic(name, role, values, base, current)
                 # A repair counts as progress, so that the next step applies it to the estimate.
@@ -175,10 +178,10 @@ class LocalModel:
             self._adapter.write_tensor(name, values)
         self.optimizer_reset_count += 1
 
-    def round_progress(self, step_ratio: float) -> Tensors:
-        """Return the progress to save, with its parameters rounded, or raise InvalidInputError if it is not finite."""
+    def mark_progress_saved(self) -> Tensors:
+        """Return the progress for a checkpoint, or raise InvalidInputError if it is not finite."""
         self._saved_progress = self._compute_finite_progress()
-        return self._round_parameters(self._saved_progress, step_ratio)
+        return self._saved_progress
 
     def add_progress(self, progress: Tensors) -> None:
         """Move the model as training would. The tensors of `progress` may be flat."""
@@ -188,18 +191,14 @@ class LocalModel:
             weights = {name: np.asarray(each + progress[name]) for name, each in origins.items()}
             self._write_weights(_Write(weights, progress, progress))
 
-    def take_step(self, scale: float, step_ratio: float) -> Tensors:
-        """Return `scale` times the progress as a delta for the peer. What rounding takes off stays as progress.
-
-        Raises InvalidInputError, and changes nothing, if training has produced NaN or infinity.
-        """
+    def compute_step(self, scale: float) -> Tensors:
+        """Return `scale` times the progress as a delta for the peer, or raise InvalidInputError if it is not finite."""
         progress = self._compute_finite_progress()
-        if scale != 1:
-            progress = {name: np.asarray(scale * values) for name, values in progress.items()}
-        step = self._round_parameters(progress, step_ratio)
-        remainder = {name: np.asarray(progress[name] - step[name]) for name in step}
-        self._apply_write(_Write({}, remainder, remainder))
-        return self._add_local_zeros(step)
+        return self._add_local_zeros({name: np.asarray(scale * values) for name, values in progress.items()})
+
+    def clear_progress(self) -> None:
+        zeros = {name: np.zeros((), self._origin[name].dtype) for name in self._select_roles()}
+        self._apply_write(_Write({}, zeros, {}))
 
     def create_zero_delta(self) -> Tensors:
         return self._add_local_zeros({name: np.zeros(each.shape, each.dtype) for name, each in self._origin.items()})
@@ -215,12 +214,6 @@ class LocalModel:
             self.finish_write()
 
         run_to_completion(start_write)
-
-    def _round_parameters(self, tensors: Tensors, step_ratio: float) -> Tensors:
-        return {
-            name: round_tensor(values, step_ratio) if self._roles[name] is TensorRole.PARAMETER else values
-            for name, values in tensors.items()
-        }
 
     def _compute_finite_progress(self) -> Tensors:
         progress = self.compute_progress()

@@ -37,7 +37,6 @@ from pushsum.training.peer_monitor import POLL_INTERVAL_ROUNDS, PeerMonitor
 from pushsum.training.peer_opening import close_peer, open_peer
 from pushsum.training.peer_session import PeerSession
 from pushsum.training.replacement import ReplacementTracker
-from pushsum.training.rounding import UPDATE_STEP_RATIO
 from pushsum.training.selection import TensorSelection
 from pushsum.training.settings import TrainerSettings
 from pushsum.training.update_saver import UpdateCallback, UpdateSaver
@@ -247,7 +246,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._check_process()
         is_saved = False
         with self._prepare_save():
-            is_saved = self._saver.save_progress(0.0, self.settings.mix_timeout_rounds)
+            is_saved = self._saver.save_progress(self.settings.mix_timeout_rounds)
             self._monitor.wait_until_published(self.settings.mix_timeout_rounds)
             self._monitor.refresh_state(must_read_estimate=True)
             self._saver.follow_peer()
@@ -366,7 +365,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         duration_s, period_s = now - self._interval_start_time, monitor.status.round_period_s
         self._next_update_time = now + self.settings.min_update_interval_rounds * period_s
         with self._tolerate_unavailable_peer():
-            self._saver.save_progress(UPDATE_STEP_RATIO, self.settings.mix_timeout_rounds)
+            self._saver.save_progress(self.settings.mix_timeout_rounds)
             monitor.refresh_state()
             if not (self._saver.is_deferring or monitor.is_alone):
                 self._wait_for_base(duration_s / period_s)

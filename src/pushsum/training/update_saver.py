@@ -19,21 +19,17 @@ from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, PeerU
 from pushsum.peer.interface import PeerInterface
 from pushsum.results import Estimate, Receipt
 from pushsum.training.checkpoint import Checkpoint, Deferral, encode_checkpoint
+from pushsum.training.completion import run_to_completion
 from pushsum.training.divergence import DivergenceGuard
 from pushsum.training.interruption import Waiter
 from pushsum.training.local_model import LocalModel
 from pushsum.training.peer_monitor import PeerMonitor, UnpublishedUpdate
 from pushsum.training.peer_session import PeerSession
-from pushsum.training.rounding import CHECKPOINT_STEP_RATIO, UPDATE_STEP_RATIO
 from pushsum.training.settings import TrainerSettings
 
 logger = logging.getLogger(__name__)
 
 UpdateCallback = Callable[[Tensors, Receipt], None]
-
-# Steps that start from none of an unpublished update repeat it. Steps that start from all of it undo the part that
-# averaging is about to remove.
-_UNPUBLISHED_FRACTION = 0.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,7 +123,7 @@ class UpdateSaver:
         if monitor.estimate is not self._loaded_estimate:
             self._load_estimate(keep_progress=True)
 
-    def save_progress(self, step_ratio: float, timeout_rounds: float, *, is_last: bool = False) -> bool:
+    def save_progress(self, timeout_rounds: float, *, is_last: bool = False) -> bool:
         """End an interval. Return False if the progress was discarded as stale or diverged."""
         monitor = self._monitor
         self._local_model.check_model()
@@ -146,10 +142,10 @@ class UpdateSaver:
         is_whole = deferral is None or (deferral.interval_count == 1 and not deferral.unpublished_norm)
         is_stopping = is_last or self._waiter.interrupt_event.is_set()
         if monitor.can_submit or (is_stopping and is_whole and monitor.can_submit_early(is_last=is_last)):
-            return self._submit_step(step_ratio)
+            return self._submit_step()
         self.defer_interval()
         with self._undo_invalid_progress():
-            progress = self._local_model.round_progress(CHECKPOINT_STEP_RATIO)
+            progress = self._local_model.mark_progress_saved()
         update = _Update(self._local_model.create_zero_delta(), self._encode_checkpoint(progress), self.generation)
         is_saved = self._save_update(update)
         self._counters["deferred_updates"] += is_saved
@@ -158,7 +154,7 @@ class UpdateSaver:
     def save_last_progress(self, timeout_rounds: float) -> None:
         """End the last interval. If the peer's budget allows no update, save the progress as deferred."""
         try:
-            self.save_progress(0.0, timeout_rounds, is_last=True)
+            self.save_progress(timeout_rounds, is_last=True)
         except BudgetError:
             if self._session.is_supported:
                 self._save_throttled_progress()
@@ -195,7 +191,7 @@ class UpdateSaver:
     def _save_throttled_progress(self) -> None:
         self.defer_interval()
         with self._undo_invalid_progress():
-            progress = self._local_model.round_progress(CHECKPOINT_STEP_RATIO)
+            progress = self._local_model.mark_progress_saved()
         if (update := self._unsaved_update) and update.step_weight is not None:
             progress = {name: values + update.delta[name] for name, values in progress.items()}
             if update.base and self._deferral:
@@ -209,14 +205,14 @@ class UpdateSaver:
 
     def _submit_deferred_step(self, *, is_resuming: bool) -> None:
         try:
-            self._submit_step(UPDATE_STEP_RATIO)
+            self._submit_step()
         except InvalidInputError as error:
             if not is_resuming:
                 raise
             logger.warning("dropped the progress that an earlier run had deferred: %s", error)
             self._counters["diverged_updates"] += 1
 
-    def _submit_step(self, step_ratio: float) -> bool:
+    def _submit_step(self) -> bool:
         scale, base_round_index, total_step_count = 1.0, self._base_round_index, self._build_checkpoint().step_count
         step_count = total_step_count - self._origin_step_count
         if self._deferral and not self._monitor.is_alone:
@@ -232,11 +228,18 @@ class UpdateSaver:
             self._counters["scaled_updates"] += 1
         # With no other peer the estimate has not moved, so the base is never outdated.
         base = None if self._monitor.is_alone else Estimate({}, base_round_index, is_current=True)
+        with self._undo_invalid_progress():
+            delta = self._local_model.compute_step(scale)
+            update = _Update(delta, checkpoint, self.generation, base, self._build_checkpoint().weight)
+            run_to_completion(lambda: self._take_step(update))
+            return self._save_update(update)
+
+    def _take_step(self, update: _Update) -> None:
+        """Move the progress from the model to `update`. It must never be in both, or in neither."""
+        self._local_model.clear_progress()
+        self._unsaved_update = update
         self._deferral = self._loaded_estimate = None
         self._base_round_index = self._monitor.estimate.round_index
-        with self._undo_invalid_progress():
-            delta = self._local_model.take_step(scale, step_ratio)
-            return self._save_update(_Update(delta, checkpoint, self.generation, base, self._build_checkpoint().weight))
 
     def _drop_diverged_step(self, scale: float, step_count: int) -> bool:
         """Return whether `scale` times the progress is over the limit, and if so reset the model and its optimizer."""
@@ -326,7 +329,7 @@ class UpdateSaver:
     def _load_estimate(self, *, keep_progress: bool) -> None:
         offset: Tensors = {}
         for update in self._monitor.unpublished:
-            offset = {name: _UNPUBLISHED_FRACTION * each + offset.get(name, 0) for name, each in update.delta.items()}
+            offset = {name: each + offset.get(name, 0) for name, each in update.delta.items()}
         self._local_model.load_estimate(self._monitor.estimate.tensors, keep_progress=keep_progress, offset=offset)
         self._loaded_estimate = self._monitor.estimate
         if not keep_progress:
