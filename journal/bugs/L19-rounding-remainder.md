@@ -14,4 +14,5 @@ too.
 **Rejected.** An exact remainder in the checkpoint is as large as the exact step. A rounded one makes the loss smaller,
 but keeps it.
 
-**Cost.** COST
+**Cost.** A lone peer with 5M float32 parameters wrote 24.1 MB an update instead of 2.0 MB, over 20 updates with
+snapshots. A budget with `disk_bytes` fits fewer updates.

@@ -164,3 +164,23 @@ def test_an_evaluation_block_does_not_end_training_by_loading(trainer, module, c
         for function in (evaluate_checkpoint, trainer.step)[:: 1 if is_before_step else -1]:
             function()
     assert_submits(trainer, 1)
+
+
+def test_a_swap_that_ends_outside_its_block_cancels(trainer, module):
+    take_steps(trainer, module, [0.01] * 20)
+    with trainer.replace_weights():
+        shift_parameters(module, -0.15)
+    shift_parameters(module, 0.15)
+    take_steps(trainer, module, [0.01])
+    assert_submits(trainer, 0.21)
+
+
+@pytest.mark.parametrize("calls_step", [False, True])
+def test_a_state_dict_call_in_a_closure_does_not_make_the_step_a_replacement(trainer, module, calls_step):
+    optimizer = torch.optim.SGD(module.parameters(), lr=0.25)
+    module["w"].grad = -torch.ones(SIZE)
+    for _ in range(4):
+        optimizer.step(module.state_dict)
+        if calls_step:
+            trainer.step()
+    assert_submits(trainer, 1)

@@ -128,3 +128,11 @@ def test_an_optimizer_that_gc_freeze_hides_is_reset(join_trainer, module):
     finally:
         gc.unfreeze()
     assert not optimizer.state
+
+
+@pytest.mark.parametrize("name", ["optimizer.exp_avg_slow.w", "optimizer.b1"])
+def test_other_state_that_resembles_a_copy_does_not_move(join_trainer, name):
+    trainer = join_trainer(model := {"w": np.array(1.0), name: np.array(0.9)}, trainer_class=pushsum.Trainer)
+    trainer.peer.submit_update({"w": np.array(5.0)}, update_id="remote")
+    trainer.synchronize()
+    assert model == {"w": 6, name: 0.9}

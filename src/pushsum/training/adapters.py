@@ -94,9 +94,9 @@ def sample_values(values: Array, indexes: Array) -> Array:
 
 def is_flag(name: str, value: object) -> bool:
     """Return whether `value` is an array of one element that is boolean, or is named like a flag."""
-    return getattr(value, "size", 0) == 1 and (
-        str(getattr(value, "dtype", "")) == "bool" or is_initialization_flag(name)
-    )
+    dtype = getattr(value, "dtype", None)
+    is_scalar = isinstance(dtype, np.dtype) and getattr(value, "size", 0) == 1
+    return is_scalar and (dtype == np.bool_ or is_initialization_flag(name))
 
 
 def clip_values(values: Array, dtype: np.dtype[Any]) -> Array:

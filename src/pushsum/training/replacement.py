@@ -281,7 +281,11 @@ class ReplacementTracker:
         """
         if (replacement := self._replacement) is None:
             return {}
-        kept = self._compute_kept_progress(replacement)
+        # The second half of a swap may come outside any block. The two halves then cancel in the progress.
+        is_undone = progress is None and self._history.has_returned_to(replacement.start.written)
+        if is_undone:
+            self._history.set_start(replacement.start)
+        kept = {} if is_undone else self._compute_kept_progress(replacement)
 
         def remove_change(tensors: Tensors) -> Tensors:
             names = _list_changed_names({name: replacement.replaced[name] for name in kept}, tensors)

@@ -108,6 +108,11 @@ class StepHistory:
         is_large = _measure_distance(current, sample) > self._max_step_ratio * self._get_recent_norm()
         return is_large and 2 * int(np.count_nonzero(current != sample)) > sample.size
 
+    def has_returned_to(self, sample: Array) -> bool:
+        """Return whether the change since the last write is an ordinary step from `sample`, and none from `start`."""
+        current = self.read_sample()
+        return self._is_return(_measure_distance(current, self.start.written), _measure_distance(current, sample))
+
     def record_step(self, *, can_overwrite: bool) -> StepKind:
         """Classify the change since `start`, and start the next step. OVERWRITE needs `can_overwrite`."""
         start, sample = self.start, self.read_sample()
@@ -131,7 +136,10 @@ class StepHistory:
         self._is_first_step_suspect = has_returned and not self._norms
         if was_suspect and self._norms and self._norms[0] > self._max_step_ratio * norm:
             return True
-        if not (has_returned and self._norms):
+        return self._is_return(norm, distance)
+
+    def _is_return(self, norm: float, distance: float) -> bool:
+        if not (distance < _RETURN_TOLERANCE * norm and self._norms):
             return False
         limit = self._max_step_ratio * self._get_recent_norm()
         return distance - _STRICT_RETURN_TOLERANCE * norm <= limit < norm

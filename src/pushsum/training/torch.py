@@ -61,7 +61,7 @@ class TorchTrainer(BaseTrainer[torch.nn.Module]):
         self._load_hooks = LoadHooks(self._adapter, self._replacements, self._local_model.history)
 
     def _detect_replacement(self, *, is_step: bool) -> None:
-        self._load_hooks.detect_in_place_load()
+        self._load_hooks.detect_in_place_load(is_step=is_step)
         if is_step:
             self._reported_step_count = self._adapter.optimizers.step_count
 

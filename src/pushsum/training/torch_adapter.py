@@ -102,7 +102,9 @@ class TorchAdapter(ModelAdapter):
 
     def read_flag(self, name: str) -> bool:
         prefix, _, attribute = name.rpartition(".")
-        return bool(_resolve_path(self.module, self._paths.get(name, f"{self._layer_paths.get(prefix)}.{attribute}")))
+        value = _resolve_path(self.module, self._paths.get(name, f"{self._layer_paths.get(prefix)}.{attribute}"))
+        # A forward pass may have resized a placeholder, which is then no flag.
+        return (not isinstance(value, torch.Tensor) or value.numel() == 1) and bool(value)
 
     def prepare_load(self, weights: Tensors, *, is_reset: bool) -> Tensors:
         self.optimizers.prepare_write()

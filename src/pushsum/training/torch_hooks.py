@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from typing import Any
 
 import torch
-from torch.optim.optimizer import register_optimizer_step_pre_hook
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from pushsum.errors import InvalidInputError
@@ -71,11 +71,14 @@ class LoadHooks:
             with contextlib.suppress(InvalidInputError, RuntimeError):
                 self._export = self._pop_export() or self._tracker.take_snapshot()
 
-    def detect_in_place_load(self) -> None:
-        """If the loop has an optimizer, report a large change since a `state_dict` call as a replacement."""
+    def detect_in_place_load(self, *, is_step: bool = False) -> None:
+        """If the loop has an optimizer, report a large change since a `state_dict` call as a replacement.
+
+        If `is_step`, the change is the step that the loop reports.
+        """
         self._thread_id = threading.get_ident()
         self.end_load()
-        if (snapshot := self._pop_export()) and self._is_replaced_since(snapshot):
+        if (snapshot := self._pop_export()) and not is_step and self._is_replaced_since(snapshot):
             self._tracker.begin_replacement(snapshot=snapshot)
             self._tracker.end_replacement()
 
@@ -84,6 +87,11 @@ class LoadHooks:
         if _hooks_by_module_id.get(id(self._adapter.module)) is self and optimizers.is_optimizer(optimizer):
             optimizers.prepare_step(optimizer)
             self.detect_in_place_load()
+
+    def finish_step(self, optimizer: torch.optim.Optimizer) -> None:
+        # A closure may have called `state_dict` during the step.
+        if self._export and self._adapter.optimizers.is_optimizer(optimizer):
+            self._export = None
 
     def _is_replaced_since(self, snapshot: Snapshot) -> bool:
         return bool(self._adapter.optimizers.step_count) and self._history.is_replaced_since(snapshot.start.written)
@@ -96,31 +104,40 @@ class LoadHooks:
 
 
 class _StepHook:
-    """PyTorch's global optimizer step hook. It is registered once, for as long as it has listeners."""
+    """PyTorch's global optimizer step hooks. They are registered once, for as long as there are listeners."""
 
     def __init__(self) -> None:
         self._lock = threading.RLock()
         # Replaced and never mutated, because optimizers step in any thread.
         self._listeners: list[weakref.ref[LoadHooks]] = []
-        self._handle: RemovableHandle | None = None
+        self._handles: list[RemovableHandle] = []
 
     def add_listener(self, hooks: LoadHooks) -> None:
         with self._lock:
             self._listeners = [*(each for each in self._listeners if each()), weakref.ref(hooks)]
-            self._handle = self._handle or register_optimizer_step_pre_hook(self._report_step)
+            self._handles = self._handles or [
+                register_optimizer_step_pre_hook(self._prepare_step),
+                register_optimizer_step_post_hook(self._finish_step),
+            ]
 
     def remove_listener(self, hooks: LoadHooks) -> None:
         with self._lock:
             self._listeners = [each for each in self._listeners if each() not in (hooks, None)]
-            if self._handle and not self._listeners:
-                self._handle.remove()
-                self._handle = None
+            while self._handles and not self._listeners:
+                self._handles.pop().remove()
 
-    def _report_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
-        if not torch.compiler.is_compiling():
-            for reference in self._listeners:
-                if hooks := reference():
-                    hooks.prepare_step(optimizer)
+    def _prepare_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
+        for hooks in self._list_listeners():
+            hooks.prepare_step(optimizer)
+
+    def _finish_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
+        for hooks in self._list_listeners():
+            hooks.finish_step(optimizer)
+
+    def _list_listeners(self) -> list[LoadHooks]:
+        if torch.compiler.is_compiling():
+            return []
+        return [hooks for reference in self._listeners if (hooks := reference())]
 
 
 _step_hook = _StepHook()

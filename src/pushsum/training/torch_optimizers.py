@@ -19,7 +19,18 @@ from pushsum.training.torch_tensors import describe_unsupported, read_values, wr
 from pushsum.training.weight_copies import is_weight_copy, move_weight_copy
 
 # State of the optimizers in `torch.optim` that is neither a moment nor a copy, whatever its values are.
-_BUILT_IN_KEYS = {"step", "sum", "square_avg", "grad_avg", "acc_delta", "exp_inf", "prev", "step_size", "variance"}
+_BUILT_IN_KEYS = {
+    "step",
+    "sum",
+    "square_avg",
+    "grad_avg",
+    "acc_delta",
+    "exp_inf",
+    "prev",
+    "step_size",
+    "variance",
+    "ax",
+}
 _BUILT_IN_KEYS |= {"row_var", "col_var", "mu_product", "eta", "d", "t", "H_diag", "prev_flat_grad", "lr", "initial_lr"}
 
 # Unlike `find_instances`, it also has those that `gc.freeze()` has hidden.

@@ -12,6 +12,7 @@ from pushsum.base.arrays import Array
 from pushsum.training.roles import is_moment, split_name
 
 _COPY_KEY_PATTERN = re.compile(r"z|x0|p0|(.*_)?(master|slow|fp32|cached_params?)(_.*)?")
+_GRADIENT_KEY_PATTERN = re.compile(r"avg|moment|grad|ema|velocity")
 # The point from which an optimizer measures its accumulated steps, as in MADGRAD. It keeps its offset from the weights.
 _ORIGIN_KEYS = {"x0", "p0"}
 # State of any other name is a copy if its distance from the weights is under this fraction of their norm.
@@ -22,12 +23,11 @@ def is_weight_copy(key: str, pairs: Iterable[tuple[Array, Array]]) -> bool:
     """Return whether the optimizer state `key` is a copy. `pairs` has its values and the weights, by parameter."""
     if is_moment(key):
         return False
-    if any(map(_COPY_KEY_PATTERN.fullmatch, split_name(key))):
+    if any(_COPY_KEY_PATTERN.fullmatch(part) and not _GRADIENT_KEY_PATTERN.search(part) for part in split_name(key)):
         return True
-    return (
-        sum(_sum_squares(copy - weights) - _MAX_DISTANCE_RATIO**2 * _sum_squares(weights) for copy, weights in pairs)
-        < 0
-    )
+    # A scalar, such as a decay rate, can be near a parameter by chance.
+    squares = [(_sum_squares(copy - weights), _sum_squares(weights)) for copy, weights in pairs if copy.ndim]
+    return sum(each[0] for each in squares) < _MAX_DISTANCE_RATIO**2 * sum(each[1] for each in squares)
 
 
 def move_weight_copy(key: str, copy: Array, old_weights: Array, new_weights: Array, *, is_new: bool) -> Array:
