@@ -15,14 +15,25 @@ The options were compared by their cases, not timed.
 | Mark replacements: between epochs, around evaluation, in `load_state_dict`, or in a block | Chosen. It copies the progress only at those points. |
 
 What should a replacement do to the unsubmitted progress? Keeping it submits the loss spike that a checkpoint was loaded to
-undo. Discarding it loses an interval at each validation that swaps in a moving average and back. The chosen rule clips each
-value of the new progress to between zero and the trained one, once for all replacements between two steps. A swap cancels,
-an interpolation is exact, and nothing of another peer's can be undone. A callback's final replacement keeps all progress.
+undo. Discarding it loses an interval at each validation that swaps in a moving average and back. Clipping each value to
+between zero and the trained one submitted half of the return to a checkpoint after a spike. So consecutive replacements count
+as one, and only select among this peer's own steps:
 
-A loop may also train a copy and load it back in every step. Ignoring those loads would ignore all its training, so loads
-count for as long as every step has directly followed one.
+| The model after the replacement | Unsaved steps that remain |
+|---|---|
+| Has the values of a step since the last load | Those up to that step |
+| Is nearer to their start than to their end, and within 10 times their norm of the start | None |
+| Is elsewhere on the line between the two | All, scaled |
+| Anything else | All |
 
-An in-place copy in a plain loop is indistinguishable from a manual update, and needs `replace_weights()`.
+The factor of 10 is chosen, not measured. A callback's final replacement keeps all progress.
+
+A loop may also train a copy and load it back in every step. Ignoring those loads would ignore all its training, so they count
+once two consecutive steps have directly followed one.
+
+An in-place copy has no hook. `step()` samples about 4,096 values, and recognizes a step that is far above the recent ones
+and ends at earlier values. In 24 runs of 800 noisy steps, with 11 PyTorch optimizers and loads that took back 80% of each
+update, it misjudged no step. Any other copy needs `replace_weights()`.
 
 ## Optimizer state
 
@@ -31,8 +42,8 @@ Momentum from before a rollback moved the new generation in the faulty direction
 | Option | Verdict |
 |---|---|
 | An `optimizer` argument | Existing programs stay wrong. |
-| PyTorch's global step hook | Process-wide state that runs in every step of every optimizer. |
-| Search `gc.get_objects()` at the reset | Chosen. No cost between resets, and it also covers both callbacks. It misses objects after `gc.freeze()`. |
+| PyTorch's global step hook | Chosen, although it runs in every step of every optimizer: a copy of the weights must move before the next step. |
+| Search the heap | Also used, at the first step and at a reset, for wrappers that run no hook. It misses objects after `gc.freeze()`. |
 
 Zeroing the state is wrong for Rprop's step sizes, so it is deleted, and the optimizer creates it again. The trainer's checkpoint has its generation,
 so a switch while the app was off resets the optimizer too.
