@@ -19,6 +19,7 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from pushsum.base import tuning
+from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.receipts import MAX_RECEIPT_COUNT
 from pushsum.ledger.records import PublicationNoted
 from pushsum.ledger.shares import Contact
@@ -62,6 +63,8 @@ class PublicationTracker(MixingComponent):
     def __init__(self, context: MixingContext) -> None:
         super().__init__(context)
         self._stripes = [_StripeProgress() for _ in self._state.stripes]
+        # For each stripe, by peer id, the incarnation that received the last upload. Not saved.
+        self._receivers: list[dict[int, int]] = [{} for _ in self._stripes]
         self.record_owner_changes(range(len(self._stripes)))
 
     @property
@@ -106,6 +109,9 @@ class PublicationTracker(MixingComponent):
     def record_partial_upload(self, index: int, owner_id: int) -> None:
         """Note that `owner_id` holds at least a part of each update so far."""
         saved = self._get_saved(index)
+        holder_ids = {each.holder_id for each in saved.doubts}
+        receivers = {key: each for key, each in self._receivers[index].items() if key in holder_ids}
+        self._receivers[index] = receivers | {owner_id: self._group.get_owner(index).incarnation}
         if saved.published_count >= saved.sent_count:
             saved = replace(saved, sent_at=self._earliest_swarm_time)
         self._save(index, replace(self._assign_owner(saved, owner_id), sent_count=self._state.receipts.count))
@@ -142,6 +148,20 @@ class PublicationTracker(MixingComponent):
                 receivers.append(forward.receiver)
         self._save(index, saved)
         return receivers
+
+    def move_forked_doubts(self, lineage: Lineage) -> bool:
+        """Move the doubts whose uploads another copy of the disk with `lineage` received. Return whether any was.
+
+        That copy continues with the incarnation that received them as its peer id, if it has not restarted before.
+        """
+        incarnations, is_moved = {each.incarnation for each in lineage.entries}, False
+        for index, receivers in enumerate(self._receivers) if lineage.first_depth == 0 else ():
+            if receivers.get(lineage.peer_id, lineage.peer_id) not in incarnations:
+                saved, holder_id, is_moved = self._get_saved(index), receivers.pop(lineage.peer_id), True
+                for doubt in [each for each in saved.doubts if each.holder_id == lineage.peer_id]:
+                    saved = self._add_doubt(index, saved, replace(doubt, holder_id=holder_id))
+                self._save(index, _remove_doubts(saved, {lineage.peer_id}))
+        return is_moved
 
     def record_batch_outcome(self, index: int, *, is_summed: bool) -> None:
         """Note the outcome of the last masked upload to the stripe's present owner."""

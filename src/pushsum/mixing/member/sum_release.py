@@ -101,6 +101,8 @@ class SumRelease(MixingComponent):
         if holder_id == ledger.peer_id:
             return self._build_reply(request) if self._has_released(holder_id, request) else None
         connection, observation = self._connections.get_by_peer_id(holder_id), ledger.observations.get(holder_id)
+        if connection is not None and connection.lineage and self._publication.move_forked_doubts(connection.lineage):
+            return None
         if connection is not None:
             if not self._has_open_upload(holder_id, request.moved_stripes):
                 self._connections.send(connection, request)
