@@ -256,13 +256,13 @@ def test_peers_with_different_data_reach_the_weighted_optimum_and_their_receipts
 
         model, settings = create_model(), TrainerSettings(steps_per_update=5, mix_timeout_rounds=1000)
         with Trainer(peers[index], model, settings, on_update=add_contribution) as trainer:
-            barrier.wait()
-            while min(counts) < 300:
+            for _ in range(300):
+                # A trainer with fewer updates than the others would count for less than its weight.
+                barrier.wait(120)
                 model["w"] -= 0.01 * (model["w"] - optima[index])
                 trainer.step()
-                counts[index] += 1
 
-    counts, barrier, peers = [0] * 3, threading.Barrier(3), []
+    barrier, peers = threading.Barrier(3), []
     try:
         for index, weight in enumerate(weights):
             arguments = {"model": create_model(), "weight": weight, "seeds": [peer.address for peer in peers]}
