@@ -161,6 +161,15 @@ def test_app_that_started_before_its_generation_opens_after_it(swarm, open_peer,
     assert is_near(read_new_app().tensors, 2)
 
 
+def test_retry_returns_its_receipt_after_a_schema_change(swarm, open_peer):
+    peer = open_peer()
+    receipt = peer.submit_update(create_model(1), update_id="old")
+    peer.install_generation(sign_generation(swarm.directory, create_model(2, 8)), allow_schema_change=True)
+    assert peer.submit_update(create_model(1), update_id="old") == receipt
+    with pytest.raises(InvalidInputError, match="different data"):
+        peer.submit_update(create_model(3), update_id="old")
+
+
 def test_model_that_matches_no_generation_is_refused_on_resume(open_peer):
     _, second = open_poisoned_swarm(open_peer, ["first", "second"])
     second.close()

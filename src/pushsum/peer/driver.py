@@ -15,6 +15,7 @@ from pushsum.base.documents import DocumentKind
 from pushsum.base.forking import release_on_fork
 from pushsum.errors import (
     BudgetError,
+    GenerationMismatchError,
     InvalidInputError,
     PeerStateError,
     PeerTimeoutError,
@@ -139,11 +140,17 @@ class PeerDriver:
         self._batches.check_running()
         self.documents.check_settings_version()
         schema = self.schema
-        model_check.check_delta(self._core.state.generation_number, schema, delta)
+        try:
+            model_check.check_delta(self._core.state.generation_number, schema, delta)
+        except GenerationMismatchError:
+            if await self.get_receipt(update_id) is None:
+                raise
+            # The core compares a retry with the update that an earlier generation has saved.
+            schema = TensorSchema.from_tensors(delta)
         flat_delta = await self._worker.run(schema.flatten, delta, delta_buffer)
 
         def submit(core: PeerCore, now: float) -> Receipt:
-            if core.state.schema.fingerprint != schema.fingerprint:
+            if core.state.schema.fingerprint != schema.fingerprint and core.get_receipt(update_id) is None:
                 raise StaleUpdateError(f"the peer has just switched to generation {core.state.generation_number}")
             return core.submit_update(
                 flat_delta,
