@@ -33,6 +33,7 @@ class Fleet:
         self.swarm = create_swarm("", workload=FixedWorkload({"w": np.zeros(MODEL_SIZE)}), seed=seed, **settings)
         self.names = [f"phone{index}" for index in range(phone_count)]
         self.phones = {}
+        self.total_weight = seed_weight + phone_count * PHONE_WEIGHT
         self._monkeypatch = monkeypatch
         add_peer(self.swarm, "seed", 0.0, weight=seed_weight)
         for name in self.names:
@@ -70,7 +71,7 @@ class Fleet:
             for update_id, receipt in history.current.receipts.items():
                 if not update_id.startswith(REBASE_ID_PREFIX):
                     mass += history.client.weight * receipt.scale * history.client.updates[update_id]
-        return mass / sum(history.client.weight for history in histories)
+        return mass / self.total_weight
 
 
 class NightSearch:
@@ -81,13 +82,17 @@ class NightSearch:
         self._fleet = Fleet(monkeypatch, mixing, rng.randint(3, 5), rng.choice((1, PHONE_WEIGHT)), seed)
         self._swarm = self._fleet.swarm
         self._coordinates = iter(range(MODEL_SIZE) if rng.random() < 0.5 else ())
-        self._max_estimate = self._rebase_total = np.zeros(MODEL_SIZE)
+        self._max_estimate = np.zeros(MODEL_SIZE)
+        self._is_training = True
 
     def run_nights(self, night_count=4):
-        """Return what all rebases have added to the average."""
         fleet, rng, seed_device = self._fleet, self._rng, self._swarm.devices["seed"]
         for night_index in range(night_count):
             is_training = night_index == 0 or rng.random() < 0.5
+            self._is_training = is_training
+            if not is_training:
+                # Nothing that this night's estimates show may raise the limit.
+                self._max_estimate = self._max_estimate + self._sum_unpublished()[0]
             waiting = rng.sample(fleet.names, rng.randint(1, len(fleet.names))) if night_index else []
             while waiting or fleet.phones:
                 if waiting and (not fleet.phones or rng.random() < 0.6):
@@ -103,7 +108,6 @@ class NightSearch:
             fleet.wait_until_stale()
             if has_outage:
                 seed_device.start()
-        return self._rebase_total
 
     def _start_phone(self, name):
         device = self._swarm.devices[name]
@@ -137,27 +141,36 @@ class NightSearch:
         self._record_estimates()
         self._swarm.run_rounds(round_count, self._record_estimates)
         average, step_average = self._fleet.compute_average(), self._fleet.compute_step_average()
-        self._rebase_total = average - step_average
         assert (deficit := (step_average - average).max()) <= TOLERANCE, f"rebases have erased {deficit:.3g}"
-        excess = (average - np.maximum(self._max_estimate + self._compute_unmixed(), step_average)).max()
+        limit = self._max_estimate + self._sum_unpublished()[1] + self._sum_undelivered()
+        excess = (average - np.maximum(limit, step_average)).max()
         assert excess <= TOLERANCE, f"rebases have moved the average {excess:.3g} beyond the newest model"
 
     def _record_estimates(self):
-        for device in self._swarm.devices.values():
+        for device in self._swarm.devices.values() if self._is_training else ():
             self._max_estimate = np.maximum(self._max_estimate, device.state.holding.estimate)
 
-    def _compute_unmixed(self):
-        """Return the part of the average from steps that are not published, and that no estimate need have."""
-        histories, mass = self._swarm.oracle.histories, np.zeros(MODEL_SIZE)
-        for device in self._swarm.devices.values():
-            client, publications = device.history.client, device.state.publications.values()
-            published_count = min((each.published_count for each in publications), default=0)
+    def _sum_unpublished(self):
+        """Return the sum of the steps that no estimate need have yet, and their part of the average."""
+        total, mass = np.zeros((2, MODEL_SIZE))
+        for device in self._swarm.devices.values() if self._swarm.config.settings.mixing == "groups" else ():
+            client, state = device.history.client, device.state
+            published_count = min((each.published_count for each in state.publications.values()), default=0)
             for update_id, receipt in device.history.current.receipts.items():
-                if receipt.update_index > published_count and not update_id.startswith(REBASE_ID_PREFIX):
+                index = receipt.update_index
+                is_in_doubt = any(start < index <= end for start, end in state.list_updates_in_doubt())
+                if (index > published_count or is_in_doubt) and not update_id.startswith(REBASE_ID_PREFIX):
+                    total += client.updates[update_id]
                     mass += client.weight * receipt.scale * client.updates[update_id]
-        # A step with its own coordinate is covered by the average of the receipts.
-        mass[1:] = 0
-        return (self._swarm.config.settings.mixing == "groups") * mass / sum(each.client.weight for each in histories)
+        return total, mass / self._fleet.total_weight
+
+    def _sum_undelivered(self):
+        """Return the part of the average in mass shares, which a receiver deducts from its rebase on arrival."""
+        oracle, mass = self._swarm.oracle, np.zeros(MODEL_SIZE)
+        for amount in (oracle.shares[key].amount for key in oracle.list_in_flight(oracle.list_live())):
+            if not amount.weight:
+                mass[amount.offset : amount.offset + len(amount.mass)] += np.maximum(amount.scale * amount.mass, 0)
+        return mass / self._fleet.total_weight
 
 
 def search_seeds(first_seed, seed_count):

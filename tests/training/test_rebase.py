@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 
 from pushsum import Trainer
+from pushsum.ledger.rebase_state import TrainingDistance
+from pushsum.node.rebase import StaleHolding
 from pushsum.testing.simulator.network import format_address
 from tests.protocol.support import add_peer, wait_until
 from tests.training.night_search import MODEL_SIZE, PHONE_WEIGHT, Fleet, NightSearch
@@ -90,6 +92,12 @@ def test_a_rebase_keeps_the_own_unmixed_update_and_adds_later_ones(create_fleet)
     start_phones(fleet, fleet.names[:2])
     assert fleet.compute_average()[0] >= 0.99 * fleet.compute_step_average()[0]
     assert 0.95 * newest[1] <= fleet.compute_average()[1] <= 1.01 * newest[1]
+
+
+def test_a_rebase_keeps_an_update_that_an_earlier_release_merged_into_the_estimate():
+    estimate = np.array([30.0, 0.0])
+    holding = StaleHolding(1, TrainingDistance(), estimate, estimate, np.zeros(2), has_uncounted_updates=True)
+    assert holding.compute_delta(np.array([0.0, 50.0]), TrainingDistance(100, 100)).tolist() == [0, 50]
 
 
 def test_many_returning_phones_never_move_an_estimate_beyond_the_newest_model(create_fleet):

@@ -4,6 +4,7 @@ A stale peer that meets a peer with a newer estimate stops mixing, copies that e
 update. Its old mass therefore never reaches the estimate that it rebases on, and a crash leaves all or nothing.
 """
 
+import math
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -41,6 +42,8 @@ class StaleHolding:
     mean: Float64Array
     base: Array
     origin: Array
+    # Whether the peer has updates from a release that counted no distance.
+    has_uncounted_updates: bool
 
     def compute_delta(self, estimate: Array, distance: TrainingDistance) -> Float64Array:
         """Return the change of `mean` that adds the training which `estimate`, at `distance`, has had since.
@@ -54,6 +57,7 @@ class StaleHolding:
         # Up to this length, a move toward `origin` may only mean that `estimate` lacks updates that this holding has.
         own = self.distance
         uncertain_norm = abs(distance.reverted - own.reverted) + own.saved - own.published
+        uncertain_norm = math.inf if self.has_uncounted_updates else uncertain_norm
         is_backward = delta * (self.mean - self.origin) < 0
         if backward_norm := float(np.linalg.norm(delta[is_backward])):
             delta[is_backward] *= max(0.0, 1 - uncertain_norm / backward_norm)
@@ -196,7 +200,10 @@ class Rebaser(Component):
         else:
             origin = state.sum_blocks(self._writer.load_blocks(MODEL_MASS_NAME, to_units(1.0)))
         mean = state.compute_mass() / to_float(weight)
-        return StaleHolding(weight, self._distances.distance, mean, base.copy(), origin)
+        distance = self._distances.distance
+        return StaleHolding(
+            weight, distance, mean, base.copy(), origin, bool(state.receipts.count and not distance.saved)
+        )
 
     def _advance_proposal(self, mixer: Mixer) -> None:
         proposal, state = self._proposal, self._state
