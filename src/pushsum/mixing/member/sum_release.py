@@ -147,6 +147,9 @@ class SumRelease(MixingComponent):
         for index in state.holding.sums.keys() & request.moved_stripes:
             if index not in self._group.owned_stripes or member_id in self._group.configuration.by_peer_id:
                 return False
+        # A rollback turns the sums into pending mass, which is released only by its upload.
+        if state.ledger.rollback_count and not state.holding.changed_stripes.isdisjoint(request.moved_stripes):
+            return False
         sent_at, forwards = min(request.sent_times.values(), default=0), self._build_reply(request).forwards
         receiver_ids = {each.receiver.peer_id for each in itertools.chain(*forwards.values())}
         for channel, outbox in state.outboxes.items():
