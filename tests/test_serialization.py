@@ -31,7 +31,8 @@ MEMBER_NAMES = {
         ForwardedDelivery PieceInventory PieceRequest PieceReply UploadOffer UploadInvitation MaskedUpload
         UploadOutcome
         ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage
-        ReleaseRequest ReleaseReply PairOffer PairReply Keepalive KeepaliveReply DocumentInventory DocumentDelivery""",
+        ReleaseRequest ReleaseReply PairOffer PairReply Keepalive KeepaliveReply DocumentInventory DocumentDelivery
+        DistanceReport RebaseRequest RebaseReply NewerEstimateRequest NewerEstimateReply""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged
@@ -39,7 +40,8 @@ MEMBER_NAMES = {
         SequenceObserved JoinsReplicated JoinCopied SavedContacts SavedClock Left LateMassNoted
         GenerationAnnounced PieceSaved GenerationSwitched UploadCommitted UploadUnsealed BatchSummed UploadRefunded
         PrivateBitCleared
-        PublicationNoted ProvisionalWeightSet ProvisionalMassReleased LineageArchived PartnerAdded""",
+        PublicationNoted ProvisionalWeightSet ProvisionalMassReleased LineageArchived PartnerAdded
+        SavedDistance SavedRebases TrailingEstimateMoved CheckpointSaved""",
     Share: "MassShare PublishShare WeightShare RecordsShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",

@@ -83,3 +83,18 @@ def test_an_update_that_lacks_weight_is_published_within_its_own_size():
     np.testing.assert_allclose(swarm.devices["a"].get_estimate().tensors["w"], 2.0, rtol=2e-3)
     swarm.devices["y"].start()
     assert_converges_to(swarm, 1 + 5000 / 5002)
+
+
+def test_the_wait_for_weight_continues_across_restarts():
+    swarm = create_swarm("y")
+    add_peer(swarm, "x", weight=5000.0)
+    assert_converges_to(swarm, 1.0)
+    complete_handover(swarm, "x", is_permanent=False)
+    swarm.destroy_disk("y")
+    add_peer(swarm, "a")
+    swarm.devices["x"].start()
+    submit_update(swarm, "x", 1.0)
+    for _ in range(5):
+        restart_peer(swarm, "x")
+        swarm.run_rounds(10)
+    np.testing.assert_allclose(swarm.devices["a"].get_estimate().tensors["w"], 2.0, rtol=2e-3)

@@ -62,6 +62,7 @@ def _check_stripe_index(name: str, index: int, stripe_count: int) -> None:
 StripeIndex = Annotated[int, _check_stripe_index]
 # In seconds. The limit is 30,000 years, at which a float64 clock still resolves a millisecond.
 SwarmTime = Annotated[float, Range(-1e12, 1e12)]
+SwarmRound = Annotated[float, Range(-1e18, 1e18)]
 
 
 def compile_check(annotation: Any) -> Check:

@@ -55,6 +55,8 @@ class SavedClock:
     period_s: float | None = None
     # Keeps `round_index` continuous when the round period changes.
     round_offset: float = 0.0
+    # `Clock.mixed_round`, or None if it is to be derived from `mixed_at`.
+    mixed_round: float | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -25,9 +25,11 @@ from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.context import MixingContext
 from pushsum.mixing.coordinator.coordinator import OwnStatus
 from pushsum.mixing.coordinator.formation import Formation
+from pushsum.mixing.coordinator.role import Role
 from pushsum.mixing.coordinator.weight_sender import WeightSender
 from pushsum.mixing.discovery import GroupDiscovery
 from pushsum.mixing.events import MixingEvent, Rebased, Released, Reported, SumForwarded, UploadedToSelf
+from pushsum.mixing.freshness import Freshness
 from pushsum.mixing.gate import MixingGate, Wait
 from pushsum.mixing.group_view import GroupState
 from pushsum.mixing.heavy_shares import HeavyShares
@@ -46,7 +48,7 @@ from pushsum.mixing.owner.gossip import Gossip
 from pushsum.mixing.owner.masked_batches import BatchCollector
 from pushsum.mixing.owner.publish import Publisher
 from pushsum.mixing.precision import Precision
-from pushsum.mixing.provisional_weight import drop_provisional_weight, release_provisional_mass
+from pushsum.mixing.provisional_weight import drop_provisional_weight, has_provisional_updates, release_provisional_mass
 from pushsum.mixing.share_router import ShareRouter
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
@@ -102,10 +104,12 @@ class GroupMixer(Component):
         self._connectivity = Connectivity.DEPENDENT
         self._is_busy_relay = False
         self.slowness = SlownessDetector(self._clock)
+        self._freshness = Freshness(context, membership)
         self._drain = Drain(context, transfers)
         self._merge_stage = _MergeStage.MERGED
+        self._has_stale_mass = False
         self._unreported_stripes = set(range(self._state.stripe_count))
-        weight_sender = WeightSender(context, transfers)
+        self._weight_sender = weight_sender = WeightSender(context, transfers)
         own = OwnStatus(self._describe_member(self._state.joined_weight), self._state.has_late_mass)
         self.formation = Formation(context, membership, weight_sender, settings.group_size, own)
         self._group = group = GroupState(self._state.ledger.peer_id, self.formation.configuration)
@@ -122,7 +126,7 @@ class GroupMixer(Component):
         self.pending_weight = pending_weight = PendingWeight(context, self.publication)
         self.gate = gate = MixingGate(context, self.formation, pending_weight, late_mass, self.heavy_shares)
         self.sum_release = SumRelease(context, self.publication)
-        self.replica = replica = Replica(context)
+        self.replica = replica = Replica(context, self._freshness)
         self.masking = MaskedSender(context, self.slowness)
         self.uploader = Uploader(context, gate, late_mass, self.masking, replica, self.publication, pending_weight)
         self.gossip = gossip = Gossip(context, late_mass)
@@ -163,7 +167,7 @@ class GroupMixer(Component):
             staged_share_count=self.publisher.unpublished_upload_count,
             is_leaf=self.slowness.is_slow,
             is_waiting_for_weight=self.gate.is_waiting_for_weight,
-            is_withholding_mass=self.gate.is_withholding_mass,
+            is_withholding_mass=self.gate.is_withholding_mass or self._state.holding.provisional_weight > 0,
             group_id=group.group_id,
             group_size=len(group.members),
             owned_stripe_count=group.owner_ids.count(self._state.ledger.peer_id),
@@ -173,10 +177,12 @@ class GroupMixer(Component):
 
     def start_round(self) -> None:
         self.slowness.start_round()
-        if (duration_s := self._transfers.take_fastest_upload_s()) is not None:
-            # With fewer stripes than members, the uploads wait for the owners' links instead of this peer's.
-            owner_load = len(self.configuration.members) / self._state.stripe_count
-            self.slowness.observe_upload(duration_s / max(1, self._count_served_members() - 1, owner_load))
+        # With fewer stripes than members, the uploads wait for the owners' links instead of this peer's.
+        load = max(1, self._count_served_members() - 1, len(self.configuration.members) / self._state.stripe_count)
+        if (duration_s := self._transfers.take_fastest_upload_s(self.configuration.stripes_by_owner)) is not None:
+            self.slowness.observe_upload(duration_s / load)
+        if self._group.owned_stripes:
+            self.slowness.observe_requests(self._connections, self.configuration, load)
         self.uploader.start_turn()
         self._late_mass.start_round()
         backlog_round_count = max(map(self._count_backlog_rounds, self._connections), default=0)
@@ -192,6 +198,7 @@ class GroupMixer(Component):
         self.gate.detect_pause()
         if self.is_current:
             self._late_mass.record_current_estimate()
+        self._freshness.advance(lacks_weight=False)
         self._advance_merge_stage()
         if self._drain.is_releasing:
             drop_provisional_weight(self._writer)
@@ -203,7 +210,7 @@ class GroupMixer(Component):
         self.uploader.track_held_weight()
         self._apply_configuration()
         if self.gate.check_group() is None:
-            is_synced = self._merge_stage is not _MergeStage.SYNCING
+            is_synced = self._merge_stage is not _MergeStage.SYNCING and not self._freshness.is_copying
             self.pending_weight.advance(may_assume_weight=is_synced and not self._drain.is_releasing)
         elif self._clock.is_stale:
             # With it, the old estimate would pull the next group back.
@@ -299,10 +306,40 @@ class GroupMixer(Component):
             self.replica.record_mix(range(self._state.stripe_count), self._clock.swarm_time)
 
     def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
+        has_weight = self.configuration.summary.weight > 0
+        shuffle = self._freshness.complete_shuffle(shuffle, is_current=self.is_current, has_weight=has_weight)
         return self._discovery.complete_shuffle(shuffle, request)
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         self._discovery.handle_shuffle(connection, shuffle)
+        self._freshness.handle_shuffle(connection, shuffle)
+        if self.configuration.weight <= 0 and self._needs_estimate(connection, shuffle.mixed_round):
+            self._freshness.request_estimate(connection)
+
+    def _needs_estimate(self, connection: Connection, mixed_round: float) -> bool:
+        """Return whether this peer coordinates, and a non-member on `connection` has a newer estimate."""
+        is_unchanged = self._freshness.is_unchanged(self.configuration.summary.weight)
+        return (
+            self.formation.role is Role.COORDINATOR
+            and connection.contact.peer_id not in self.configuration.by_peer_id
+            and self._freshness.is_newer(mixed_round, is_current=self.replica.has_mixed_recently and not is_unchanged)
+        )
+
+    def _handle_member_report(self, connection: Connection, report: messages.MemberReport) -> None:
+        if self._needs_estimate(connection, report.mixed_round):
+            self._freshness.request_estimate(connection)
+            self._connections.send(connection, messages.Redirect(None))
+        else:
+            self.formation.handle_member_report(connection, report)
+
+    def _handle_newer_estimate(self, connection: Connection, reply: messages.NewerEstimateReply) -> None:
+        is_needed, was_stale = self._needs_estimate(connection, reply.mixed_round), self._clock.is_stale
+        if self._freshness.handle_reply(connection, reply, is_needed=is_needed):
+            indexes = range(self._state.stripe_count)
+            self.replica.record_mix(indexes, None)
+            self.formation.restart_group(self._describe_self())
+            self._apply_configuration()
+            self._route_events(Rebased(index, was_stale and not self._clock.is_stale) for index in indexes)
 
     def _handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
         self.gate.detect_pause()
@@ -330,14 +367,19 @@ class GroupMixer(Component):
     def handle_share(self, origin: Origin, share: MassShare | PublishShare | WeightShare) -> None:
         if isinstance(share, WeightShare):
             self._transfers.receiver.credit_share(origin.channel, share, Location.PENDING)
+            self._counters["stale_shares_limited"] += origin.is_stale
             for index in share.copies:
                 self._late_mass.add_pending(index, Correction(to_float(share.weight)))
+                if origin.is_stale:
+                    self.uploader.start_installments(index)
             return
         self._share_router.route_share(
             origin, share, is_leaving=self._drain.is_leaving, is_releasing=self._drain.is_releasing
         )
 
     def _handle_coordinator_report(self, connection: Connection, report: messages.CoordinatorReport) -> None:
+        if report.mixed_round and report.estimate_digest == self._weight_sender.compute_digest():
+            self._clock.observe_equal_estimate(report.mixed_round)
         self.formation.handle_coordinator_report(connection, report, self._describe_self())
 
     def _handle_redirect(self, connection: Connection, redirect: messages.Redirect) -> None:
@@ -345,7 +387,8 @@ class GroupMixer(Component):
 
     def _build_handlers(self) -> dict[type, Callable[[Connection, Any], object]]:
         return {
-            messages.MemberReport: self.formation.handle_member_report,
+            messages.MemberReport: self._handle_member_report,
+            messages.NewerEstimateReply: self._handle_newer_estimate,
             messages.CoordinatorReport: self._handle_coordinator_report,
             messages.Redirect: self._handle_redirect,
             messages.LeaveGroup: lambda connection, _: self.handle_departure(connection.contact.peer_id),
@@ -392,6 +435,10 @@ class GroupMixer(Component):
         return connection.backlog_count / len(stripes or self._state.stripes)
 
     def _advance_merge_stage(self) -> None:
+        # Weight that returns to a group with provisional weight lacks that group's updates, whatever its age.
+        is_outdated = self._has_stale_mass or self.configuration.provisional_weight > 0
+        is_entering = is_outdated and not self.uploader.is_rebase_published
+        self._has_stale_mass = (self._clock.is_stale or is_entering) and self._state.holding.weight > 0
         if self._merge_stage is _MergeStage.SYNCING and self.replica.is_synced:
             self._merge_stage = _MergeStage.UPLOADING
         if self._merge_stage is _MergeStage.UPLOADING and (
@@ -421,15 +468,19 @@ class GroupMixer(Component):
             step_weight=0 if self._drain.is_leaving else self._steps.step_weight,
             pending_weight=pending_weight,
             connectivity=self._connectivity,
+            is_stale=self._has_stale_mass,
             provisional_weight=self._state.holding.provisional_weight,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:
         change = self._group.replace_configuration(new)
         old, moved_stripes, own_id = change.old, change.moved_stripes, self._contact.peer_id
-        if new.coordinator.peer_id not in old.by_peer_id:
+        has_restarted = new.group_id != old.group_id and not self._group.own_member.is_synced
+        if has_restarted or new.coordinator.peer_id not in old.by_peer_id:
             self._merge_stage = _MergeStage.SYNCING
             self._counters["groups_joined"] += 1
+            if not has_provisional_updates(self._state):
+                drop_provisional_weight(self._writer)
         self.pending_weight.reconfigure(change)
         self.publication.record_owner_changes(moved_stripes)
         if moved_stripes:
@@ -439,6 +490,8 @@ class GroupMixer(Component):
         self._late_mass.reconfigure(change)
         self.batches.reconfigure()
         self.replica.reconfigure(change)
+        for index in range(self._state.stripe_count) if has_restarted else ():
+            self.replica.invalidate_stripe(index)
         self.uploader.reconfigure(change)
         self.gossip.reconfigure(change)
         self.gate.reconfigure(change)

@@ -25,11 +25,13 @@ from pushsum.ledger.shares import Contact, MassShare, PublishShare, ShareKind, W
 from pushsum.ledger.weights import MAX_PEER_UNITS, to_float
 from pushsum.mixing import provisional_weight
 from pushsum.mixing.budget import ByteBudget
+from pushsum.mixing.freshness import MIN_LEAD_ROUNDS, Freshness
 from pushsum.mixing.interface import MixerStatus, Withdrawal
 from pushsum.mixing.pair_coding import PairCodec
 from pushsum.mixing.pair_doubts import PairDoubts
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
+from pushsum.overlay.context import PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.overlay.writer import StateWriter
 from pushsum.settings import SwarmSettings
@@ -37,7 +39,7 @@ from pushsum.transfer.share_receiver import Origin
 from pushsum.transfer.transfers import Transfers
 from pushsum.transfer.upload_settlement import Settlement
 from pushsum.wire.configuration import Connectivity
-from pushsum.wire.messages import Message, PairOffer, PairReply, PairSummary, Shuffle
+from pushsum.wire.messages import Message, NewerEstimateReply, PairOffer, PairReply, PairSummary, Shuffle
 
 # Peers whose estimates agree still exchange shares if one has this multiple of the other's weight.
 _MAX_WEIGHT_RATIO = 4
@@ -71,6 +73,7 @@ class _Exchange:
     started_at: float
     expects_share: bool = False
     retry_at: float = -math.inf
+    is_partner_stale: bool = True
 
 
 def compute_share_weight(sender: PairSummary, receiver: PairSummary) -> int:
@@ -117,6 +120,7 @@ class PairwiseMixer:
         self._codec = PairCodec(writer.state, settings)
         self._budget = ByteBudget(clock, settings, writer.state.schema.size)
         self._doubts = PairDoubts(writer, transfers)
+        self._freshness = Freshness(PeerContext(writer, clock, connections, counters, rng), membership)
         self._exchange: _Exchange | None = None
         self._offer_at = clock.now + rng.random() * clock.retry_s
         # Recent partners of this peer's partners. Peers behind NAT are in no view, and find each other in this way.
@@ -153,10 +157,17 @@ class PairwiseMixer:
 
     def get_status(self) -> MixerStatus:
         update_index, weight = self.settled_update_index, self._state.holding.mixing_weight
-        return MixerStatus(to_float(max(0, weight)), update_index, update_index, is_waiting_for_weight=weight <= 0)
+        return MixerStatus(
+            to_float(max(0, weight)),
+            update_index,
+            update_index,
+            is_waiting_for_weight=weight <= 0,
+            is_withholding_mass=self._state.holding.provisional_weight > 0,
+        )
 
     def advance(self, *, is_reachable: bool, connectivity: Connectivity) -> None:
         self._advance_weight_search()
+        self._freshness.advance(lacks_weight=self._weight_deadline < math.inf)
         if self._exchange is not None and not self._advance_exchange(self._exchange):
             self._exchange = None
         needs_partner = not self._is_drained and self._exchange is None and self._clock.is_due(self._offer_at)
@@ -170,13 +181,25 @@ class PairwiseMixer:
         self._update_estimate()
         if self._membership.is_alone:
             self._offered_update_count = self._state.receipts.count
-            self._record_mix()
+            self._record_mix(is_partner_stale=False)
 
     def handle_message(self, connection: Connection, message: Message) -> None:
         if isinstance(message, PairOffer):
             self._handle_offer(connection, message)
         elif isinstance(message, PairReply):
             self._handle_reply(connection, message)
+        elif isinstance(message, NewerEstimateReply):
+            self._freshness.handle_reply(connection, message, is_needed=self._needs_estimate(message.mixed_round))
+
+    def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
+        holding = self._state.holding
+        is_current = self.is_current and holding.weight > 0
+        return self._freshness.complete_shuffle(shuffle, is_current=is_current, has_weight=holding.weight > 0)
+
+    def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
+        self._freshness.handle_shuffle(connection, shuffle)
+        if self._needs_estimate(shuffle.mixed_round) and not self._state.holding.provisional_weight:
+            self._freshness.request_estimate(connection)
 
     def handle_share(self, origin: Origin, share: WeightShare | MassShare | PublishShare) -> None:
         """Credit `share`. One without weight comes from a leaver, or from the time when the swarm mixed in groups."""
@@ -192,7 +215,8 @@ class PairwiseMixer:
             self._defer_half(share, own_weight if own_weight > 0 else self._state.joined_weight)
         if isinstance(share, WeightShare) and not origin.is_stale:
             self._codec.measure_tails()
-            self._record_mix()
+            is_expected = exchange is not None and exchange.partner.incarnation == origin.channel.sender
+            self._record_mix(is_partner_stale=exchange is None or not is_expected or exchange.is_partner_stale)
         if exchange is not None and exchange.partner.incarnation == origin.channel.sender:
             exchange.expects_share = False
 
@@ -247,14 +271,9 @@ class PairwiseMixer:
     def send_reports(self) -> None:
         """Do nothing: no message depends on a share's arrival."""
 
-    def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
-        """Do nothing: `complete_shuffle` adds no fields."""
-
-    def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
-        return shuffle
-
     def handle_settlement(self, settlement: Settlement) -> None:
-        """Do nothing: a refunded upload is pending mass like any other."""
+        """Count a stale refund. It is pending mass like any other."""
+        self._counters["stale_shares_limited"] += settlement.is_stale
 
     def is_in_open_batch(self, channel: Channel) -> bool:
         return False
@@ -264,6 +283,12 @@ class PairwiseMixer:
     def must_wait_for_weight(self, kind: ShareKind, weight: float, *, is_overdue: bool) -> bool:
         holding = self._state.holding
         return kind is ShareKind.WITHHELD and (holding.provisional_weight > 0 or holding.weight <= 0)
+
+    def _needs_estimate(self, mixed_round: float) -> bool:
+        """Return whether this peer's estimate stands for no mass, and is older than `mixed_round`."""
+        return self._freshness.is_unchanged(self._state.holding.weight) and self._freshness.is_newer(
+            mixed_round, is_current=False
+        )
 
     def _advance_weight_search(self) -> None:
         holding = self._state.holding
@@ -276,11 +301,13 @@ class PairwiseMixer:
         if holding.weight > 0:
             self._weight_deadline = self._clock.now if holding.provisional_mass else math.inf
         is_offering = self._exchange is not None and self._exchange.stage is _Stage.OFFERED
-        if self._clock.is_due(self._weight_deadline) and not is_offering:
+        if self._clock.is_due(self._weight_deadline) and not (is_offering or self._freshness.is_copying):
             provisional_weight.assume_provisional_weight(self._writer)
 
-    def _observe_weight(self, partner: PairSummary) -> None:
-        """Start the timeout of the search for weight if `partner` holds none, and otherwise cancel it."""
+    def _observe_partner(self, connection: Connection, partner: PairSummary) -> None:
+        """Copy the estimate of `partner` if it is needed, and start or cancel the timeout of the search for weight."""
+        if self._needs_estimate(partner.mixed_round or 0.0):
+            self._freshness.request_estimate(connection)
         timeout_s = provisional_weight.compute_search_timeout_s(self._settings)
         if partner.provisional_weight:
             timeout_s = _SHORT_WEIGHT_SEARCH_ROUNDS * self._clock.period_s
@@ -319,10 +346,12 @@ class PairwiseMixer:
         self._offered_update_count = update_count
         is_handover = own.is_leaving or partner.is_leaving
         if not is_handover and _have_similar_weights(own, partner) and self._codec.is_within_tolerance(distances):
-            self._record_mix()
+            self._record_mix(is_partner_stale=partner.is_stale)
             return
         expects_share = compute_share_weight(partner, own) > 0
-        self._exchange = _Exchange(contact, _Stage.TRANSFERRING, self._clock.now, expects_share)
+        self._exchange = _Exchange(
+            contact, _Stage.TRANSFERRING, self._clock.now, expects_share, is_partner_stale=partner.is_stale
+        )
         if own.is_leaving:
             self._hand_over(contact)
         elif weight := compute_share_weight(own, partner):
@@ -345,9 +374,9 @@ class PairwiseMixer:
         elif holding.private_stripe_bits or holding.sums:
             transfers.write_commits(PendingCommitted(successor), [successor])
 
-    def _record_mix(self) -> None:
-        if self._state.holding.mixing_weight > 0:
-            self._clock.record_mix(self._clock.local_time)
+    def _record_mix(self, *, is_partner_stale: bool) -> None:
+        if self._state.holding.mixing_weight > 0 and not (is_partner_stale and self._freshness.is_searching()):
+            self._clock.record_mix(self._clock.local_time, self._summarize().mixed_round)
             # A deferred share may have this peer's own updates.
             is_complete = not self._has_deferred_share
             self._mixed_update_count = self._offered_update_count if is_complete else self.settled_update_index
@@ -355,7 +384,10 @@ class PairwiseMixer:
     def _summarize(self) -> PairSummary:
         clock, weight = self._clock, self._state.holding.weight
         is_stale = clock.mixed_at is not None and not clock.is_recent(clock.mixed_at)
-        return PairSummary(weight, is_stale, self._is_leaving and weight >= 0, self._state.holding.provisional_weight)
+        mixed_round = clock.mixed_round if self._freshness.is_unchanged(weight) else None
+        return PairSummary(
+            weight, is_stale, self._is_leaving and weight >= 0, self._state.holding.provisional_weight, mixed_round
+        )
 
     # Staleness. A deferred share is one to this peer itself, which arrives a round later as a stale share.
 
@@ -363,6 +395,18 @@ class PairwiseMixer:
     def _has_deferred_share(self) -> bool:
         inboxes = self._state.ledger.inboxes
         return any(channel[1] in inboxes and each.count_open_shares() for channel, each in self._state.outboxes.items())
+
+    def _would_replace_newer_estimate(self, partner: PairSummary) -> bool:
+        """Return whether an exchange with `partner` must wait.
+
+        Of two estimates that stand for no mass, the newer one is copied instead. And a stale peer that may yet find a
+        current one gives no weight to a partner that is not stale and has none.
+        """
+        own_round = self._summarize().mixed_round
+        if own_round is not None and partner.mixed_round is not None:
+            return abs(own_round - partner.mixed_round) > MIN_LEAD_ROUNDS
+        is_exposed = not (partner.is_stale or partner.is_leaving) and partner.weight <= 0 < self._state.holding.weight
+        return is_exposed and not self._is_leaving and self._freshness.is_searching()
 
     def _defer(self, share: WeightShare | MassShare) -> None:
         self._transfers.commit(self._state.own_contact, share)
@@ -394,7 +438,8 @@ class PairwiseMixer:
             if self._is_suitable(connection):
                 candidates[connection.contact.peer_id] = connection.contact
         if candidates:
-            partner = rng.choice(list(candidates.values()))
+            current = [each for key, each in candidates.items() if key in self._freshness.current_ids]
+            partner = rng.choice(current if current and self._freshness.is_searching() else list(candidates.values()))
             if partner in self._referrals:
                 self._referrals.remove(partner)
             self._exchange = _Exchange(partner, _Stage.CONNECTING, clock.now)
@@ -445,7 +490,7 @@ class PairwiseMixer:
         own = self._summarize()
         others = [each.contact for each in self._connections if each is not connection and each.can_mix]
         reply = PairReply(own, None, self._rng.choice(others) if others else None, self._clock.swarm_time)
-        self._observe_weight(offer.summary)
+        self._observe_partner(connection, offer.summary)
         if offer.summary.provisional_weight:
             reply = replace(reply, mean_joined_weight=self._compute_mean_joined_weight())
         if self._round_weight[0] != self._clock.swarm_round:
@@ -464,13 +509,13 @@ class PairwiseMixer:
         has_weight = _MAX_WEIGHT_LOSS_FACTOR * own.weight > self._round_weight[1]
         loses_weight = compute_share_weight(own, partner) > compute_share_weight(partner, own)
         is_ready = is_idle and self._budget.has_room and not self._transfers.count_unacknowledged(contact)
-        return is_ready and (has_weight or not loses_weight)
+        return is_ready and (has_weight or not loses_weight) and not self._would_replace_newer_estimate(partner)
 
     def _handle_reply(self, connection: Connection, reply: PairReply) -> None:
         clock = self._clock
         if self._connections.complete_request(connection, _OFFER_KEY) is None:
             return
-        self._observe_weight(reply.summary)
+        self._observe_partner(connection, reply.summary)
         self._partner_mean_weight = reply.mean_joined_weight or MAX_PEER_UNITS
         if reply.referral is not None and reply.referral not in self._referrals:
             self._referrals.append(connection.resolve(reply.referral))
@@ -480,6 +525,8 @@ class PairwiseMixer:
                 exchange.stage, exchange.retry_at = _Stage.CONNECTING, self._draw_retry_time()
             return
         self._codec.check_distances(reply.distances)
+        if self._would_replace_newer_estimate(reply.summary):
+            return
         if not self._is_leaving:
             # With fixed phases, the same peers would win a busy partner in every round.
             self._offer_at = clock.get_time(clock.swarm_round + 1 + self._rng.random())

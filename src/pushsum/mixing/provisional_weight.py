@@ -6,18 +6,33 @@ as `LocalMass.provisional_mass`. Once the absent weight is connected again, that
 converges to the average of all receipts.
 """
 
+import numpy as np
+
 from pushsum.base import tuning
 from pushsum.ledger.records import ProvisionalMassReleased, ProvisionalWeightSet
 from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
+from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.overlay.writer import StateWriter
 from pushsum.settings import SwarmSettings
 from pushsum.transfer.transfers import Transfers
 
+# The relative error that Convergence allows.
+_MAX_REMAINDER_RATIO = 1e-3
+
 
 def compute_search_timeout_s(settings: SwarmSettings) -> float:
     """Return how long connected peers that hold no weight search for some, before they use provisional weight."""
     return min(settings.departure_timeout_s, tuning.WEIGHT_SEARCH_ROUNDS * settings.round_period_s)
+
+
+def has_provisional_updates(state: PeerState) -> bool:
+    """Return whether the provisional mass is more than published rounding remainders leave."""
+    max_ratio, estimate = _MAX_REMAINDER_RATIO * to_float(state.joined_weight), state.holding.estimate
+    return any(
+        np.linalg.norm(mass) > max_ratio * np.linalg.norm(state.stripes[index].select(estimate).astype(np.float64))
+        for index, mass in state.holding.provisional_mass.items()
+    )
 
 
 def assume_provisional_weight(writer: StateWriter) -> None:

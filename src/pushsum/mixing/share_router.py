@@ -52,6 +52,7 @@ class ShareRouter(MixingComponent):
         own_weight = max(abs(self._state.holding.mixing_weight), 0 if is_releasing else self._state.joined_weight)
         # `PendingWeight` guards pending mass only up to this peer's own weight.
         location = Location.SUM if would_magnify(abs(block.scale), own_weight) else Location.PENDING
+        self._counters["stale_shares_limited"] += origin.is_stale
         is_installable = origin.is_direct and location is Location.PENDING
         if (
             isinstance(share, PublishShare)
@@ -62,7 +63,6 @@ class ShareRouter(MixingComponent):
             with self._uploader.install_publish(share):
                 self._credit_share(origin, received, Location.ESTIMATE)
             return
-        self._counters["stale_shares_limited"] += origin.is_stale
         if isinstance(share, PublishShare):
             correction = Correction(abs(block.scale), base_digest=share.publish.base_digest)
             share = MassShare(ShareKind.RETURN, block, correction)

@@ -11,7 +11,7 @@ from pushsum.ledger.state import ADOPTED_BLOB_NAME
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
-from pushsum.wire.messages import EstimateReply, EstimateRequest, ExportReply
+from pushsum.wire.messages import EstimateReply, EstimateRequest, ExportReply, NewerEstimateReply, NewerEstimateRequest
 
 _ESTIMATE = "estimate"
 
@@ -23,6 +23,7 @@ class Adoption(Component):
         self._is_requested = self._state.is_joining
         self._retry_at = self._sample_at = self._clock.now
         self._needs_current_until = self._clock.now + tuning.CURRENT_ESTIMATE_TIMEOUT_ROUNDS * self._clock.period_s
+        self._started_at = self._clock.local_time
         self._copy_count = 0
         self._values: Array | None = None
         # The swarm time at which the adopted estimate last mixed.
@@ -65,11 +66,35 @@ class Adoption(Component):
                 needs_current = not self._state.is_joining or clock.now < self._needs_current_until
                 self._connections.send_request(self._rng.choice(connections), EstimateRequest(needs_current), _ESTIMATE)
 
+    def has_newest_estimate(self, departure_timeout_s: float) -> bool:
+        """Return whether a new peer may adopt this estimate although it is not current.
+
+        That is so if it is within the staleness limit, or if no other peer can have a newer one: this peer holds the
+        weight of all that it knows, or it has run for `departure_timeout_s` without seeing any of them.
+        """
+        clock, ledger = self._clock, self._state.ledger
+        others = {key: each for key, each in ledger.observations.items() if each.joined_weight}
+        joins = ledger.joins | {key: each.joined_weight for key, each in others.items()}
+        has_all_weight = self._state.holding.weight >= sum((joins | {ledger.peer_id: ledger.joined_weight}).values())
+        seen_at = max(self._started_at, clock.mixed_at or 0.0, *(each.seen_at for each in others.values()))
+        is_last = clock.local_time - seen_at > departure_timeout_s and not any(
+            each.contact.peer_id in others for each in self._connections
+        )
+        return (clock.is_recent(clock.mixed_at) and clock.mixed_round > 0) or has_all_weight or is_last
+
+    def handle_newer_request(self, connection: Connection, _: NewerEstimateRequest) -> None:
+        clock = self._clock
+        age_s = max(0.0, clock.local_time - (clock.mixed_at or 0.0))
+        self._connections.send(connection, NewerEstimateReply(self.copy_estimate(), age_s, clock.mixed_round))
+
     def handle_request(self, connection: Connection, *, is_suitable: bool, is_current: bool) -> None:
         """Send a copy of the estimate if `is_suitable` and the round's limit allow it, or else an empty reply."""
         clock, stripes = self._clock, self.copy_estimate() if is_suitable else ()
         mixed_at = clock.to_swarm_time(clock.mixed_at) if is_current and clock.mixed_at is not None else None
-        self._connections.send(connection, EstimateReply(stripes, mixed_at))
+        observations = () if is_current else self._state.ledger.observations.values()
+        contacts = [each.contact for each in observations if each.address and each.joined_weight and not each.has_left]
+        referrals = self._rng.sample(contacts[-tuning.VIEW_SIZE :], min(len(contacts), tuning.SAMPLE_COUNT))
+        self._connections.send(connection, EstimateReply(stripes, mixed_at, tuple(referrals)))
 
     def handle_export_request(self, connection: Connection, refusal: str | None) -> None:
         """Send the estimate on `connection`, or else `refusal`, which says why the estimate is not current."""
@@ -83,6 +108,9 @@ class Adoption(Component):
     def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:
         state = self._state
         is_expected = self._connections.complete_request(connection, _ESTIMATE) is not None
+        for contact in reply.referrals if is_expected and state.is_joining and not reply.stripes else ():
+            if contact.address is not None:
+                self._connections.dial(contact.address, contact.peer_id)
         if not (is_expected and self._is_requested and reply.stripes):
             return
         if len(reply.stripes) != state.stripe_count:

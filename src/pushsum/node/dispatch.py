@@ -57,6 +57,7 @@ class Dispatcher:
             messages.DistanceReport: self._handle_distance_report,
             messages.RebaseRequest: self._handle_rebase_request,
             messages.RebaseReply: protocol.rebaser.handle_reply,
+            messages.NewerEstimateRequest: protocol.adoption.handle_newer_request,
             messages.Addresses: self._handle_addresses,
             messages.DialBackRequest: protocol.reachability.handle_dial_back_request,
             messages.Keepalive: connections.handle_keepalive,
@@ -212,7 +213,9 @@ class Dispatcher:
         protocol = self._protocol
         protocol.refresh_estimate()
         is_current = protocol.is_current
-        is_suitable = is_current if request.needs_current else protocol.mixer is not None
+        is_suitable = is_current
+        if not (is_current or request.needs_current or protocol.mixer is None or protocol.models.is_outdated):
+            is_suitable = protocol.adoption.has_newest_estimate(protocol.settings.departure_timeout_s)
         protocol.adoption.handle_request(connection, is_suitable=is_suitable, is_current=is_current)
 
     def _handle_distance_report(self, connection: Connection, report: messages.DistanceReport) -> None:

@@ -2,7 +2,8 @@
 
 `now` is the driver's monotonic time, which must include device sleep. The swarm time jumps forward to any partner's,
 and aligns rounds. The local time dates estimates and records, and also counts the time that the peer was off: by the
-wall clock, or by its first partners' swarm time if that shows more.
+wall clock, or by its first partners' swarm time if that shows more. A wall clock that has gone back by a round or more
+leaves the downtime unknown, so all that the peer has saved counts as stale.
 """
 
 import math
@@ -24,6 +25,10 @@ class Clock:
         self._round_offset = saved.round_offset
         # The local time of the last mix.
         self.mixed_at = saved.mixed_at
+        # The swarm round of the last mix, or 0. It orders different peers' estimates without their wall clocks.
+        self.mixed_round = saved.mixed_round or 0.0
+        if saved.mixed_round is None and saved.mixed_at is not None:
+            self.mixed_round = max(0.0, saved.swarm_time - saved.local_time + saved.mixed_at) / self.period_s
         self._wall_offset = wall_time - now
         self._swarm_offset = saved.swarm_time - now
         self._running_offset = saved.local_time - now
@@ -33,7 +38,8 @@ class Clock:
         self._catch_up_until = -math.inf if saved.wall_time is None else math.inf
         self.apply_settings(settings)
         if saved.wall_time is not None:
-            self._count_downtime(wall_time - saved.wall_time)
+            downtime_s = wall_time - saved.wall_time
+            self._count_downtime(downtime_s if downtime_s > -self.period_s else self.staleness_limit_s + self.period_s)
 
     @property
     def swarm_time(self) -> float:
@@ -105,9 +111,18 @@ class Clock:
             self._catch_up_until = min(self._catch_up_until, self.now + tuning.FENCE_ROUNDS * self.period_s)
             self._count_downtime(self._swarm_offset - self._saved_swarm_offset)
 
-    def record_mix(self, local_time: float) -> None:
-        """Record `local_time` as the time at which the estimate last mixed."""
+    def record_mix(self, local_time: float, mixed_round: float | None = None) -> None:
+        """Record that the estimate last mixed at `local_time`. A copied estimate keeps its `mixed_round`."""
         self.mixed_at = local_time
+        self.mixed_round = self.to_swarm_time(local_time) / self.period_s if mixed_round is None else mixed_round
+
+    def observe_equal_estimate(self, mixed_round: float) -> None:
+        """Note that a partner with the same estimate dates it to `mixed_round`."""
+        self.mixed_round = max(self.mixed_round, mixed_round)
+
+    def record_rollback(self) -> None:
+        """Order the estimate before all others: an old disk's mixes may have been with other old disks only."""
+        self.mixed_round = 0.0
 
     def set_time(self, now: float) -> float:
         """Move to `now`. Return how late that is for the timer, which is positive if the peer has stalled."""
@@ -133,7 +148,15 @@ class Clock:
 
     def build_record(self) -> SavedClock:
         wall_time = self.now + self._wall_offset
-        return SavedClock(self.swarm_time, self.local_time, wall_time, self.mixed_at, self.period_s, self._round_offset)
+        return SavedClock(
+            self.swarm_time,
+            self.local_time,
+            wall_time,
+            self.mixed_at,
+            self.period_s,
+            self._round_offset,
+            self.mixed_round,
+        )
 
     def _count_downtime(self, downtime_s: float) -> None:
         limit_s = max(_MAX_COUNTED_DOWNTIME_S, 2 * self.staleness_limit_s)

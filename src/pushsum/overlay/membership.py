@@ -10,6 +10,7 @@ from collections.abc import Container, Sequence
 from dataclasses import dataclass, replace
 
 from pushsum.base import tuning
+from pushsum.ledger.ledger import MAX_OBSERVATION_COUNT
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import SavedContacts
 from pushsum.overlay.connections import Connection
@@ -69,10 +70,19 @@ class Membership(Component):
     @property
     def is_alone(self) -> bool:
         """True if the peer knows of no other member of the swarm, reachable or not."""
-        has_contacts = self._view or self._lost or self._incompatible.list_addresses()
-        if has_contacts or not self._vacated_seeds.issuperset(self.seeds):
+        if self._view or self._incompatible.list_addresses():
             return False
-        return all(each.has_left for each in self._writer.state.ledger.observations.values())
+        ledger = self._state.ledger
+        # A successor inherits its leaver's observations, so the last peer has one of whoever was at a lost address.
+        knows_everyone = 0 < len(ledger.observations) < MAX_OBSERVATION_COUNT
+        if (self._lost and not knows_everyone) or not self._vacated_seeds.union(self._lost).issuperset(self.seeds):
+            return False
+        return all(each.has_left for each in ledger.observations.values()) and all(
+            successor.peer_id in ledger.observations
+            or successor.peer_id == ledger.peer_id
+            or successor.incarnation in ledger.inboxes
+            for successor in filter(None, (each.successor for each in ledger.observations.values()))
+        )
 
     @property
     def is_sampling(self) -> bool:

@@ -11,7 +11,7 @@ cause no dials until a neighbor reports the receiver or its successor. A peer pr
 """
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 
 from pushsum.base import tuning
@@ -104,7 +104,9 @@ class Transfers(Component):
         self._active = dict.fromkeys(self._state.outboxes)
         # Seconds from the sending to the acknowledgment of recent deliveries.
         self.durations_s: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
-        self._fastest_upload_s: float | None = None
+        # Both by owner id.
+        self._upload_durations_s: dict[int, float] = {}
+        self._earlier_durations_s: dict[int, float] = {}
         self._reviewed_round = self._clock.swarm_round
         self._probed_at = self._clock.now
 
@@ -121,13 +123,18 @@ class Transfers(Component):
     def set_departure_timeout(self, timeout_s: float) -> None:
         self._departure_timeout_s = timeout_s
 
-    def observe_upload(self, duration_s: float) -> None:
-        self._fastest_upload_s = min(duration_s, self._fastest_upload_s or duration_s)
+    def observe_upload(self, owner_id: int, duration_s: float) -> None:
+        self._upload_durations_s[owner_id] = min(duration_s, self._upload_durations_s.get(owner_id, duration_s))
 
-    def take_fastest_upload_s(self) -> float | None:
-        """Return the shortest delivery of an update since the previous call."""
-        duration_s, self._fastest_upload_s = self._fastest_upload_s, None
-        return duration_s
+    def take_fastest_upload_s(self, owner_ids: Container[int] = ()) -> float | None:
+        """Return the shortest delivery of an update since the previous call, or None if none has ended.
+
+        The last delivery to each of `owner_ids` counts too, since the one to a slow owner ends rounds after it.
+        """
+        durations_s, self._upload_durations_s = self._upload_durations_s, {}
+        earlier_s = {key: each for key, each in self._earlier_durations_s.items() if key in owner_ids}
+        self._earlier_durations_s = earlier_s | durations_s
+        return min(self._earlier_durations_s.values()) if durations_s else None
 
     def commit(self, receiver: Contact, share: Share, source: Location = Location.PENDING) -> None:
         self.write_commits(records.ShareCommitted(receiver, share, source), [receiver])
@@ -256,7 +263,7 @@ class Transfers(Component):
         if number is not None and number >= _get_next_number(outbox, incarnation):
             first = outbox.shares[0]
             if isinstance(first, MassShare) and first.kind.has_update and not channel.is_upload:
-                self.observe_upload(duration_s)
+                self.observe_upload(connection.contact.peer_id, duration_s)
             is_caught_up = number >= attempts.committed_number and duration_s < self._clock.staleness_limit_s / 4
             number = min(number, outbox.last_number)
             if channel.is_upload:

@@ -61,6 +61,8 @@ class Member:
     connectivity: Connectivity = Connectivity.PUNCHING
     # The part of `weight` that is provisional. None if the member or its coordinator does not know this field.
     provisional_weight: PeerUnits | None = None
+    # Whether its own estimate was stale, and the difference is not published yet.
+    is_stale: bool = False
 
     @property
     def is_public(self) -> bool:
@@ -159,7 +161,11 @@ class GroupConfiguration:
         if coordinator.provisional_weight is None:
             weight = coordinator.weight + sum(max(0, each.weight - each.joined_weight) for each in others)
             return 2 * weight > self.joined_weight
-        weight = sum(each.weight - (each.provisional_weight or 0) for each in self.members if each.is_merged)
+        weight = sum(
+            each.weight - (each.provisional_weight or 0)
+            for each in self.members
+            if each.is_merged and not each.is_stale
+        )
         max_joined_weight = max(each.joined_weight for each in self.members)
         return weight >= max(1, max_joined_weight, tuning.MIN_REMAINING_WEIGHT_FRACTION * self.joined_weight)
 
@@ -168,13 +174,26 @@ class GroupConfiguration:
         return sum(member.joined_weight for member in self.members)
 
     @cached_property
+    def stale_weight(self) -> int:
+        """The weight whose stale mass is entering this group, or 0 if the group itself is not current."""
+        return sum(member.weight for member in self.members if member.is_stale and self.is_current)
+
+    @cached_property
     def training_weight(self) -> int:
         return sum(member.step_weight for member in self.members if member.is_training)
 
     @cached_property
     def is_mixed(self) -> bool:
-        """Whether the group's mean reflects most of its weight, and more than one peer."""
-        merged = [member.weight for member in self.members if member.is_merged]
+        """Whether the group's mean reflects most of its weight, and more than one peer.
+
+        The installments of stale members do not count against a current group, unless one has half of its weight.
+        """
+        max_stale_weight = self.weight // 2 if self.is_current and self.members[0].is_merged else 0
+        merged = [
+            each.weight
+            for each in self.members
+            if each.is_merged or (each.is_stale and each.is_synced and each.weight < max_stale_weight)
+        ]
         return len(merged) > 1 and 0 < self.weight < 2 * sum(merged)
 
     @cached_property
@@ -232,7 +251,7 @@ class GroupConfiguration:
             for each in self.members
         ]
         flags = self.is_current, self.is_mixed, self.is_forming, self.provisional_weight and self.has_regained_weight
-        return self.group_id, members, self.owner_ids, flags, self.training_weight, self.queued_ids
+        return self.group_id, members, self.owner_ids, flags, self.training_weight, self.stale_weight, self.queued_ids
 
     def can_take_updates(self, held_weight: int, joined_weight: int) -> bool:
         """Return whether the group has enough weight for the updates of a member with those two weights."""

@@ -255,6 +255,7 @@ class Coordinator(Component):
 
     def _send_report(self, members: Sequence[Member], configuration: GroupConfiguration | None) -> None:
         status = self._weight_sender.compute_digest(), self._writer.sequence, self._clock.swarm_time
+        mixed_round = 0.0 if self._state.holding.weight > 0 else self._clock.mixed_round
         # By the id of its update. The driver encodes each message once.
         reports: dict[int, CoordinatorReport] = {}
         for member in members:
@@ -264,9 +265,9 @@ class Coordinator(Component):
             if configuration is not None and configuration.group_id == self._group_id:
                 update = self._sender.take_update(member.contact.peer_id, configuration)
             if isinstance(update, ConfigurationDelta):
-                report = CoordinatorReport(None, *status, update)
+                report = CoordinatorReport(None, *status, update, mixed_round)
             else:
-                report = CoordinatorReport(update, *status)
+                report = CoordinatorReport(update, *status, None, mixed_round)
             self._connections.send(connection, reports.setdefault(id(update), report))
 
     def _give_weight(self, own: Member, configuration: GroupConfiguration) -> None:

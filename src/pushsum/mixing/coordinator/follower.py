@@ -97,6 +97,7 @@ class Follower(Component):
             merge_candidate,
             self._writer.sequence,
             clock.swarm_time,
+            0.0 if has_answer else clock.mixed_round,
         )
         self._connections.send_request(connection, report, REPORT_REQUEST)
         return True

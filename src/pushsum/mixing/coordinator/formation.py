@@ -53,6 +53,10 @@ class Formation(Component):
         self._apply_event(RoleEvent.WITHDREW)
         self._start_group(own)
 
+    def restart_group(self, own: OwnStatus) -> None:
+        """As a coordinator, start a group of one. The members join it again, and fetch this peer's estimate."""
+        self._start_group(own)
+
     def observe_backlog(self, round_count: float, own: OwnStatus) -> None:
         """Stay alone from when `round_count` rounds of undelivered publishes exceed the limit until none is left."""
         if self.role is Role.CATCHING_UP:

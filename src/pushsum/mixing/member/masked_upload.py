@@ -190,7 +190,7 @@ class MaskedSender(MixingComponent):
         channel = self.get_channel(outcome.stripe_index, connection.contact)
         acknowledgment = Acknowledgment(channel, outcome.number, (), outcome.sequence, outcome.summed_number)
         if outcome.duration_s > 0:
-            self._transfers.observe_upload(outcome.duration_s)
+            self._transfers.observe_upload(connection.contact.peer_id, outcome.duration_s)
         return self._transfers.uploads.settle_upload(acknowledgment, channel.receiver)
 
     def blind_remainder(self, stripe: Stripe, fine_steps: Float64Array, scale: float, receiver: Contact) -> None:

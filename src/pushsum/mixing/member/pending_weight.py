@@ -33,6 +33,11 @@ class PendingWeight(MixingComponent):
         self.units = self._state.joined_weight
         # Since when the group has had insufficient weight for this peer's joined weight.
         self._insufficient_since = math.inf
+        publications = self._state.publications.values()
+        published_count = min((each.published_count for each in publications), default=0)
+        unpublished = (each for each in self._state.receipts.recent.values() if each.update_index > published_count)
+        # The age at this start of the oldest unpublished update.
+        self._waited_rounds = next((max(0, self._clock.round_index - each.round_index) for each in unpublished), 0)
 
     def find_wait_deadline(self) -> float | None:
         """Return until when at most the pending mass may not be uploaded, or None if it may.
@@ -99,7 +104,12 @@ class PendingWeight(MixingComponent):
     def _compute_timeout_s(self) -> float:
         if self._group.configuration.weight <= 0:
             return provisional_weight.compute_search_timeout_s(self._settings)
-        return min(self._settings.departure_timeout_s, tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s)
+        # The wait of an update counts from its receipt, or sessions that are shorter would never publish it.
+        remaining_rounds = tuning.MAX_WITHHOLDING_ROUNDS - self._waited_rounds
+        round_count = max(remaining_rounds, tuning.CURRENT_PEER_SEARCH_ROUNDS)
+        if self._group.configuration.weight >= self.units:
+            round_count = max(round_count, tuning.WEIGHT_SEARCH_ROUNDS)
+        return min(self._settings.departure_timeout_s, round_count * self._clock.period_s)
 
     def _needs_provisional_weight(self, *, is_overdue: bool) -> bool:
         group, state = self._group.configuration, self._state

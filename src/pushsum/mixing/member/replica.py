@@ -15,12 +15,15 @@ from pushsum.ledger.records import StripeRebased
 from pushsum.ledger.shares import Contact, Publish
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.events import Rebased, Reported
+from pushsum.mixing.freshness import Freshness
 from pushsum.mixing.group_view import GroupChange
 from pushsum.overlay.connections import Connection
+from pushsum.wire.configuration import get_min_size
 from pushsum.wire.messages import OwnerReport, StripeStatus, SyncRequest
 
 MAX_SYNC_STRIPE_COUNT = 4
 _SYNC = "sync"
+_MAX_SILENT_ROUNDS = 2
 
 
 class _Sync(enum.Enum):
@@ -31,8 +34,9 @@ class _Sync(enum.Enum):
 
 
 class Replica(MixingComponent):
-    def __init__(self, context: MixingContext) -> None:
+    def __init__(self, context: MixingContext, freshness: Freshness) -> None:
         super().__init__(context)
+        self._freshness = freshness
         # The stripes that are not known to equal their owner's.
         self._unsynced: dict[int, _Sync] = {}
         # For each stripe, the local time at which it last mixed since this start.
@@ -89,7 +93,8 @@ class Replica(MixingComponent):
         self._has_mixed = len(times) == len(self._mixed_at)
         if self._has_mixed:
             is_first_mix = clock.mixed_at is None
-            clock.record_mix(min(times))
+            is_unchanged = self._freshness.is_unchanged(self._group.configuration.summary.weight)
+            clock.record_mix(min(times), clock.mixed_round if is_unchanged else None)
             if is_first_mix:
                 # A disk without it would return as a new peer, whose difference enters at no limited rate.
                 self._writer.write(clock.build_record(), sync=True)
@@ -102,6 +107,10 @@ class Replica(MixingComponent):
 
         An owner that resumes after a pause publishes what it gathered before, which is not a new mix.
         """
+        # Only a small group merges into a current one.
+        is_small = len(self._group.configuration.members) < get_min_size(self._settings.group_size)
+        if self._freshness.is_searching(needs_current_partner=is_small) and not self._group.configuration.is_current:
+            return
         age_s = max(0.0, self._clock.now - self._heard_at - self._connections.timeouts.base_s)
         self.record_mix([index], self._clock.swarm_time - age_s)
 
@@ -210,6 +219,10 @@ class Replica(MixingComponent):
         missing_ids = [
             key for key in configuration.stripes_by_owner if key != own_id and not self._connections.get_by_peer_id(key)
         ]
+        for connection in filter(None, map(self._connections.get_by_peer_id, configuration.stripes_by_owner)):
+            # Reports need no answer, so nothing else times out on a route that drops all packets of an idle group.
+            if clock.now - connection.heard_at > _MAX_SILENT_ROUNDS * clock.period_s:
+                self._connections.ping(connection)
         self._disconnected_since = {key: self._disconnected_since.get(key, clock.now) for key in missing_ids}
         for owner_id, since in self._disconnected_since.items():
             # Of two owners, the lower id dials first.

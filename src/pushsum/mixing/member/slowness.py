@@ -1,9 +1,15 @@
 """Whether this peer is slow, from its own measurements. A slow peer owns stripes only if its group has no fast one."""
 
+import math
 from collections import deque
 
 from pushsum.base import tuning
 from pushsum.overlay.clock import Clock
+from pushsum.overlay.connections import Connections
+from pushsum.wire.configuration import Capability, GroupConfiguration
+
+# An owner is slow if all members have lagged in two rounds that are at most this far apart.
+_LAG_WINDOW_ROUNDS = 8
 
 
 class SlownessDetector:
@@ -13,6 +19,8 @@ class SlownessDetector:
         # Two samples must agree, since one pause does not make a peer slow. The first round starts at a random phase.
         self._intervals_s: deque[float] | None = None
         self._upload_durations_s = deque([0.0, 0.0], maxlen=2)
+        self._lagged_at = self._slow_owner_until = -math.inf
+        self._demotion_count = 0
 
     @property
     def is_slow(self) -> bool:
@@ -21,6 +29,7 @@ class SlownessDetector:
         return (
             interval_s > tuning.SLOW_INTERVAL_ROUNDS * period_s
             or min(self._upload_durations_s) > tuning.SLOW_UPLOAD_ROUNDS * period_s
+            or self._clock.now < self._slow_owner_until
         )
 
     def start_round(self) -> None:
@@ -31,5 +40,26 @@ class SlownessDetector:
             self._intervals_s.append(interval_s)
 
     def observe_upload(self, duration_s: float) -> None:
-        """Record the fastest delivery of a turn. They share this peer's link, so a slow owner does not affect it."""
+        """Record the last delivery to the fastest owner. All share this peer's link, so a slow owner has no effect."""
         self._upload_durations_s.append(duration_s)
+
+    def observe_requests(self, connections: Connections, group: GroupConfiguration, load: float) -> None:
+        """As an owner, record whether a transfer with every fast member of `group` is overdue.
+
+        A peer that saves no update has no other measurement of its link, and has none once it owns nothing. So the
+        result expires, after a time that doubles whenever it recurs.
+        """
+        clock, fast = self._clock, (each.contact for each in group.members if each.capability is not Capability.SLOW)
+        sent_times = [
+            min(connection.requests.values(), default=clock.now)
+            for connection in filter(None, map(connections.get_by_contact, fast))
+        ]
+        # A peer that is cut off has overdue transfers too, but none of them progresses.
+        is_progressing = any(each.progressed_at > clock.now - clock.period_s for each in connections)
+        age_s = min(clock.now - max(sent_times, default=clock.now), connections.uptime_s)
+        if len(sent_times) < 2 or not is_progressing or age_s <= load * tuning.SLOW_UPLOAD_ROUNDS * clock.period_s:
+            return
+        if clock.now - self._lagged_at <= _LAG_WINDOW_ROUNDS * clock.period_s and not self.is_slow:
+            self._slow_owner_until = clock.now + tuning.DEMOTION_ROUNDS * clock.period_s * 2**self._demotion_count
+            self._demotion_count += 1
+        self._lagged_at = clock.now

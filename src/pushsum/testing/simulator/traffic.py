@@ -28,7 +28,7 @@ def list_payloads(message: messages.Message) -> list[tuple[str, int]]:
             return [("gossip", len(message.lattice_data) + message.exact_values.nbytes)]
         case messages.GossipRefinement():
             return [("gossip", len(message.data))]
-        case messages.EstimateReply():
+        case messages.EstimateReply() | messages.NewerEstimateReply():
             return [("sync", len(data)) for data in message.stripes]
         case messages.PieceReply() if message.data:
             return [("sync", len(message.data))]

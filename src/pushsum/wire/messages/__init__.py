@@ -53,6 +53,8 @@ from pushsum.wire.messages.queries import (
     EstimateRequest,
     ExportReply,
     ExportRequest,
+    NewerEstimateReply,
+    NewerEstimateRequest,
 )
 from pushsum.wire.messages.rebase import DistanceReport, RebaseReply, RebaseRequest
 from pushsum.wire.messages.routing import (
@@ -138,6 +140,8 @@ Message = (
     | DistanceReport
     | RebaseRequest
     | RebaseReply
+    | NewerEstimateRequest
+    | NewerEstimateReply
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 

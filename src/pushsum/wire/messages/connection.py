@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from pushsum.base import tuning
-from pushsum.base.constraints import Range, StripeIndex, SwarmTime
+from pushsum.base.constraints import Range, StripeIndex, SwarmRound, SwarmTime
 from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.weights import MAX_UNITS
@@ -102,6 +102,9 @@ class Shuffle:
     owners: tuple[tuple[StripeIndex, Contact], ...] = ()
     # A group that the sender has recently seen.
     other_group: GroupSummary | None = None
+    is_current: bool = False
+    # The sender's `Clock.mixed_round` if neither it nor its group holds weight, and otherwise 0.
+    mixed_round: SwarmRound = 0.0
 
 
 @dataclass(frozen=True, slots=True)

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from pushsum.base.arrays import Buffer, Float32Array, Float64Array
-from pushsum.base.constraints import Range, StripeIndex, SwarmTime
+from pushsum.base.constraints import Range, StripeIndex, SwarmRound, SwarmTime
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import HeaviestPeer
 from pushsum.ledger.weights import PeerUnits, SignedPeerUnits, Weight
@@ -90,6 +90,8 @@ class PairSummary:
     is_leaving: bool
     # What the sender's estimate counts with beyond `weight`.
     provisional_weight: PeerUnits = 0
+    # The sender's `Clock.mixed_round` if it holds no weight and has no provisional updates.
+    mixed_round: SwarmRound | None = None
 
 
 @dataclass(frozen=True, slots=True)

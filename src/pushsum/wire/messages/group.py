@@ -5,7 +5,7 @@ from typing import Annotated
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Array
-from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmTime
+from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmRound, SwarmTime
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import HeaviestPeer, SumForward
 from pushsum.ledger.weights import Weight
@@ -28,6 +28,8 @@ class MemberReport(Timed, Sequenced):
     merge_candidate: GroupSummary | None
     sequence: int
     swarm_time: SwarmTime
+    # The sender's `Clock.mixed_round` until the receiver has answered it, and then 0.
+    mixed_round: SwarmRound = 0.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,6 +42,8 @@ class CoordinatorReport(Timed, Sequenced):
     sequence: int
     swarm_time: SwarmTime
     delta: ConfigurationDelta | None = None
+    # The sender's `Clock.mixed_round` if it holds no weight, and otherwise 0.
+    mixed_round: SwarmRound = 0.0
 
 
 @dataclass(frozen=True, slots=True)

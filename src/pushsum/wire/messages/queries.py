@@ -1,15 +1,18 @@
 """The messages that copy a peer's estimate or ledger. No mass moves."""
 
 from dataclasses import dataclass
+from typing import Annotated
 
+from pushsum.base import tuning
 from pushsum.base.arrays import Buffer
-from pushsum.base.constraints import SwarmTime
+from pushsum.base.constraints import MaxLength, Range, SwarmRound, SwarmTime
+from pushsum.ledger.shares import Contact
 from pushsum.tensors.schema import TensorSchema
 
 
 @dataclass(frozen=True, slots=True)
 class EstimateRequest:
-    # False if the sender has found no current peer to adopt from, and takes any active peer's estimate.
+    # False if the sender has found no current peer to adopt from, and also takes an estimate that cannot be outdated.
     needs_current: bool
 
 
@@ -20,6 +23,22 @@ class EstimateReply:
     stripes: tuple[Buffer, ...]
     # The swarm time of the sender's last mix.
     mixed_at: SwarmTime | None
+    # From a sender that is not current: public peers that it has seen, and that the receiver may be able to reach.
+    referrals: Annotated[tuple[Contact, ...], MaxLength(tuning.SAMPLE_COUNT)] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class NewerEstimateRequest:
+    """Asks for a copy of the estimate, current or not, because the sender's own is older."""
+
+
+@dataclass(frozen=True, slots=True)
+class NewerEstimateReply:
+    # As in `EstimateReply`.
+    stripes: tuple[Buffer, ...]
+    # Both are of the sender's last mix.
+    age_s: Annotated[float, Range(0, 1e12)]
+    mixed_round: SwarmRound
 
 
 @dataclass(frozen=True, slots=True)

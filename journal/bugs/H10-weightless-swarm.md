@@ -1,0 +1,15 @@
+# H10: peers that had lost all weight never averaged again
+
+**Found by.** A language model's independent check of the core under load, and one of the ledger.
+
+**Symptom.** Three phones suspended, the peer that took their weight was uninstalled, and they resumed. None became current again.
+
+**Cause.** A mean divides by the held weight, so publishes, gossip and pairwise merges all needed a positive one. The simulator required no convergence of such a swarm.
+
+**Fix.** After 8 rounds without weight, each peer counts with provisional weight (`mixing/provisional_weight.py`). The mass that it absorbs stays on the disk, and enters when real weight returns, so the audit and the average of receipts are unchanged. The simulator now requires these swarms to converge.
+
+Two designs were rejected unbuilt. Joining again creates weight, and dilutes all updates if the absent weight returns. Creating a negligible weight breaks the exact totals, and magnifies any stray mass without bound. A first version released the mass once the returning member had uploaded its difference. An update then counted 1.25 times, so the release waits for that publish.
+
+**Test.** `tests/protocol/test_provisional_weight.py`.
+
+**Cost.** Two appended records, and one more float64 model in memory and on disk while it lasts. If new peers supply 90% of the weight, the updates published meanwhile count again, as the target of the remaining peers has them. Peers of 0.3 assume no provisional weight.

@@ -1,0 +1,13 @@
+# L14: restored public peers replaced the phones' model
+
+**Found by.** A language model's independent check of the operator's tools.
+
+**Symptom.** The seeds were restored while all phones were suspended. Every phone then took the backup's model.
+
+**Cause.** A member took its coordinator's estimate whatever its age, and only public peers coordinate.
+
+**Fix.** Each estimate is dated by the swarm round of its last mix, which a rollback resets. A coordinator copies a newer estimate before it admits its holder, and peers without weight copy from each other (`mixing/freshness.py`). A mix without weight or updates does not change that date. In a first version, a member of the restarted group still counted as synced, and became the owner of an old stripe.
+
+**Test.** `tests/protocol/test_newest_estimate.py`.
+
+**Cost.** Two appended messages, and one copy of the model. A phone that arrives after the others have published an update takes their estimate.

@@ -1,0 +1,117 @@
+"""The search for the newest estimate, which keeps an older one from becoming current or replacing it.
+
+- Stale peers that meet only each other cannot tell whether the whole swarm was off. So a mix between them counts only
+  after they have searched for a current peer.
+- A peer that is about to impose its estimate on others first copies any newer one: a coordinator, from a peer that
+  asks to join, and a peer without weight, from another one. `Clock.mixed_round` orders the estimates.
+"""
+
+import math
+from dataclasses import replace
+
+from pushsum.base import tuning
+from pushsum.codec.vectors import decode_vector
+from pushsum.errors import ProtocolError
+from pushsum.ledger.records import StripeRebased
+from pushsum.mixing.provisional_weight import drop_provisional_weight, has_provisional_updates
+from pushsum.overlay.connections import Connection
+from pushsum.overlay.context import Component, PeerContext
+from pushsum.overlay.membership import Membership
+from pushsum.wire.messages import NewerEstimateReply, NewerEstimateRequest, Shuffle
+
+_REQUEST = "newer estimate"
+# Members date one publish a little differently.
+MIN_LEAD_ROUNDS = 0.5
+_SAMPLE_INTERVAL_ROUNDS = 0.25
+
+
+class Freshness(Component):
+    def __init__(self, context: PeerContext, membership: Membership) -> None:
+        super().__init__(context)
+        self._membership = membership
+        # Since when this peer has been both stale and connected.
+        self._stale_since = math.inf
+        self._sample_at = self._started_at = self._clock.now
+        # When a partner last offered a newer estimate that has not been copied.
+        self._offered_at = -math.inf
+        # The partners that have said that they are current since this peer became stale.
+        self.current_ids: set[int] = set()
+
+    @property
+    def is_copying(self) -> bool:
+        """Whether a newer estimate has been requested, or is about to be requested again."""
+        is_offered = self._clock.now < self._offered_at + self._connections.timeouts.base_s
+        return is_offered or any(_REQUEST in each.requests for each in self._connections)
+
+    def is_searching(self, *, needs_current_partner: bool = True) -> bool:
+        """Return whether this peer is stale, and a mix with stale peers must not make it current yet.
+
+        With `needs_current_partner`, a search that has found a current peer leaves the time to mix with one.
+        """
+        clock = self._clock
+        if not clock.is_stale:
+            return False
+        has_found = (needs_current_partner and self.current_ids) or self.is_copying
+        round_count = tuning.MAX_STALE_ROUNDS if has_found else tuning.CURRENT_PEER_SEARCH_ROUNDS
+        return clock.now < max(self._stale_since + round_count * clock.period_s, self._started_at + clock.period_s)
+
+    def advance(self, *, lacks_weight: bool) -> None:
+        """Shuffle with random contacts during the search, and while the peer `lacks_weight`."""
+        clock = self._clock
+        if not (clock.is_stale and self._connections):
+            self._stale_since = math.inf
+            self.current_ids.clear()
+        elif self._stale_since == math.inf:
+            self._stale_since = min(each.opened_at for each in self._connections)
+        is_sampling = lacks_weight or (self.is_searching() and not self.current_ids)
+        if is_sampling and self._connections and clock.is_due(self._sample_at):
+            self._sample_at = clock.now + _SAMPLE_INTERVAL_ROUNDS * clock.period_s
+            clock.schedule(self._sample_at)
+            if not self._connections.is_congested:
+                self._membership.sample(tuning.SAMPLE_COUNT)
+
+    def complete_shuffle(self, shuffle: Shuffle, *, is_current: bool, has_weight: bool) -> Shuffle:
+        return replace(shuffle, is_current=is_current, mixed_round=0.0 if has_weight else self._clock.mixed_round)
+
+    def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
+        if shuffle.is_current and self._clock.is_stale and len(self.current_ids) < tuning.VIEW_SIZE:
+            self.current_ids.add(connection.contact.peer_id)
+
+    def is_unchanged(self, held_weight: int) -> bool:
+        """Return whether a mix among peers with `held_weight` in total only repeats an earlier estimate."""
+        return held_weight <= 0 and not has_provisional_updates(self._state)
+
+    def is_newer(self, mixed_round: float, *, is_current: bool) -> bool:
+        """Return whether an estimate that last mixed in `mixed_round` should replace this peer's.
+
+        If this peer `is_current` or has just joined, it must be newer by the staleness limit.
+        """
+        clock = self._clock
+        is_new_peer = clock.mixed_at is None and self._state.holding.weight > 0
+        lead_rounds = clock.staleness_limit_s / clock.period_s if is_current or is_new_peer else MIN_LEAD_ROUNDS
+        return mixed_round > clock.mixed_round + lead_rounds
+
+    def request_estimate(self, connection: Connection) -> None:
+        self._offered_at = self._clock.now
+        if not any(_REQUEST in each.requests for each in self._connections):
+            self._connections.send_request(connection, NewerEstimateRequest(), _REQUEST)
+
+    def handle_reply(self, connection: Connection, reply: NewerEstimateReply, *, is_needed: bool) -> bool:
+        """Rebase on the estimate in `reply` if it was requested and `is_needed`. Return whether that happened."""
+        state, clock = self._state, self._clock
+        if self._connections.complete_request(connection, _REQUEST) is None or not (reply.stripes and is_needed):
+            return False
+        if len(reply.stripes) != state.stripe_count:
+            raise ProtocolError(f"expected an estimate of {state.stripe_count} stripes, got {len(reply.stripes)}")
+        # A malformed stripe must raise before any is replaced.
+        for stripe, data in zip(state.stripes, reply.stripes, strict=True):
+            decode_vector(data, stripe.bounds)
+        if not has_provisional_updates(state):
+            drop_provisional_weight(self._writer)
+        for index, data in enumerate(reply.stripes):
+            self._writer.write(StripeRebased(index, data))
+        self._counters["stale_shares_limited"] += clock.is_stale and state.holding.weight > 0
+        clock.record_mix(clock.local_time - reply.age_s, reply.mixed_round)
+        self._writer.write(clock.build_record())
+        self._offered_at = -math.inf
+        return True

@@ -1,0 +1,148 @@
+"""An older estimate neither replaces a newer one, nor becomes current or is adopted while a newer one may exist."""
+
+import pytest
+
+from pushsum.testing.simulator.swarm_checks import complete_handover
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, wait_until
+
+for_each_mixing = pytest.mark.parametrize("mixing", ["groups", "pairs"])
+
+
+def read_value(swarm, name):
+    return float(swarm.devices[name].get_estimate().tensors["w"][0])
+
+
+def train_peers(swarm, names, expected_value):
+    for name in names:
+        submit_update(swarm, name, 1.0)
+    assert_converges_to(swarm, expected_value, list(names))
+
+
+@for_each_mixing
+@pytest.mark.parametrize("seed", range(3))
+def test_restored_seeds_take_the_model_of_the_phones(mixing, seed):
+    swarm = create_swarm("ab", mixing=mixing, seed=seed)
+    for name in "xyz":
+        add_peer(swarm, name, is_dial_only=True)
+    assert_converges_to(swarm, 1.0)
+    backups = {name: swarm.take_backup(name) for name in "ab"}
+    train_peers(swarm, "abxyz", 2.0)
+    for name in "xyz":
+        complete_handover(swarm, name, is_permanent=False)
+    for device in [swarm.restore_backup(backup, name) for name, backup in backups.items()]:
+        device.start()
+    swarm.run_rounds(15)
+    for name in "xyz":
+        swarm.devices[name].start()
+    assert_converges_to(swarm, 2.0, list("abxyz"))
+
+
+@for_each_mixing
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("delay_rounds", [0, 20])
+def test_phones_without_weight_continue_from_the_model_that_mixed_last(mixing, seed, delay_rounds):
+    swarm = create_swarm("abcde", mixing=mixing, seed=seed)
+    for name in "bcd":
+        complete_handover(swarm, name, is_permanent=False)
+    submit_update(swarm, "e", 5.0)
+    assert_converges_to(swarm, 2.0, ["a", "e"])
+    complete_handover(swarm, "e", is_permanent=False)
+    swarm.destroy_disk("a")
+    for name in "bcd":
+        swarm.devices[name].start()
+    swarm.run_rounds(delay_rounds)
+    swarm.devices["e"].start()
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("stale_names", ["b", "bc"])
+def test_a_stale_public_peer_takes_the_estimate_of_phones_that_cannot_punch(stale_names):
+    swarm = create_swarm("a" + stale_names)
+    for name in "wxyz":
+        add_peer(swarm, name, is_dial_only=True, nat_kind="symmetric")
+    assert_converges_to(swarm, 1.0)
+    for name in stale_names:
+        swarm.devices[name].stop()
+    swarm.run_rounds(4)
+    train_peers(swarm, "awxyz", 2.0)
+    swarm.run_rounds(40)
+    swarm.devices["a"].stop()
+    for name in stale_names:
+        swarm.devices[name].start()
+    target = (8 + len(stale_names)) / (4 + len(stale_names))
+    for _ in range(300):
+        swarm.run_rounds(0.05)
+        assert min(read_value(swarm, name) for name in "wxyz") > target - 0.1
+    assert_converges_to(swarm, target, list("wxyz" + stale_names))
+
+
+@for_each_mixing
+@pytest.mark.parametrize("seed", range(2))
+def test_stale_peers_that_return_together_become_current_only_through_a_current_peer(mixing, seed):
+    fresh_names, stale_names = "abc", "defghijklmnop"
+    swarm = create_swarm(fresh_names + stale_names, mixing=mixing, seed=seed, staleness_limit_rounds=12)
+    for name in stale_names:
+        swarm.devices[name].stop()
+    swarm.run_rounds(4)
+    for name in fresh_names:
+        submit_update(swarm, name, 1.0)
+    swarm.run_rounds(16)
+    for name in stale_names:
+        swarm.devices[name].start()
+    for _ in range(60):
+        swarm.run_rounds(0.2)
+        for name in stale_names:
+            status = swarm.devices[name].get_status()
+            assert not status.is_current or (read_value(swarm, name) > 1.01 and status.counters["stale_shares_limited"])
+    assert_converges_to(swarm, 1 + 3 / 16)
+
+
+@for_each_mixing
+def test_a_swarm_that_was_off_is_current_within_the_default_wait(mixing):
+    swarm = create_swarm("abcd", mixing=mixing)
+    for device in swarm.devices.values():
+        device.stop()
+    swarm.run_rounds(40)
+    for device in swarm.devices.values():
+        device.start()
+    swarm.run_rounds(6)
+    assert all(device.get_status().is_current for device in swarm.devices.values())
+
+
+@for_each_mixing
+def test_a_new_peer_does_not_adopt_from_a_stale_seed(mixing):
+    swarm = create_swarm("abc", mixing=mixing)
+    swarm.network.set_partition(["b", "c"])
+    swarm.run_rounds(4)
+    submit_update(swarm, "b", 3.0)
+    swarm.run_rounds(40)
+    device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
+    swarm.run_rounds(20)
+    assert device.state.is_joining
+    swarm.network.heal()
+    wait_until(swarm, lambda: not device.state.is_joining)
+    assert device.call(lambda core, _: core.get_join_receipt()).adopted_tensors["w"][0] > 1.9
+
+
+@for_each_mixing
+def test_a_stale_seed_refers_a_new_peer_to_the_peers_that_it_cannot_reach(mixing):
+    swarm = create_swarm("abc", mixing=mixing)
+    for name in "bc":
+        swarm.network.set_pair_blocked("a", name)
+    swarm.run_rounds(6)
+    submit_update(swarm, "b", 3.0)
+    swarm.run_rounds(45)
+    device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
+    wait_until(swarm, lambda: not device.state.is_joining)
+    assert device.call(lambda core, _: core.get_join_receipt()).adopted_tensors["w"][0] > 1.9
+
+
+@for_each_mixing
+@pytest.mark.parametrize(("is_suspended", "max_rounds"), [(True, 6), (False, 30)])
+def test_a_new_peer_adopts_from_a_seed_whose_partners_have_suspended_or_departed(mixing, is_suspended, max_rounds):
+    swarm = create_swarm("ab", mixing=mixing, departure_timeout_s=600.0)
+    complete_handover(swarm, "b", is_permanent=False) if is_suspended else swarm.destroy_disk("b")
+    swarm.run_rounds(40)
+    device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
+    wait_until(swarm, lambda: not device.state.is_joining, max_rounds)
+    assert_converges_to(swarm, 1.0, ["a", "new"])
