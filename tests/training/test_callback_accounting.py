@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import pushsum
+from tests.peer.support import wait_until
 from tests.training.test_callbacks import (  # noqa: F401
     CountingModel,
     create_callback,
@@ -102,3 +103,21 @@ def test_steps_in_the_backward_pass_are_saved(create_callback, train_model, read
     model.value.register_post_accumulate_grad_hook(step_optimizer)
     train_model(model, create_callback(settings=pushsum.TrainerSettings()), 7)
     assert read_saved_value() == pytest.approx(7)
+
+
+def test_a_schema_change_hands_the_weight_over(swarm, join_trainer, create_callback, train_model, tmp_path):
+    seed, model = join_trainer(CountingModel()), CountingModel()
+    callback = create_callback(seeds=[seed.peer.address])
+    generation = pushsum.sign_generation(swarm.directory, {"value": np.zeros(2, np.float32)})
+
+    def change_schema(*_):
+        peers = seed.peer, callback.trainer.peer
+        for peer in peers:
+            peer.install_generation(generation, allow_schema_change=True)
+        wait_until(lambda: all(peer.get_status().is_current and peer.get_status().connection_count for peer in peers))
+        callback.trainer.synchronize()
+
+    model.register_forward_pre_hook(change_schema)
+    with pytest.raises(pushsum.GenerationMismatchError), callback:
+        train_model(model, callback, 1)
+    assert pushsum.read_holdings(tmp_path / "peer").weight == 0

@@ -66,6 +66,13 @@ class ModelAdapter(abc.ABC):
     def prepare_replacement(self) -> None:  # noqa: B027
         """Call before the application replaces the weights."""
 
+    def set_peer_names(self, names: Collection[str]) -> None:  # noqa: B027
+        """Record the tensors that the peer has. A buffer among them is averaged even if its values are not finite."""
+
+    def list_frozen_names(self) -> list[str]:
+        """Return the floating-point parameters that are frozen, and neither included nor excluded."""
+        return []
+
     def compute_constants(self) -> dict[str, str]:
         """Return a digest of each frozen tensor's values, by name."""
         return {}

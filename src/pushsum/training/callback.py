@@ -49,8 +49,10 @@ class BaseCallback:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
+    def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        with contextlib.closing(self):
+            if self._trainer and exception_type:
+                self._trainer.__exit__(exception_type)
 
     def _join_swarm(self, model: torch.nn.Module, world_size: int) -> None:
         if world_size != 1:

@@ -57,7 +57,7 @@ class LightningCallback(BaseCallback, Callback):
         if isinstance(exception, SIGTERMException) and self._trainer:
             self._finish_training()
         else:
-            self.close()
+            self.__exit__(type(exception))
 
     def _stop_fit(self, trainer: Trainer) -> None:
         self._minimums = self._minimums or (trainer.min_epochs, trainer.min_steps)

@@ -4,14 +4,19 @@ A swarm's tensors are fixed, so training any other tensor would make the peers' 
 """
 
 import logging
+from collections.abc import Collection
 
-from pushsum.base.arrays import Tensors
+from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.adapters import ModelAdapter, list_shared_names
 from pushsum.training.roles import TensorRole
+from pushsum.training.rounding import compute_total_norm
 from pushsum.training.selection import format_names
 
 _logger = logging.getLogger(__name__)
+
+# A frozen tensor may differ from the estimate by this fraction of its norm, which covers rounding to bfloat16.
+_FROZEN_TOLERANCE = 0.01
 
 
 class ModelGuard:
@@ -19,7 +24,11 @@ class ModelGuard:
         """Raise InvalidInputError unless the model matches the peer's `estimate`."""
         self._adapter = adapter
         self._shapes = {name: values.shape for name, values in estimate.items()}
+        adapter.set_peer_names(estimate)
         self.check_structure()
+        # A peer that joined with the whole state dict has frozen tensors too. They are never loaded.
+        names = estimate.keys() & adapter.list_frozen_names()
+        refuse_frozen_names([name for name in names if not _is_close(adapter.read_tensor(name), estimate[name])])
         if buffer_names := self._list_missing_names(list_shared_names(adapter)):
             _logger.warning("buffers that the peer lacks are not averaged: %s", format_names(buffer_names))
         self._constants = adapter.compute_constants()
@@ -56,3 +65,16 @@ class ModelGuard:
                 "a swarm's tensors are fixed at the join, so list them in exclude to keep them on this peer, "
                 "or start a swarm that has them, with include if they are frozen at first"
             )
+
+
+def refuse_frozen_names(names: Collection[str]) -> None:
+    if names:
+        raise InvalidInputError(
+            f"the swarm averages tensors that are frozen in the model: {format_names(names)}; "
+            "list them in include to load the swarm's values, or in exclude to keep this peer's"
+        )
+
+
+def _is_close(values: Array, estimate: Array) -> bool:
+    max_distance = _FROZEN_TOLERANCE * compute_total_norm({"estimate": estimate})
+    return values.shape == estimate.shape and compute_total_norm({"error": values - estimate}) <= max_distance

@@ -9,7 +9,7 @@ from pushsum.errors import GenerationMismatchError, InvalidInputError, PeerTimeo
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.peer import Peer
 from pushsum.training.adapters import ModelAdapter, copy_optimizer_state, copy_shared_tensors
-from pushsum.training.model_guard import ModelGuard
+from pushsum.training.model_guard import ModelGuard, refuse_frozen_names
 from pushsum.training.roles import TensorRole
 
 
@@ -24,6 +24,7 @@ def open_peer(adapter: ModelAdapter, *, is_resumed: bool, **arguments: Any) -> P
                 estimate = peer.get_estimate()
                 if model is None:
                     ModelGuard(adapter, estimate.tensors)
+                    refuse_frozen_names(estimate.tensors.keys() & adapter.list_frozen_names())
                 cleanup.pop_all()
                 return peer
         except InvalidInputError as error:
@@ -46,6 +47,6 @@ def _iterate_models(adapter: ModelAdapter, is_resumed: bool) -> Iterator[Tensors
     # Version 0.2 shared the optimizer state.
     if optimizer_state := copy_optimizer_state(adapter):
         yield copy_shared_tensors(adapter) | optimizer_state
-    if is_resumed and {TensorRole.STATISTIC, TensorRole.VARIANCE}.intersection(adapter.get_roles().values()):
-        # The saved schema, because a forward pass may have created or resized buffers since the first join.
+    if is_resumed and {TensorRole.STATISTIC, TensorRole.VARIANCE, TensorRole.LOCAL} & set(adapter.get_roles().values()):
+        # The saved schema, because a forward pass may have created buffers, resized them or made them NaN.
         yield None

@@ -34,6 +34,7 @@ class TorchAdapter(ModelAdapter):
         self.is_scanning = False
         self._selection = selection
         self._naming = naming
+        self._peer_names: frozenset[str] = frozenset()
         self._scan_module()
         selection.check_patterns(self.plain_names.values())
 
@@ -54,14 +55,15 @@ class TorchAdapter(ModelAdapter):
         roles = dict.fromkeys(self.plain_names, TensorRole.LOCAL)
         return roles | {name: self._get_role(name) for name in self._list_selected_names() if name in self._paths}
 
+    def set_peer_names(self, names: Collection[str]) -> None:
+        self._peer_names = frozenset(names)
+
+    def list_frozen_names(self) -> list[str]:
+        names = [name for name in self._list_constant_names() if name in self._paths]
+        return [name for name in names if not describe_unsupported(self._get_tensor(name))]
+
     def compute_constants(self) -> dict[str, str]:
-        roles = self.get_roles()
-        shared_keys = {self.get_storage_key(name) for name, role in roles.items() if role.is_averaged}
-        return {
-            self.plain_names[name]: compute_digest(value)
-            for name in self._list_selected_names()
-            if _is_frozen(value := self._get_value(name)) and self.get_storage_key(name) not in shared_keys
-        }
+        return {self.plain_names[name]: compute_digest(self._get_value(name)) for name in self._list_constant_names()}
 
     def get_storage_key(self, name: str) -> object:
         tensor = self._get_value(name)
@@ -150,6 +152,15 @@ class TorchAdapter(ModelAdapter):
         # Entries that `state_dict` computes, such as extra state and packed weights. They cannot be written in place.
         self._computed_values = {name: state[key] for key, name in names.items() if key not in paths}
 
+    def _list_constant_names(self) -> list[str]:
+        roles = self.get_roles()
+        shared_keys = {self.get_storage_key(name) for name, role in roles.items() if role.is_averaged}
+        return [
+            name
+            for name in self._list_selected_names()
+            if _is_frozen(self._get_value(name)) and self.get_storage_key(name) not in shared_keys
+        ]
+
     def _list_selected_names(self) -> list[str]:
         """Return the names of the tensors that are not excluded under any of their names."""
         names = self.plain_names
@@ -167,7 +178,7 @@ class TorchAdapter(ModelAdapter):
             # Keras stores its statistics as frozen parameters.
             return TensorRole.PARAMETER if tensor.requires_grad else infer_roles([name])[name]
         # A buffer with NaN, infinite or nearly infinite entries is a placeholder or a mask, which cannot be averaged.
-        if reason or not (np.abs(read_values(tensor)) <= MAX_MAGNITUDE).all():
+        if reason or not (name in self._peer_names or (np.abs(read_values(tensor)) <= MAX_MAGNITUDE).all()):
             return TensorRole.LOCAL
         return get_statistic_role(name)
 
