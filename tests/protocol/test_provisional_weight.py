@@ -98,3 +98,17 @@ def test_the_wait_for_weight_continues_across_restarts():
         restart_peer(swarm, "x")
         swarm.run_rounds(10)
     np.testing.assert_allclose(swarm.devices["a"].get_estimate().tensors["w"], 2.0, rtol=2e-3)
+
+
+@for_each_mixing
+def test_the_provisional_mass_of_a_leaver_delays_neither_updates_nor_handovers(mixing):
+    swarm = create_trained_swarm(mixing)
+    complete_handover(swarm, "b", is_permanent=True)
+    for name in "cd":
+        device = swarm.devices[name]
+        submit_update(swarm, name, 2.0)
+        wait_until(swarm, lambda device=device: device.get_status().mixed_update_index == 1, 20)
+        complete_handover(swarm, name, is_permanent=False)
+        device.start()
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 5.0)

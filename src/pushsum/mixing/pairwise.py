@@ -21,14 +21,15 @@ from pushsum.base import tuning
 from pushsum.base.arrays import Float64Array
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import Location, PartnerAdded, PendingCommitted, PendingMerged, StripeRebased
-from pushsum.ledger.shares import Contact, MassShare, PublishShare, ShareKind, WeightShare
-from pushsum.ledger.weights import MAX_PEER_UNITS, to_float
+from pushsum.ledger.shares import Contact, MassShare, PublishShare, ShareKind, WeightShare, is_empty
+from pushsum.ledger.weights import to_float
 from pushsum.mixing import provisional_weight
 from pushsum.mixing.budget import ByteBudget
 from pushsum.mixing.freshness import MIN_LEAD_ROUNDS, Freshness
 from pushsum.mixing.interface import MixerStatus, Withdrawal
 from pushsum.mixing.pair_coding import PairCodec
 from pushsum.mixing.pair_doubts import PairDoubts
+from pushsum.mixing.pair_weight import WeightSearch
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.context import PeerContext
@@ -53,8 +54,6 @@ _MAX_REFERRAL_COUNT = 8
 _CONNECT_TIMEOUT_ROUNDS = 0.5
 # How long it repeats its offer to a busy partner. Choosing again at once would let idle peers mix only with each other.
 _BUSY_TIMEOUT_ROUNDS = 2
-# How long a peer without weight searches for some if its partner already mixes with provisional weight.
-_SHORT_WEIGHT_SEARCH_ROUNDS = 1
 _OFFER_KEY = "pair offer"
 
 
@@ -120,7 +119,9 @@ class PairwiseMixer:
         self._codec = PairCodec(writer.state, settings)
         self._budget = ByteBudget(clock, settings, writer.state.schema.size)
         self._doubts = PairDoubts(writer, transfers)
-        self._freshness = Freshness(PeerContext(writer, clock, connections, counters, rng), membership)
+        context = PeerContext(writer, clock, connections, counters, rng)
+        self._freshness = Freshness(context, membership)
+        self._weight_search = WeightSearch(context, settings, self._freshness)
         self._exchange: _Exchange | None = None
         self._offer_at = clock.now + rng.random() * clock.retry_s
         # Recent partners of this peer's partners. Peers behind NAT are in no view, and find each other in this way.
@@ -133,10 +134,6 @@ class PairwiseMixer:
         # The update count at the start of the last exchange, and of the last one that mixed, if any has.
         self._offered_update_count = writer.state.receipts.count
         self._mixed_update_count: int | None = None
-        # When to assume provisional weight, while neither this peer nor its partners hold any weight.
-        self._weight_deadline = math.inf
-        # The last `PairReply.mean_joined_weight`. A peer behind NAT may itself know only a few untypical peers.
-        self._partner_mean_weight = MAX_PEER_UNITS
 
     @property
     def is_current(self) -> bool:
@@ -166,8 +163,9 @@ class PairwiseMixer:
         )
 
     def advance(self, *, is_reachable: bool, connectivity: Connectivity) -> None:
-        self._advance_weight_search()
-        self._freshness.advance(lacks_weight=self._weight_deadline < math.inf)
+        is_offering = self._exchange is not None and self._exchange.stage is _Stage.OFFERED
+        self._weight_search.advance(is_leaving=self._is_leaving, is_offering=is_offering)
+        self._freshness.advance(lacks_weight=self._weight_search.is_searching)
         if self._exchange is not None and not self._advance_exchange(self._exchange):
             self._exchange = None
         needs_partner = not self._is_drained and self._exchange is None and self._clock.is_due(self._offer_at)
@@ -189,7 +187,9 @@ class PairwiseMixer:
         elif isinstance(message, PairReply):
             self._handle_reply(connection, message)
         elif isinstance(message, NewerEstimateReply):
-            self._freshness.handle_reply(connection, message, is_needed=self._needs_estimate(message.mixed_round))
+            self._freshness.handle_reply(
+                connection, message, is_needed=self._weight_search.needs_estimate(message.mixed_round)
+            )
 
     def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
         holding = self._state.holding
@@ -198,7 +198,7 @@ class PairwiseMixer:
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         self._freshness.handle_shuffle(connection, shuffle)
-        if self._needs_estimate(shuffle.mixed_round) and not self._state.holding.provisional_weight:
+        if self._weight_search.needs_estimate(shuffle.mixed_round) and not self._state.holding.provisional_weight:
             self._freshness.request_estimate(connection)
 
     def handle_share(self, origin: Origin, share: WeightShare | MassShare | PublishShare) -> None:
@@ -284,49 +284,6 @@ class PairwiseMixer:
         holding = self._state.holding
         return kind is ShareKind.WITHHELD and (holding.provisional_weight > 0 or holding.weight <= 0)
 
-    def _needs_estimate(self, mixed_round: float) -> bool:
-        """Return whether this peer's estimate stands for no mass, and is older than `mixed_round`."""
-        return self._freshness.is_unchanged(self._state.holding.weight) and self._freshness.is_newer(
-            mixed_round, is_current=False
-        )
-
-    def _advance_weight_search(self) -> None:
-        holding = self._state.holding
-        if holding.provisional_weight or self._is_leaving or not self._connections:
-            self._weight_deadline = math.inf
-            if self._clock.is_stale and not self._connections:
-                # With it, the old estimate would pull the next partner back.
-                provisional_weight.drop_provisional_weight(self._writer)
-            return
-        if holding.weight > 0:
-            self._weight_deadline = self._clock.now if holding.provisional_mass else math.inf
-        is_offering = self._exchange is not None and self._exchange.stage is _Stage.OFFERED
-        if self._clock.is_due(self._weight_deadline) and not (is_offering or self._freshness.is_copying):
-            provisional_weight.assume_provisional_weight(self._writer)
-
-    def _observe_partner(self, connection: Connection, partner: PairSummary) -> None:
-        """Copy the estimate of `partner` if it is needed, and start or cancel the timeout of the search for weight."""
-        if self._needs_estimate(partner.mixed_round or 0.0):
-            self._freshness.request_estimate(connection)
-        timeout_s = provisional_weight.compute_search_timeout_s(self._settings)
-        if partner.provisional_weight:
-            timeout_s = _SHORT_WEIGHT_SEARCH_ROUNDS * self._clock.period_s
-        deadline = min(self._weight_deadline, self._clock.now + timeout_s)
-        self._weight_deadline = math.inf if partner.weight > 0 else deadline
-
-    def _compute_mean_joined_weight(self) -> int:
-        state = self._state
-        weights = [each.joined_weight for each in state.ledger.observations.values() if each.joined_weight]
-        return min(MAX_PEER_UNITS, (sum(weights) + state.joined_weight) // (len(weights) + 1))
-
-    def _release_if_weight_returned(self) -> None:
-        """Release the provisional mass if this peer holds over half of the mean joined weight."""
-        holding = self._state.holding
-        if holding.provisional_weight and 2 * holding.weight > min(
-            self._compute_mean_joined_weight(), self._partner_mean_weight
-        ):
-            provisional_weight.release_provisional_mass(self._writer)
-
     # Push-sum.
 
     def _update_estimate(self) -> None:
@@ -394,7 +351,14 @@ class PairwiseMixer:
     @property
     def _has_deferred_share(self) -> bool:
         inboxes = self._state.ledger.inboxes
-        return any(channel[1] in inboxes and each.count_open_shares() for channel, each in self._state.outboxes.items())
+        local = [each for channel, each in self._state.outboxes.items() if channel[1] in inboxes]
+        if not self.must_wait_for_weight(ShareKind.WITHHELD, 0.0, is_overdue=False):
+            return any(each.count_open_shares() for each in local)
+        # Shares that wait for absent weight delay nothing, and no others stay long enough to be archived.
+        shares = (share for each in local for share in each.list_shares_after(each.acknowledged_number))
+        return not all(
+            is_empty(each) or (isinstance(each, MassShare) and each.kind is ShareKind.WITHHELD) for each in shares
+        )
 
     def _would_replace_newer_estimate(self, partner: PairSummary) -> bool:
         """Return whether an exchange with `partner` must wait.
@@ -480,7 +444,7 @@ class PairwiseMixer:
         return is_waiting and not clock.is_due(progressed_at + connections.timeouts.failure_s)
 
     def _send_offer(self, connection: Connection) -> None:
-        self._release_if_weight_returned()
+        self._weight_search.release_mass_if_due()
         self._update_estimate()
         seed = self._rng.getrandbits(32)
         offer = PairOffer(self._summarize(), seed, self._codec.compute_sketch(seed), self._clock.swarm_time)
@@ -490,9 +454,9 @@ class PairwiseMixer:
         own = self._summarize()
         others = [each.contact for each in self._connections if each is not connection and each.can_mix]
         reply = PairReply(own, None, self._rng.choice(others) if others else None, self._clock.swarm_time)
-        self._observe_partner(connection, offer.summary)
+        self._weight_search.observe_partner(connection, offer.summary)
         if offer.summary.provisional_weight:
-            reply = replace(reply, mean_joined_weight=self._compute_mean_joined_weight())
+            reply = replace(reply, mean_joined_weight=self._weight_search.compute_mean_joined_weight())
         if self._round_weight[0] != self._clock.swarm_round:
             self._round_weight = self._clock.swarm_round, own.weight
         if self._is_leaving or not (offer.summary.is_leaving or self._can_answer(connection.contact, offer.summary)):
@@ -515,8 +479,7 @@ class PairwiseMixer:
         clock = self._clock
         if self._connections.complete_request(connection, _OFFER_KEY) is None:
             return
-        self._observe_partner(connection, reply.summary)
-        self._partner_mean_weight = reply.mean_joined_weight or MAX_PEER_UNITS
+        self._weight_search.observe_reply(connection, reply)
         if reply.referral is not None and reply.referral not in self._referrals:
             self._referrals.append(connection.resolve(reply.referral))
         if reply.distances is None:
