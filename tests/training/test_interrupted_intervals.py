@@ -1,4 +1,4 @@
-"""Steps that a loop takes after `interrupt`, in the simulator."""
+"""Steps that a loop takes after `interrupt` or a cut-off, in the simulator."""
 
 import pytest
 
@@ -25,6 +25,17 @@ def test_a_connected_trainer_submits_all_steps_after_an_interrupt(monkeypatch, s
     swarm.run_rounds(5)
     assert Phone(monkeypatch, swarm, "a").trainer.step_count == 5 * save_count
     assert sum_submitted_steps(swarm) == pytest.approx(0.05 * save_count)
+
+
+def test_a_small_unpublished_update_does_not_replace_the_deferred_progress(monkeypatch, swarm):
+    phone = Phone(monkeypatch, swarm, "a")
+    swarm.network.set_partition({"a"})
+    phone.take_steps(1, 0.01)
+    phone.take_steps(2, 1.0)
+    swarm.network.heal()
+    swarm.run_rounds(10)
+    Phone(monkeypatch, swarm, "a")
+    assert sum_submitted_steps(swarm) == pytest.approx(1)
 
 
 def test_offline_steps_after_an_interrupt_count_as_their_mean(monkeypatch, swarm):

@@ -24,7 +24,7 @@ class Deferral:
     base_round_index: int
     # How many updates it would have been.
     interval_count: int = 0
-    # The norm of any unpublished updates with which the peer was cut off. They stand for all that it trained alone.
+    # The norm of any unpublished updates with which the peer was cut off. They count toward its one update.
     unpublished_norm: float = 0.0
     generation: int = 0
 

@@ -217,7 +217,9 @@ class UpdateSaver:
         step_count = total_step_count - self._origin_step_count
         if self._deferral and not self._monitor.is_alone:
             self.defer_interval()
-            scale = 0.0 if self._deferral.unpublished_norm else 1 / self._deferral.interval_count
+            scale = 1 / self._deferral.interval_count
+            if self._deferral.unpublished_norm and self._deferred_norm:
+                scale = max(0.0, scale - self._deferral.unpublished_norm / self._deferred_norm)
             base_round_index = self._deferral.base_round_index
             step_count = min(total_step_count, self._settings.steps_per_update)
         if self._drop_diverged_step(scale, step_count):
