@@ -13,6 +13,7 @@ import pytest
 
 from pushsum import PeerUnavailableError
 from pushsum.ledger.rebase_state import REBASE_ID_PREFIX
+from pushsum.ledger.state import StripePublication
 from pushsum.testing.simulator.history import UNITS_PER_WEIGHT, PromiseViolationError
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm
 from tests.training.simulated_peer import Phone
@@ -155,7 +156,9 @@ class NightSearch:
         total, mass = np.zeros((2, MODEL_SIZE))
         for device in self._swarm.devices.values() if self._swarm.config.settings.mixing == "groups" else ():
             client, state = device.history.client, device.state
-            published_count = min((each.published_count for each in state.publications.values()), default=0)
+            published_count = min(
+                state.publications.get(each.index, StripePublication()).published_count for each in state.stripes
+            )
             for update_id, receipt in device.history.current.receipts.items():
                 index = receipt.update_index
                 is_in_doubt = any(start < index <= end for start, end in state.list_updates_in_doubt())

@@ -193,6 +193,21 @@ def test_a_restored_backup_leaves_no_rebase_in_the_average(create_fleet, is_dete
     assert fleet.get_estimate() == pytest.approx(newest, rel=0.01)
 
 
+def test_no_phone_rebases_on_the_average_of_two_sides_that_trained_apart(create_fleet):
+    fleet, (first_delta, second_delta) = create_fleet(), np.eye(MODEL_SIZE)[:2]
+    fleet.swarm.network.set_partition({"phone0", "phone1"})
+    fleet.swarm.run_rounds(6)
+    fleet.phones["phone0"].take_steps(5, first_delta)
+    fleet.phones["phone3"].take_steps(10, second_delta)
+    train_without(fleet, "phone2", step_size=0.3 * second_delta)
+    fleet.phones["phone3"].take_steps(1, 0.3 * second_delta)
+    fleet.phones["phone3"].take_steps(1, 0.3 * second_delta)
+    fleet.swarm.network.heal()
+    fleet.swarm.run_rounds(30)
+    start_phones(fleet, ["phone2"])
+    assert fleet.compute_average()[1] >= 0.99 * fleet.compute_step_average()[1]
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_rebases_over_several_nights_erase_and_repeat_nothing(monkeypatch, mixing, seed):
     NightSearch(monkeypatch, mixing, seed).run_nights()

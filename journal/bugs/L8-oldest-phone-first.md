@@ -1,0 +1,29 @@
+# L8: the oldest phone's return erased a night's training
+
+**Found by.** A language model's independent check of the clients.
+
+**Symptom.** If the phone with the oldest model returned first, the average fell from 7.5 to 2.6.
+
+**Cause.** The trainer saved `first current estimate - old estimate`. It assumed that a current estimate is newer, that
+it has none of the peer's own mass, and that the trainer sees both.
+
+**Fix.** The peer rebases, before it mixes (`node/rebase.py`). Peers save and gossip how far updates have moved the
+model, and how far old mass has pulled it back (`node/distance_tracker.py`). A stale peer with weight that meets one
+with a lead stops mixing, copies that estimate, and saves the difference in one batch. Each value moves only by what
+separates the new estimate from both the old estimate and the holding's mean, and the whole by at most the lead. A share
+that was committed before the rebase and arrives after it is deducted from it.
+
+*Rejected.* The time of the last mix or update: old peers refresh both. A progress coordinate in every share would be
+exact, but changes every kind of share.
+
+**Test.** `tests/training/test_rebase.py`. `tests/training/night_search.py` runs seeded nights with kills, crashes,
+suspends and outages, against bounds from the steps' receipts and from served estimates.
+
+**Cost.** A rebase downloads one lossless estimate, and keeps a blob of the model's size. A training peer sends up to
+about 32 more small messages a round, which reveal its update's norm. In pairs, a trainer's peer keeps one more copy of
+the estimate. With 12 peers, random steps five times their common drift, and absences of 25 to 30 rounds, a rebase
+cancelled 73 to 93% of the pull (14 returns in the simulator).
+
+**Open.** The distance is one number, so it cannot order two models that were trained apart. A peer that was absent from
+one side of a partition may rebase on the average of both. The pull of stale weight in flight, such as a deferred share
+in pairs, is not cancelled.
