@@ -193,7 +193,8 @@ def test_a_restored_backup_leaves_no_rebase_in_the_average(create_fleet, is_dete
     assert fleet.get_estimate() == pytest.approx(newest, rel=0.01)
 
 
-def test_no_phone_rebases_on_the_average_of_two_sides_that_trained_apart(create_fleet):
+@pytest.mark.parametrize("later_step_count", [0, pytest.param(6, marks=pytest.mark.xfail(reason="L8"))])
+def test_no_phone_rebases_on_the_average_of_two_sides_that_trained_apart(create_fleet, later_step_count):
     fleet, (first_delta, second_delta) = create_fleet(), np.eye(MODEL_SIZE)[:2]
     fleet.swarm.network.set_partition({"phone0", "phone1"})
     fleet.swarm.run_rounds(6)
@@ -202,7 +203,9 @@ def test_no_phone_rebases_on_the_average_of_two_sides_that_trained_apart(create_
     train_without(fleet, "phone2", step_size=0.3 * second_delta)
     fleet.phones["phone3"].take_steps(1, 0.3 * second_delta)
     fleet.phones["phone3"].take_steps(1, 0.3 * second_delta)
+    fleet.swarm.run_rounds(10)
     fleet.swarm.network.heal()
+    fleet.phones["phone0"].take_steps(later_step_count, 3 * first_delta)
     fleet.swarm.run_rounds(30)
     start_phones(fleet, ["phone2"])
     assert fleet.compute_average()[1] >= 0.99 * fleet.compute_step_average()[1]

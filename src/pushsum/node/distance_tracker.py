@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from pushsum.ledger.rebase_state import SavedDistance, TrainingDistance
 from pushsum.mixing.interface import Mixer
+from pushsum.node.jump_detector import JumpDetector
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.wire.messages import DistanceReport
@@ -46,6 +47,7 @@ class DistanceTracker(Component):
         self._unpublished: deque[_UnpublishedUpdate] = deque()
         self._return = _Return(self._state.holding.weight) if self._clock.mixed_at is None else None
         self._is_current = False
+        self._jumps = JumpDetector()
         self._relay_count = 0
 
     @property
@@ -82,6 +84,7 @@ class DistanceTracker(Component):
 
     def discard_updates(self) -> None:
         self._unpublished.clear()
+        self._jumps.clear_samples()
 
     def _merge_distance(self, other: TrainingDistance, age_s: float = 0.0) -> None:
         """Raise the saved distance to `other`, whose `published` was last raised `age_s` ago."""
@@ -112,6 +115,11 @@ class DistanceTracker(Component):
         self._relay_count = 0
         while self._unpublished and not self._clock.is_recent(self._unpublished[0].saved_at):
             self._unpublished.popleft()
+        if self.distance.published and self._is_current and self._return is None:
+            reverted = self._jumps.add_sample(self._state.holding.estimate, self.distance)
+            self._merge_distance(TrainingDistance(reverted=reverted))
+        else:
+            self._jumps.clear_samples()
         if self._sent:
             self._received = dict(self.list_reports())
             self._sent = {each: self._sent[each] for each in self._connections if each in self._sent}
