@@ -6,17 +6,17 @@
 
 **Cause.** There are six cases.
 
-**Fix.** Only those that concern many restarts are fixed.
+**Fix.** Three are fixed, each with a remainder.
 
 | Case | State |
 |---|---|
 | A fork escapes, or is misplaced, after over eight restarts | Fixed while an observer has the history, or start times show a restore (L13, L24, L25). With three copies it was not reproduced. |
 | A debt's mass is estimated after four restarts | Fixed for offline starts (L13). Open if peers that knew of no fork checked them: the fix is a blob for every start. |
-| A share that a clone acknowledged is lost after a day | Open, not attempted. The sender cannot tell a clone from a restart, so it would keep every such share for good. The loser could instead keep the share's number, and deliver it to the winner. |
-| A masked upload that a clone refused counts twice after a day | Open, with the same cause. Not reproduced. |
+| A share that a clone acknowledged is lost after a day | Fixed: the loser rebuilds each share that it writes off from its restart blob, and delivers it to the winner. Keeping it on the sender was rejected, since every restart leaves such shares. Open for handover records, and once the clone has restarted five more times. |
+| A masked upload that a clone refused counts twice after a day | Open: the member drops the upload after a day. Not reproduced or attempted. |
 | A copy that is destroyed before it pays leaves a surplus | The resumed mass was only on that disk, so nobody can subtract it. The audit reports the weight. |
 | An update that is submitted again after a restore applies twice | Its id was only on the overwritten disk, and shares carry no ids. |
 
-**Test.** `tests/protocol/test_copied_disk_limits.py` shows four open cases.
+**Test.** `tests/protocol/test_forfeited_shares.py`. `tests/protocol/test_copied_disk_limits.py` shows three open cases.
 
-**Cost.** See L13.
+**Cost.** That of L13. After a restore that was detected late, those shares stay in doubt with the overwritten disk.

@@ -4,8 +4,6 @@ import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from tests.protocol.support import add_peer, create_swarm, restart_peer, submit_update
-from tests.protocol.test_retention import pause_running_peers
-from tests.protocol.test_successors import create_fork_with_share_in_doubt
 from tests.storage.support import audit_disks
 
 
@@ -30,16 +28,6 @@ def create_undetected_restore():
     add_peer(swarm, "d")
     swarm.run_rounds(8)
     return swarm
-
-
-@pytest.mark.xfail(reason="L3", strict=True)
-def test_a_share_that_a_clone_acknowledged_reaches_its_original_after_two_days():
-    swarm = create_fork_with_share_in_doubt()
-    swarm.devices["d"].start()
-    swarm.run_rounds(10)
-    pause_running_peers(swarm, 2)
-    swarm.network.heal()
-    assert audit_swarm(swarm).live_weight == 4
 
 
 @pytest.mark.xfail(reason="L3", strict=True)

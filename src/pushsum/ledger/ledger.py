@@ -8,7 +8,7 @@ from itertools import dropwhile
 
 from pushsum.base.limits import put_bounded
 from pushsum.ledger.lineage import SHARE_INCREMENT, Lineage, LineageEntry, append_lineage
-from pushsum.ledger.shares import Contact, Inbox
+from pushsum.ledger.shares import Contact, Inbox, ShareId
 
 # The number of incarnations that a peer tells others. Those that nobody has checked count only towards the second.
 LINEAGE_LENGTH = 8
@@ -60,6 +60,8 @@ class ResumedMass:
     source_depth: int
     # -1 for a debt that has been paid, so that a deeper fork does not owe it again.
     sign: int = 1
+    # Set if it is one credited share. Without a blob and a weight, that share is empty.
+    share_id: ShareId | None = None
 
 
 @dataclass(slots=True)

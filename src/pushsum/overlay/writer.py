@@ -5,7 +5,7 @@ import random
 from pushsum.base.arrays import Buffer
 from pushsum.ledger.ledger import ResumedMass
 from pushsum.ledger.records import MassResumed, Record
-from pushsum.ledger.shares import BLOCKS_SERIALIZER, Block
+from pushsum.ledger.shares import BLOCKS_SERIALIZER, Block, ShareId
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.transitions import apply_record
 from pushsum.overlay.effects import Archive, Effects
@@ -40,8 +40,10 @@ class StateWriter:
     def load_blocks(self, blob_name: str, weight: int) -> tuple[Block, ...]:
         return self.state.load_mass(blob_name, weight, self.archive.load_blob)
 
-    def record_resumed_mass(self, depths: dict[int | None, int], blocks: tuple[Block, ...], weight: int) -> None:
+    def record_resumed_mass(
+        self, depths: dict[int | None, int], blocks: tuple[Block, ...], weight: int, share_id: ShareId | None = None
+    ) -> None:
         """Enter a credit in each chain of `Ledger.find_holder_depths`, so that a rollback gives it up."""
         blob_name = self.save_blocks(blocks) if depths else None
-        for key, depth in depths.items() if blob_name else ():
-            self.write(MassResumed(ResumedMass(blob_name, weight, depth), key))
+        for key, depth in depths.items() if blob_name or share_id else ():
+            self.write(MassResumed(ResumedMass(blob_name, weight, depth, share_id=share_id), key))

@@ -17,6 +17,7 @@ from dataclasses import replace
 
 from pushsum.base import tuning
 from pushsum.ledger import records
+from pushsum.ledger.handover_records import encode_handover_records
 from pushsum.ledger.ledger import MAX_LINEAGE_LENGTH, Incarnation, PeerObservation, build_lineage, list_debts
 from pushsum.ledger.lineage import (
     Lineage,
@@ -33,6 +34,7 @@ from pushsum.ledger.weights import to_float
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
+from pushsum.transfer.forfeited_shares import list_forfeited_outboxes
 from pushsum.wire.messages import Activation, ForkCheckReply, Hello, LineageAnnouncement
 
 _MAX_ANNOUNCEMENT_COUNT = 8
@@ -203,7 +205,7 @@ class ForkDetector(Component):
             if key is not None and key not in self._ledger.liabilities:
                 continue
             if _loses_fork(key, chain, evidence) and (depth := self._locate_fork(chain, evidence)):
-                self._roll_back(key, chain, depth)
+                self._roll_back(key, chain, depth, Contact(evidence.peer_id, evidence.head.incarnation, None))
                 min_depth = min(depth - 1, evidence.depth + 1 - MAX_LINEAGE_LENGTH)
                 proof = evidence.select_entries(min_depth, MAX_LINEAGE_LENGTH)
                 self.add_observation(PeerObservation(proof, 0, None, self._clock.local_time))
@@ -287,7 +289,7 @@ class ForkDetector(Component):
             self.add_observation(replace(observation, lineage=branch, joined_weight=0))
         return True
 
-    def _roll_back(self, liability_key: int | None, chain: list[Incarnation], fork_depth: int) -> None:
+    def _roll_back(self, liability_key: int | None, chain: list[Incarnation], fork_depth: int, winner: Contact) -> None:
         if liability_key is None:
             # The accounts of retired incarnations are compacted together, so they can only be truncated together.
             fork_depth = max(fork_depth, self._ledger.retired_count)
@@ -300,6 +302,9 @@ class ForkDetector(Component):
         )
         former_id = self._ledger.peer_id
         self._writer.write(records.RolledBack(liability_key, fork_depth, owed_blocks), sync=True)
+        for handover in list_forfeited_outboxes(self._writer, debts, winner, 2 * self._clock.staleness_limit_s):
+            share = encode_handover_records(handover)
+            self._writer.write(records.ShareCommitted(self._state.own_contact, share, records.Location.PENDING))
         for index, saved in self._state.publications.items():
             if (renamed := _rename_peer(saved, former_id, self._ledger.peer_id)) != saved:
                 self._writer.write(records.PublicationNoted(index, renamed))

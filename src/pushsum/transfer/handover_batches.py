@@ -83,7 +83,8 @@ def pack_liability(
             free_bytes -= len(data)
 
     def drop_missing_blob(mass: ResumedMass) -> ResumedMass:
-        return mass if mass.blob_name == MODEL_MASS_NAME or mass.blob_name in blobs else replace(mass, blob_name=None)
+        is_kept = mass.blob_name in (None, MODEL_MASS_NAME) or mass.blob_name in blobs
+        return mass if is_kept else replace(mass, blob_name=None, share_id=None)
 
     chain = [replace(entry, resumed=list(map(drop_missing_blob, entry.resumed))) for entry in liability.chain]
     return HandoverRecords(liabilities={key: replace(liability, chain=chain)}, blobs=blobs)

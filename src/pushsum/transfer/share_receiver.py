@@ -108,9 +108,13 @@ class ShareReceiver(Component):
         writer.write(records.ShareCredited(channel, share, destination, staged_blocks), sync=True)
         self._counters["shares_received"] += 1
         # A copy of this disk, or of a leaver's, may credit the same share, so a rollback must give it up.
-        if depths and not is_empty(share):
-            blocks = staged_blocks or state.list_share_blocks(share)
-            writer.record_resumed_mass(depths, blocks, state.holding.weight - previous_weight)
+        if depths:
+            blocks = () if is_empty(share) else state.list_share_blocks(share)
+            number = ledger.inboxes[channel.receiver].cursors[channel.cursor_key]
+            share_id = (channel, number) if blocks or is_empty(share) else None
+            writer.record_resumed_mass(
+                depths, staged_blocks or blocks, state.holding.weight - previous_weight, share_id
+            )
 
     def acknowledge_delivery(self, connection: Connection, channel: Channel, arrival: Arrival | None) -> None:
         """Tell the deliverer on `connection` the cursor of `channel`. With no `arrival`, refuse the delivery."""

@@ -1,0 +1,33 @@
+"""A share that a clone has credited reaches the original, although its sender no longer has it."""
+
+import numpy as np
+import pytest
+
+from pushsum.ledger.shares import EMPTY_SHARE, MassShare, RawBlock, ShareKind
+from tests.protocol.support import assert_converges_to, create_swarm, submit_update
+from tests.protocol.test_retention import pause_running_peers
+from tests.protocol.test_successors import assert_weight_settles, commit_weight_and_stop
+
+
+@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+def test_the_shares_that_a_clone_acknowledged_reach_its_original_after_two_days(mixing):
+    swarm = create_swarm("abcd", size=2000, mixing=mixing)
+    state = swarm.devices["a"].state
+    mass_share = MassShare(ShareKind.RETURN, RawBlock(1, 1.0, np.zeros(state.stripes[1].size)))
+    mass_share.block.values[:500] = 1
+    swarm.network.set_partition("ac")
+    for share in (EMPTY_SHARE, mass_share):
+        swarm.devices["d"].call(lambda core, now, each=share: core._protocol.transfers.commit(state.own_contact, each))
+    # In pairs, a read merges the debit into the estimate whose digests the weight share carries.
+    swarm.devices["d"].get_estimate()
+    commit_weight_and_stop(swarm, "d", "a")
+    swarm.add_host("z", "b")
+    swarm.restore_backup(swarm.take_backup("a"), "z").start()
+    submit_update(swarm, "a", 8.0)
+    swarm.devices["d"].start()
+    swarm.run_rounds(20)
+    pause_running_peers(swarm, 2)
+    assert all(channel.receiver != state.own_contact.incarnation for channel in swarm.devices["d"].state.outboxes)
+    swarm.network.heal()
+    assert_weight_settles(swarm, 4)
+    assert_converges_to(swarm, 3.0)
