@@ -25,6 +25,7 @@ from pushsum.transfer.fork_detector import ForkDetector
 from pushsum.transfer.share_receiver import ShareReceiver
 from pushsum.transfer.transfers import Transfers
 from tests.protocol import test_same_model as same_model_stories
+from tests.protocol.support import create_swarm, submit_update
 
 CRASHES = ("crash", "power_loss", "update")
 MAX_SEED_COUNT = 150
@@ -115,7 +116,6 @@ BUGS = {
     "receipt returned before sync": (skip_sync(records.UpdateSaved), CRASHES, "saved"),
     "processor acknowledges, then syncs": (send_before_sync(records.ShareCredited), CRASHES, "saved"),
     "processor sends, then syncs": (send_before_sync(records.ShareCommitted), CRASHES, "saved"),
-    "processor returns a receipt, then syncs": (send_before_sync(records.UpdateSaved), CRASHES, "saved"),
     "outbox ignored after restart": (
         wrap_function(Transfers, "_deliver", skip_earlier_outboxes),
         CRASHES,
@@ -168,6 +168,21 @@ def test_planted_bug_is_caught(name, monkeypatch):
         if expected_failure in failures and not run_seed(seed, fault_names).failures:
             return
     pytest.fail(f"no seed below {MAX_SEED_COUNT} failed the check {expected_failure!r}")
+
+
+def test_a_receipt_that_precedes_its_sync_is_caught(monkeypatch):
+    """The power must fail within one batch, which random faults rarely do. The disk may keep unsynced data."""
+
+    def lose_power_after_receipts():
+        for seed in range(20):
+            swarm = create_swarm("ab", seed=seed)
+            submit_update(swarm, "a", 1.0)
+            swarm.devices["a"].stop(is_power_lost=True)
+
+    lose_power_after_receipts()
+    monkeypatch.setattr(*send_before_sync(records.UpdateSaved))
+    with pytest.raises(PromiseViolationError, match="saved"):
+        lose_power_after_receipts()
 
 
 # Random faults reach these too rarely: whether any of the first seeds does changes with every protocol change.
