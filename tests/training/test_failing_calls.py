@@ -111,6 +111,26 @@ def test_a_revocation_ends_the_wait_for_the_budget(peer, monkeypatch):
         take_steps(trainer, model, 5)
 
 
+def test_a_trainer_submits_steps_after_its_peer_restarts_with_an_empty_disk(peer, tmp_path_factory, swarm_factory):
+    client, model = FaultyPeer(peer), create_model()
+    take_steps(Trainer(peer, model, UNPACED), model, 50, 0.0)
+    trainer = Trainer(client, model, UNPACED)
+    credentials = swarm_factory(round_period_s=3600).enroll_device()
+    with Peer(tmp_path_factory.mktemp("new"), credentials=credentials, model=model, listen=LISTEN) as client.peer:
+        take_steps(trainer, model, 5)
+        assert client.get_estimate().tensors["w"] == pytest.approx(5)
+
+
+def test_a_trainer_continues_once_its_peer_has_a_new_budget(peer):
+    client, model = FaultyPeer(peer, is_budget_spent=True), create_model()
+    trainer = Trainer(client, model, UNPACED)
+    assert trainer.is_interrupted
+    client.status_overrides.clear()
+    assert not trainer.is_interrupted
+    take_steps(trainer, model, 5)
+    assert peer.get_estimate().tensors["w"] == pytest.approx(5)
+
+
 def test_progress_is_saved_when_no_thread_can_start(peer, monkeypatch):
     model = create_model()
     trainer = Trainer(peer, model)

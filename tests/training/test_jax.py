@@ -127,3 +127,10 @@ def test_a_loop_that_bypasses_params_is_refused(join_tree):
 def test_an_unsupported_leaf_is_named(tree):
     with pytest.raises(InvalidInputError, match=r"'a\.b'"):
         pushsum.JaxTrainer.get_shared_tensors(tree)
+
+
+def test_mixed_params_outlive_the_donation_of_local_leaves(join_tree):
+    trainer = join_tree({"shared": jnp.ones(2), "head": jnp.ones(2), "key": jax.random.key(0)}, exclude=["head"])
+    served = trainer.get_mixed_params()
+    trainer.params["head"].delete()
+    assert served["head"].tolist() == [1, 1]

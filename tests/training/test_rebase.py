@@ -167,6 +167,8 @@ def test_a_running_phone_rebases_after_a_long_partition(create_fleet):
     fleet.swarm.network.heal()
     fleet.swarm.run_rounds(40)
     assert fleet.get_estimate("phone0") == pytest.approx(newest, rel=0.01)
+    # A checkpoint in the rebase would count steps that no update has.
+    assert fleet.swarm.devices["phone0"].state.checkpoint is None
 
 
 @pytest.mark.parametrize("is_detected_late", [False, True])

@@ -56,7 +56,7 @@ class JaxTrainer(BaseTrainer[Any]):
 
     def get_mixed_params(self) -> Any:
         """Return `mixed_estimate` as a pytree like `params`, which supplies the leaves that are not averaged."""
-        return self._adapter.create_tree(self._local_model.select_valid_values(self.mixed_estimate.tensors))
+        return self._adapter.copy_tree(self._local_model.select_valid_values(self.mixed_estimate.tensors))
 
     @contextlib.contextmanager
     def replace_weights(self, *, updates_statistics: bool = False) -> Iterator[None]:

@@ -90,6 +90,15 @@ class JaxAdapter(ModelAdapter):
         leaves = self._leaves | {name: self._create_leaf(name, values) for name, values in tensors.items()}
         return jax.tree_util.tree_unflatten(self._structure, leaves.values())
 
+    def copy_tree(self, tensors: dict[str, Array]) -> Any:
+        """Return `create_tree(tensors)` with copies of the other arrays, which a training step may donate."""
+        leaves = jax.tree_util.tree_leaves(self.create_tree(tensors))
+        copies = [
+            leaf.copy() if name not in tensors and isinstance(leaf, jax.Array | np.ndarray) else leaf
+            for name, leaf in zip(self._leaves, leaves, strict=True)
+        ]
+        return jax.tree_util.tree_unflatten(self._structure, copies)
+
     def _get_leaf(self, name: str) -> Any:
         leaf = self._leaves[name]
         if isinstance(leaf, jax.Array) and leaf.is_deleted():

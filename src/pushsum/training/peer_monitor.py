@@ -9,7 +9,7 @@ from functools import partial
 from typing import Any
 
 from pushsum.base.arrays import Tensors
-from pushsum.errors import PeerTimeoutError, StaleUpdateError
+from pushsum.errors import PeerTimeoutError, PeerUnavailableError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.model_check import check_schema
 from pushsum.results import Estimate, Receipt
@@ -97,6 +97,13 @@ class PeerMonitor:
         count = len(self.unpublished)
         return self.is_mixing_on_time and count > 0 and (is_last or count <= _MAX_UNPUBLISHED_COUNT)
 
+    def confirm_budget_spent(self) -> bool:
+        """Return whether the budget was spent, and the peer has not restarted with a new one since."""
+        try:
+            return self.status.is_budget_spent and self._waiter.run_call(self._peer.get_status).is_budget_spent
+        except PeerUnavailableError:
+            return True
+
     def measure_unpublished(self) -> float:
         """Return the sum of the unpublished updates' L2 norms."""
         return sum(compute_total_norm(update.delta) for update in self.unpublished)
@@ -107,10 +114,16 @@ class PeerMonitor:
 
     def refresh_state(self, *, must_read_estimate: bool = False, estimate: Estimate | None = None) -> None:
         """Read the status, and the estimate if it has changed and the caller has not just read it."""
+        previous = self.status
         self._read_status()
         self.metrics.flush_values()
+        update_count = max([previous.update_count, *(each.receipt.update_index for each in self.unpublished)])
+        if is_replaced := self.status.peer_id != previous.peer_id or self.status.update_count < update_count:
+            # An empty or restored disk never publishes the updates that it lacks.
+            self.unpublished, self._initial_update_count, self._has_timed_out = [], 0, False
         has_changed = (
-            self.status.is_current != self.estimate.is_current
+            is_replaced
+            or self.status.is_current != self.estimate.is_current
             or self.status.generation != self.estimate.generation
             or self.status.settled_update_index != self._estimate_update_index
             or (self.has_mixed_since(self._estimate_mix_time) and not self.is_alone)

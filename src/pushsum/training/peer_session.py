@@ -17,17 +17,21 @@ class PeerSession:
     def __init__(self, peer: PeerInterface, waiter: Waiter, *, rebase: bool) -> None:
         self._peer = peer
         self._waiter = waiter
+        self._rebase = rebase
         self._number: int | None = None
         # During an upgrade, the peer's process may run release 0.3, which has neither sessions nor rebases.
         self.is_supported = waiter.run_call(peer.get_status).unacknowledged_rebase_count is not None
         if self.is_supported:
-            waiter.run_call(partial(peer.configure_rebase, is_enabled=rebase))
-            self._number = waiter.run_call(peer.start_session)
+            self._start()
 
     def run_write(self, write: Callable[..., T]) -> T:
         """Return `write(session_number=...)`. If a restart or another trainer has ended the session, start another."""
         try:
             return self._waiter.run_call(partial(write, session_number=self._number))
         except UpdateConflictError:
-            self._number = self._waiter.run_call(self._peer.start_session)
+            self._start()
         return self._waiter.run_call(partial(write, session_number=self._number))
+
+    def _start(self) -> None:
+        self._waiter.run_call(partial(self._peer.configure_rebase, is_enabled=self._rebase))
+        self._number = self._waiter.run_call(self._peer.start_session)

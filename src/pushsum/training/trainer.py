@@ -155,7 +155,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     @property
     def is_interrupted(self) -> bool:
         """Whether the loop should end: `interrupt` was called, or the peer's budget is spent."""
-        return self._waiter.interrupt_event.is_set() or self._monitor.status.is_budget_spent
+        return self._waiter.interrupt_event.is_set() or self._monitor.confirm_budget_spent()
 
     @staticmethod
     @abc.abstractmethod
@@ -227,6 +227,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._replacements.record_step()
         self._local_model.lazy_buffers.record_step()
         self.step_count += 1
+        self._is_suspended = False
         if self.step_count - self._interval_step_count >= self.settings.steps_per_update:
             self._finish_interval()
         elif self._waiter.read_clock() >= self._next_poll_time and not self.is_interrupted:
