@@ -39,7 +39,8 @@ def test_a_tree_keeps_its_structure_dtypes_and_local_leaves(join_tree, dtype):
         [(kernel, bias)] = result["layers"]
         assert isinstance(kernel, jax.Array)
         assert (kernel.dtype, kernel.tolist(), bias.tolist()) == (dtype, [[3, 3], [3, 3]], [2, 2])
-        assert all(result[name] is leaf for name, leaf in local_leaves.items())
+        assert all(result[name] == leaf for name, leaf in local_leaves.items())
+    assert all(trainer.params[name] is leaf for name, leaf in local_leaves.items())
     assert [leaf.sum() for leaf in tree["layers"][0]] == [4, 0]
 
 
