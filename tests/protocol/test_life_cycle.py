@@ -47,13 +47,8 @@ def test_leave_after_a_withdrawal_for_the_budget_blinds_the_remainder(monkeypatc
     rng = np.random.default_rng(0)
     for name in NAMES:
         submit_update(swarm, name, rng.standard_normal(1024) * 1e-3)
-    advance_closing = Handover._advance_closing
-
-    def close_only_on_leave(handover, *, is_permanent):
-        return advance_closing(handover, is_permanent=True) if is_permanent else None
-
     # As if the last shares were acknowledged only after the call of leave.
-    monkeypatch.setattr(Handover, "_advance_closing", close_only_on_leave)
+    monkeypatch.setattr(Handover, "_advance_suspension", lambda _: None)
     set_throttle(swarm, [leaver], Throttle.HAND_OVER)
     wait_until(swarm, lambda: get_protocol(swarm, leaver).life_cycle.state is State.THROTTLE_CLOSING)
     sent = record_messages(swarm)

@@ -7,6 +7,7 @@ from typing import Any, get_args
 from pushsum.errors import ProtocolError
 from pushsum.health import describe_health
 from pushsum.ledger import records
+from pushsum.node.life_cycle import State
 from pushsum.node.protocol_node import ProtocolNode
 from pushsum.node.status import build_ledger_report, build_status
 from pushsum.overlay.audit_routing import route_audit_message
@@ -52,6 +53,8 @@ class Dispatcher:
             messages.Acknowledgment: self._handle_acknowledgment,
             messages.LocateRequest: transfers.receiver.handle_locate_request,
             messages.LocateReply: transfers.handle_locate_reply,
+            messages.IdleRequest: self._handle_idle_request,
+            messages.IdleReply: protocol.handover.channels.handle_reply,
             messages.EstimateRequest: self._handle_estimate_request,
             messages.EstimateReply: protocol.adoption.handle_reply,
             messages.DistanceReport: self._handle_distance_report,
@@ -105,6 +108,7 @@ class Dispatcher:
         if (handler := self._handlers.get(type(message))) is not None:
             handler(connection, message)
         elif protocol.mixer is not None:
+            protocol.senders.add_sender(connection.contact.peer_id)
             protocol.mixer.handle_message(connection, message)
 
     def _dispatch_unidentified(self, connection: Connection, message: messages.Message) -> None:
@@ -188,6 +192,9 @@ class Dispatcher:
             protocol.membership.remove_leaver(contact)
             protocol.transfers.redirect_to_successor(contact.peer_id, notice.successor)
         protocol.connections.close(connection, "it has suspended" if notice.successor is None else "it has left")
+        # It reads none of the requests that the closing has lost.
+        protocol.handle_overlay_events()
+        protocol.senders.remove_sender(contact.peer_id)
 
     def _handle_shuffle(self, connection: Connection, shuffle: messages.Shuffle) -> None:
         protocol = self._protocol
@@ -203,7 +210,12 @@ class Dispatcher:
 
     def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
         protocol = self._protocol
+        protocol.senders.add_sender(connection.contact.peer_id)
         protocol.shares.handle_delivery(connection, delivery, protocol.mixer)
+
+    def _handle_idle_request(self, connection: Connection, request: messages.IdleRequest) -> None:
+        protocol = self._protocol
+        protocol.senders.handle_request(connection, request, is_active=protocol.life_cycle.state is State.ACTIVE)
 
     def _handle_acknowledgment(self, connection: Connection, acknowledgment: messages.Acknowledgment) -> None:
         protocol = self._protocol

@@ -1,27 +1,29 @@
 """`suspend` and `leave`. Both publish the peer's updates, and then pass on its stripes and its weight.
 
-`suspend` keeps the rounding remainders and any share in doubt on the disk. `leave` passes those on too, with its
-records, to a successor. Neither waits for a peer that has failed.
+`suspend` keeps the rounding remainders on the disk, and passes any open channel to a successor (`channel_handover.py`).
+`leave` passes on its remainders and all its records. Neither waits for a peer that has failed.
 
 A throttled peer suspends in the same way, and is then dormant: it stays open, and resumes once the throttle ends.
 """
 
 import enum
+from collections.abc import Iterable
 from dataclasses import replace
 from itertools import islice
 
-from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
 from pushsum.ledger.ledger import Incarnation, Liability
-from pushsum.ledger.masked_uploads import seal_outbox
 from pushsum.ledger.records import Left, PendingCommitted
-from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Contact
 from pushsum.mixing.interface import Mixer, Withdrawal
+from pushsum.mixing.precision import Precision
+from pushsum.node.channel_handover import ChannelHandover, detach_outbox
 from pushsum.node.life_cycle import CLOSING_STATES, LEAVE_STATES, TRANSITIONS, Event, State
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
-from pushsum.transfer.handover_batches import pack_liability, split_inboxes, split_observations, split_outbox
+from pushsum.settings import SwarmSettings
+from pushsum.transfer.expected_senders import ExpectedSenders
+from pushsum.transfer.handover_batches import pack_liability, split_inboxes, split_observations
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.messages import DepartureNotice
 
@@ -48,12 +50,25 @@ class HandoverEvent(enum.Enum):
 
 
 class Handover(Component):
-    def __init__(self, context: PeerContext, membership: Membership, transfers: Transfers) -> None:
+    def __init__(
+        self,
+        context: PeerContext,
+        membership: Membership,
+        transfers: Transfers,
+        senders: ExpectedSenders,
+        settings: SwarmSettings,
+    ) -> None:
         super().__init__(context)
         self._membership = membership
         self._transfers = transfers
-        # The updates that an earlier run saved, or that any incarnation of this run has seen published.
-        self._settled_update_count = self._state.receipts.count
+        self.settings = settings
+        self.channels = ChannelHandover(context, membership, transfers, senders)
+        # The updates that an earlier run sent, or that any incarnation of this run has seen published.
+        self._settled_update_count = 0 if self._has_unsent_mass() else self._state.receipts.count
+        # Whether the pending mass was waiting for missing weight at the withdrawal, and so stays on the disk.
+        self._keeps_pending_mass = False
+        # Whether a handover has finished, and the peer has not mixed since.
+        self._is_finished = False
         self._withdrawal = Withdrawal(())
         # Why the handover has not finished.
         self.blocker = "the peer is frozen after a restart"
@@ -63,8 +78,11 @@ class Handover(Component):
         update_count, is_permanent = self._state.receipts.count, life_state in LEAVE_STATES
         if mixer is not None and self._settled_update_count < update_count:
             self._settled_update_count = max(self._settled_update_count, mixer.settled_update_index)
+        self._is_finished &= mixer is None
+        if life_state in CLOSING_STATES and not is_permanent:
+            return self._advance_suspension()
         if life_state in CLOSING_STATES:
-            return None if self._transfers.is_delivering else self._advance_closing(is_permanent=is_permanent)
+            return None if self._transfers.is_delivering else self._advance_closing()
         if life_state in TRANSITIONS[Event.FINISHED] and self._has_nothing_to_hand_over(mixer):
             return HandoverEvent.FINISHED
         if mixer is None or life_state not in TRANSITIONS[Event.WITHDRAWN]:
@@ -73,7 +91,9 @@ class Handover(Component):
             self.blocker = blocker
             return None
         self.blocker = "no reachable peer has acknowledged its last shares"
+        self._keeps_pending_mass = mixer.has_group and mixer.get_status().is_waiting_for_weight
         self._withdrawal = mixer.withdraw(is_permanent=is_permanent)
+        self.channels.start(self._withdrawal.successors)
         return HandoverEvent.WITHDRAWN
 
     def save_departure(self, *, is_permanent: bool) -> DepartureNotice:
@@ -82,21 +102,43 @@ class Handover(Component):
         return DepartureNotice(self._withdrawal.successors[-1] if is_permanent else None, self._writer.sequence)
 
     def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:
-        has_group = mixer is not None and mixer.has_group
-        is_empty = self._state.holding.weight == 0 and self._state.receipts.count == self._settled_update_count
-        return self._membership.is_alone or (is_empty and not has_group and not self._connections)
+        if self._membership.is_alone or self._is_finished:
+            return True
+        if self._state.holding.weight or self._connections or (mixer is not None and mixer.has_group):
+            return False
+        return not (
+            self._settled_update_count < self._state.receipts.count
+            or self.channels.has_open_channels(self.settings.departure_timeout_s)
+            or self._has_unsent_mass()
+        )
 
-    def _advance_closing(self, *, is_permanent: bool) -> HandoverEvent | None:
-        """Take the next step after the withdrawal. Every share must be acknowledged or in doubt."""
+    def _has_unsent_mass(self, stripe_indexes: Iterable[int] | None = None) -> bool:
+        """Return whether `stripe_indexes`, by default all, have more mass outside the estimate than remainders."""
+        indexes = range(self._state.stripe_count) if stripe_indexes is None else stripe_indexes
+        return Precision(self._state, self.settings).has_unsent_mass(indexes)
+
+    def _advance_suspension(self) -> HandoverEvent | None:
+        """Take the next step after the withdrawal of a peer that keeps its disk."""
+        holding, ledger, timeout_s = self._state.holding, self._state.ledger, self.settings.departure_timeout_s
+        if not self._transfers.is_delivering:
+            late_stripes = () if self._keeps_pending_mass else holding.changed_stripes | holding.sums.keys()
+            if holding.weight or (late_stripes and self._has_unsent_mass(late_stripes)):
+                # Weight or mass has arrived late. A new incarnation would write all of the peer's mass to disk.
+                return HandoverEvent.MIXER_NEEDED
+            if ledger.head.incarnation not in ledger.inboxes and self.channels.has_open_channels(timeout_s):
+                # The successor has failed. A share to another could follow one that is in the records for the first.
+                return HandoverEvent.INCARNATION_NEEDED
+        self._is_finished = self.channels.advance(timeout_s)
+        return HandoverEvent.FINISHED if self._is_finished else None
+
+    def _advance_closing(self) -> HandoverEvent | None:
+        """Take the next step after a leaver's withdrawal. Every share must be acknowledged or in doubt."""
         state = self._state
         has_open_shares = any(outbox.count_open_shares() for outbox in state.outboxes.values())
-        if state.holding.weight and not is_permanent:
-            # Weight has arrived late. A new incarnation would write all of the peer's mass to disk.
-            return HandoverEvent.MIXER_NEEDED
         if state.holding.weight or (has_open_shares and not state.ledger.inboxes):
             # Weight has arrived late, or the successor has failed.
             return HandoverEvent.INCARNATION_NEEDED
-        if is_permanent and state.ledger.inboxes:
+        if state.ledger.inboxes:
             self._commit_records(self._withdrawal.successors[-1])
             self._clock.schedule(self._clock.now)
             return None
@@ -105,7 +147,7 @@ class Handover(Component):
     def _commit_records(self, successor: Contact) -> None:
         state, ledger = self._state, self._state.ledger
         channels = [each for each in state.outboxes if each != (ledger.head.incarnation, successor.incarnation)]
-        handovers = [part for channel in channels if not channel.is_upload for part in self._detach_outbox(channel)]
+        handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload])
         liabilities = dict(ledger.liabilities)
         if any(entry.resumed for entry in ledger.chain):
             liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
@@ -115,7 +157,7 @@ class Handover(Component):
         # The inboxes follow all evidence of forks, which decides between two copies of one.
         handovers += split_inboxes(state, load_blob)
         # A masked upload is refunded through its sender's inbox.
-        handovers += [part for channel in channels if channel.is_upload for part in self._detach_outbox(channel)]
+        handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload])
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         handovers.append(HandoverRecords(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
         self._transfers.write_commits(PendingCommitted(successor, self._withdrawal.pending_scale), [successor])
@@ -125,13 +167,6 @@ class Handover(Component):
             self._transfers.commit(
                 self._rng.choice(self._withdrawal.successors), encode_handover_records(HandoverRecords(joins=batch))
             )
-
-    def _detach_outbox(self, channel: Channel) -> list[HandoverRecords]:
-        outbox = self._state.outboxes[channel]
-        shares = detach_shares(self._state, outbox, self._writer.archive.load_blob)
-        waiting_since = outbox.waiting_since - self._clock.local_time
-        detached = replace(outbox, shares=shares, archived=None, waiting_since=waiting_since)
-        return list(split_outbox(self._state, channel, seal_outbox(detached)))
 
 
 def _drop_confirmed_mass(entry: Incarnation) -> Incarnation:

@@ -48,6 +48,8 @@ class RequestsLost:
     """A connection has closed while the requests with `keys` were open."""
 
     keys: tuple[Hashable, ...]
+    # The other end, which may still read them.
+    remote: Contact | None
 
 
 ConnectionEvent = RouteRequested | AddressFailed | RequestsLost
@@ -356,7 +358,7 @@ class Connections:
             # A peer that falls silent counts as failed on every route, so that failover waits for no relay.
             self.dials.record_failure(connection.remote.peer_id, failure)
         if connection.requests:
-            self._events.append(RequestsLost(tuple(connection.requests)))
+            self._events.append(RequestsLost(tuple(connection.requests), connection.remote))
             connection.requests.clear()
 
     def advance(self, *, avoids_relaying: bool) -> None:

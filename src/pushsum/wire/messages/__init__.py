@@ -72,6 +72,8 @@ from pushsum.wire.messages.transfer import (
     Delivery,
     ForkCheckReply,
     ForwardedDelivery,
+    IdleReply,
+    IdleRequest,
     JoinRecord,
     LocateReply,
     LocateRequest,
@@ -142,6 +144,8 @@ Message = (
     | RebaseReply
     | NewerEstimateRequest
     | NewerEstimateReply
+    | IdleRequest
+    | IdleReply
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 

@@ -81,3 +81,19 @@ class ForwardedDelivery:
     peer_id: int
     delivery: Delivery
     is_complete: bool
+
+
+@dataclass(frozen=True, slots=True)
+class IdleRequest:
+    """Asks whether the receiver may yet deliver a share to the sender."""
+
+    request_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class IdleReply:
+    request_id: int
+    # The sender has no open share for the receiver, and counts it neither with weight nor as an owner or coordinator.
+    is_idle: bool
+    # The sender is mixing and has not begun a handover, so it can be a successor.
+    is_active: bool
