@@ -92,9 +92,13 @@ def test_fault_at_any_step_loses_no_update(message_type, role, fault):
 
 
 def test_uninstalled_member_loses_only_its_own_update():
-    swarm, _, members = create_masked_swarm()
+    swarm, owner, members = create_masked_swarm()
     update_until(swarm, UploadInvitation)
     swarm.destroy_disk(members[0])
+    # A batch that is summed while the owner counts that member would be divided by its weight too.
+    record_messages(swarm, UploadOffer)
+    wait_until(swarm, lambda: len(swarm.devices[owner].state.counted) == 4)
+    record_messages(swarm)
     assert_converges_to(swarm, 4.0)
     assert (sum_counter(swarm, "uploads_refunded"), sum_counter(swarm, "exposed_uploads")) == (3, 0)
 

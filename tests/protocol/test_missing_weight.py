@@ -183,7 +183,7 @@ def test_a_light_owner_returns_all_of_a_heavy_upload_that_has_become_stale():
     expected, phone = read_values(swarm), swarm.devices["x"]
     swarm.network.intercept = lambda sender, _, message: None if isinstance(message, Delivery) else message
     swarm.submit_update("x", {"w": np.full(SIZE, 0.3)})
-    wait_until(swarm, lambda: phone.state.outboxes)
+    wait_until(swarm, lambda: len(phone.state.outboxes) == len(PUBLIC_NAMES))
     for name in PHONE_NAMES:
         swarm.devices[name].stop()
     # The phone delivers its upload, but stays out of the group.
