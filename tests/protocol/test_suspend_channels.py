@@ -5,9 +5,25 @@ import random
 import numpy as np
 import pytest
 
+from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.node.handover import Throttle
+from pushsum.node.life_cycle import State
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
-from tests.protocol.support import assert_converges_to, create_swarm, submit_update, sum_counter, wait_until
+from pushsum.wire.messages import Delivery, IdleReply, IdleRequest, Redirect, UnknownMessage
+from tests.protocol.support import (
+    FixedWorkload,
+    assert_converges_to,
+    create_swarm,
+    find_name,
+    get_contact,
+    get_protocol,
+    list_owners,
+    restart_peer,
+    send_message,
+    submit_update,
+    wait_until,
+)
+from tests.protocol.test_dormancy import set_throttle
 
 MIXING_MODES = ["groups", "pairs"]
 FAULTS = ["pause", "kill", "offline"]
@@ -37,7 +53,11 @@ def run_suspensions(seed, mixing, fault):
     rng = random.Random(seed)
     names = list("abcdefgh"[: rng.choice([3, 4, 8])])
     swarm = create_swarm(
-        names, seed=seed, mixing=mixing, stripe_count=rng.choice([1, 2, 4]), group_size=rng.choice([4, 32]),
+        names,
+        seed=seed,
+        mixing=mixing,
+        stripe_count=rng.choice([1, 2, 4]),
+        group_size=rng.choice([4, 32]),
         round_period_s=rng.choice([0.6, 10.0]),
     )
     rng.shuffle(names)
@@ -60,3 +80,126 @@ def run_suspensions(seed, mixing, fault):
     assert_converges_to(swarm, total / len(names))
     assert check_audit(swarm).departed_weight == 0
     return swarm
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("fault", [None, *FAULTS])
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+def test_the_average_does_not_depend_on_suspended_disks(mixing, fault, seed):
+    run_suspensions(seed, mixing, fault)
+
+
+def create_swarm_with_sum(names):
+    """Return a swarm whose owner has summed an update that makes the average 2, that owner, and the other names."""
+    swarm = create_swarm(names, stripe_count=1, upload_mode="plain")
+    (owner,) = list_owners(swarm)
+    swarm.run_rounds(0.1)
+    submit_update(swarm, owner, len(names))
+    wait_until(swarm, lambda: any(each.max() > 1 for each in swarm.devices[owner].state.holding.sums.values()))
+    return swarm, owner, [name for name in names if name != owner]
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("is_first_permanent", [False, True])
+def test_a_successor_that_suspends_passes_inherited_inboxes_on(is_first_permanent, fault):
+    swarm, owner, others = create_swarm_with_sum("abcde")
+    end_fault, name = start_fault(swarm, owner, fault), others[0]
+    for is_permanent in (is_first_permanent, False, False):
+        device = swarm.devices[name]
+        complete_handover(swarm, name, is_permanent=is_permanent)
+        if not is_permanent:
+            swarm.destroy_disk(name)
+        name = find_name(swarm, next(iter(device.state.ledger.inbox_successors.values()))[0].peer_id)
+    end_fault()
+    assert_converges_to(swarm, 2.0)
+
+
+def test_a_dormant_peer_leaves_no_share_open_and_resumes():
+    swarm, owner, (phone, host) = create_swarm_with_sum("abc")
+    end_fault = start_fault(swarm, owner, "pause")
+    set_throttle(swarm, [phone], Throttle.HAND_OVER)
+    wait_until(swarm, lambda: swarm.devices[phone].node.core.phase == "dormant")
+    end_fault()
+    assert_converges_to(swarm, 2.0, [owner, host])
+    set_throttle(swarm, [phone], Throttle.NONE)
+    submit_update(swarm, host, 3.0)
+    assert_converges_to(swarm, 3.0)
+    assert swarm.devices[phone].get_status().weight == 1
+
+
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+@pytest.mark.parametrize("is_delayed", [False, True])
+def test_mass_that_is_returned_after_the_withdrawal_reaches_the_average(is_delayed, mixing):
+    """As from an owner with an old configuration. With `is_delayed`, the share arrives only after the peer's exit."""
+    swarm = create_swarm("abc", stripe_count=1, mixing=mixing, workload=FixedWorkload({"w": np.ones(8)}))
+    leaver, sender = get_protocol(swarm, "c"), get_protocol(swarm, "a")
+    swarm.network.intercept = lambda _, __, message: None if isinstance(message, IdleReply) else message
+    swarm.devices["c"].hand_over(10 * swarm.period_s, is_permanent=False)
+    send_message(swarm, "a", "c", Redirect(None))
+    wait_until(swarm, lambda: leaver.life_cycle.state is State.SUSPEND_CLOSING)
+    swarm.network.intercept = lambda _, name, message: (
+        None if is_delayed and name == "c" and isinstance(message, Delivery) else message
+    )
+    share = MassShare(ShareKind.RETURN, RawBlock(0, 1.0, np.ones(8)))
+    swarm.devices["a"].call(lambda core, now: sender.transfers.commit(get_contact(swarm, "a", "c"), share))
+    wait_until(swarm, lambda: swarm.devices["c"].node is None)
+    swarm.destroy_disk("c")
+    assert_converges_to(swarm, 1.0)
+
+
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+def test_a_suspend_without_a_fault_keeps_its_inbox(mixing):
+    swarm = create_swarm("abcdefgh", mixing=mixing, group_size=4)
+    for name in "defgh":
+        submit_update(swarm, name, 1.0)
+        swarm.run_rounds(5)
+        complete_handover(swarm, name, is_permanent=False)
+        assert not swarm.devices[name].state.ledger.inbox_successors
+
+
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+def test_a_peer_suspends_among_peers_that_ignore_idle_requests(mixing):
+    swarm = create_swarm("abc", mixing=mixing)
+    swarm.network.intercept = lambda _, __, message: UnknownMessage() if isinstance(message, IdleRequest) else message
+    submit_update(swarm, "c", 3.0)
+    complete_handover(swarm, "c", is_permanent=False)
+    assert_converges_to(swarm, 2.0, "ab")
+    swarm.devices["c"].start()
+    assert_converges_to(swarm, 2.0)
+
+
+def test_a_suspend_outlasts_the_failure_of_its_successor():
+    swarm, owner, (phone, *_) = create_swarm_with_sum("abcd")
+    end_fault, device = start_fault(swarm, owner, "pause"), swarm.devices[phone]
+    device.hand_over(30 * swarm.period_s, is_permanent=False)
+    wait_until(swarm, lambda: device.state.ledger.inbox_successors)
+    ((successor, _),) = device.state.ledger.inbox_successors.values()
+    end_second_fault = start_fault(swarm, find_name(swarm, successor.peer_id), "kill")
+    wait_until(swarm, lambda: device.node is None)
+    swarm.destroy_disk(phone)
+    end_fault()
+    end_second_fault()
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("settings", [{}, {"upload_mode": "plain"}, {"mixing": "pairs"}], ids=str)
+@pytest.mark.parametrize("has_update", [False, True])
+def test_an_offline_suspend_after_a_restart_waits_only_for_an_unsent_update(has_update, settings):
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.full(3000, -3.0)}), **settings)
+    device = swarm.devices["c"]
+    noise = np.random.default_rng(0).standard_normal(3000)
+    swarm.submit_update("c", {"w": noise})
+    swarm.submit_update("a", {"w": -noise})
+    complete_handover(swarm, "c", is_permanent=False)
+    end_fault = start_fault(swarm, "c", "offline")
+    device.start()
+    if has_update:
+        assert swarm.submit_update("c", {"w": np.full(3000, 3.0)})
+    restart_peer(swarm, "c")
+    device.hand_over(100 * swarm.period_s, is_permanent=False)
+    swarm.run_rounds(10)
+    assert (device.node is not None) == has_update
+    end_fault()
+    wait_until(swarm, lambda: device.node is None)
+    swarm.destroy_disk("c")
+    assert_converges_to(swarm, -3.0 + has_update)
