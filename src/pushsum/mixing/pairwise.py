@@ -30,6 +30,7 @@ from pushsum.mixing.interface import MixerStatus, Withdrawal
 from pushsum.mixing.pair_coding import PairCodec
 from pushsum.mixing.pair_doubts import PairDoubts
 from pushsum.mixing.pair_weight import WeightSearch
+from pushsum.mixing.precision import Precision
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.context import PeerContext
@@ -326,9 +327,10 @@ class PairwiseMixer:
     def _hand_over(self, successor: Contact) -> None:
         """Commit everything to `successor` exactly. A remainder would later be divided by whatever weight returns."""
         holding, transfers, self._successor = self._state.holding, self._transfers, successor
+        precision = Precision(self._state, self._settings)
         if holding.weight > 0:
             transfers.commit(successor, self._codec.build_exact_share(holding.weight))
-        elif holding.private_stripe_bits or holding.sums:
+        elif holding.private_stripe_bits or holding.sums or precision.has_unsent_mass(holding.pending):
             transfers.write_commits(PendingCommitted(successor), [successor])
 
     def _record_mix(self, *, is_partner_stale: bool) -> None:

@@ -17,7 +17,7 @@ from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.shares import Contact
 from pushsum.mixing.interface import Mixer, Withdrawal
 from pushsum.mixing.precision import Precision
-from pushsum.node.channel_handover import ChannelHandover, detach_outbox
+from pushsum.node.channel_handover import ChannelHandover, detach_outboxes
 from pushsum.node.life_cycle import CLOSING_STATES, LEAVE_STATES, TRANSITIONS, Event, State
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
