@@ -168,6 +168,18 @@ def test_a_peer_suspends_among_peers_that_ignore_idle_requests(mixing):
     assert_converges_to(swarm, 2.0)
 
 
+def test_a_suspend_that_is_repeated_after_a_timeout_leaves_no_share_open():
+    swarm, owner, (phone, _) = create_swarm_with_sum("abc")
+    end_fault = start_fault(swarm, owner, "pause")
+    swarm.devices[phone].hand_over(30 * swarm.period_s, is_permanent=False)
+    wait_until(swarm, lambda: get_protocol(swarm, phone).life_cycle.state is State.SUSPEND_CLOSING)
+    swarm.devices[phone].call(lambda core, now: core.cancel_handover(now))
+    complete_handover(swarm, phone, is_permanent=False)
+    swarm.destroy_disk(phone)
+    end_fault()
+    assert_converges_to(swarm, 2.0)
+
+
 def test_a_suspend_outlasts_the_failure_of_its_successor():
     swarm, owner, (phone, *_) = create_swarm_with_sum("abcd")
     end_fault, device = start_fault(swarm, owner, "pause"), swarm.devices[phone]

@@ -102,14 +102,13 @@ class Handover(Component):
         return DepartureNotice(self._withdrawal.successors[-1] if is_permanent else None, self._writer.sequence)
 
     def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:
-        if self._membership.is_alone or self._is_finished:
+        is_settled = self._settled_update_count == self._state.receipts.count
+        if self._membership.is_alone or (self._is_finished and is_settled):
             return True
         if self._state.holding.weight or self._connections or (mixer is not None and mixer.has_group):
             return False
-        return not (
-            self._settled_update_count < self._state.receipts.count
-            or self.channels.has_open_channels(self.settings.departure_timeout_s)
-            or self._has_unsent_mass()
+        return is_settled and not (
+            self.channels.has_open_channels(self.settings.departure_timeout_s) or self._has_unsent_mass()
         )
 
     def _has_unsent_mass(self, stripe_indexes: Iterable[int] | None = None) -> bool:
