@@ -32,7 +32,8 @@ MEMBER_NAMES = {
         UploadOutcome
         ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage
         ReleaseRequest ReleaseReply PairOffer PairReply Keepalive KeepaliveReply DocumentInventory DocumentDelivery
-        DistanceReport RebaseRequest RebaseReply NewerEstimateRequest NewerEstimateReply""",
+        DistanceReport RebaseRequest RebaseReply NewerEstimateRequest NewerEstimateReply
+        IdleRequest IdleReply""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged
