@@ -12,6 +12,7 @@ less weight than it was meant for, or reaches a mean by two paths. Each answer i
     STALE                     x                       MAX_STALE_ROUNDS while connected
     PAUSED                    x       x               Timeouts.member_drop_s
     NEW_MEMBER                x                       Timeouts.member_drop_s
+    CORRECTION                x                       MAX_WITHHOLDING_ROUNDS
     OWNER_CHANGE              x                       Timeouts.sum_transfer_s
     LATE_MASS                         x               MAX_WITHHOLDING_ROUNDS
     HEAVY_SHARE                                x      until enough weight is connected
@@ -58,6 +59,8 @@ class WaitReason(enum.Enum):
     PAUSED = "paused"
     # The previous group of a new member may still count it, and gossip with its weight.
     NEW_MEMBER = "new_member"
+    # The mean counts a member at the group's estimate instead of its own, so gossip would send mass that is not there.
+    CORRECTION = "correction"
     # Until the previous owner's sum has arrived, the group's mean lacks what that owner got by gossip.
     OWNER_CHANGE = "owner_change"
     # The stripe's mean may count an update twice (`late_mass.py`).
@@ -93,6 +96,7 @@ class MixingGate(MixingComponent):
         self._withheld: dict[int, Wait] = {}
         self._active_at = self._clock.now
         self._stale_since: float | None = None
+        self._correction_wait: Wait | None = None
         # Whether the group was stale at the last publish, although its members had merged.
         self._is_awaiting_gossip = False
         self._credit_refused_at = -math.inf
@@ -138,7 +142,8 @@ class MixingGate(MixingComponent):
             return wait
         if not self._formation.is_settled:
             return Wait(WaitReason.REGROUPING)
-        return self._check_staleness() or self._check_deadline(self._gossip_wait)
+        wait = self._check_staleness() or self._check_deadline(self._gossip_wait)
+        return wait or self._check_deadline(self._correction_wait)
 
     def check_publish(self) -> Wait | None:
         """Return why no stripe may be published."""
@@ -218,10 +223,16 @@ class MixingGate(MixingComponent):
         self._former_owners.add_owners(old.by_peer_id[old.owner_ids[index]].contact for index in moved_stripes)
         self._withheld = {index: wait for index, wait in self._withheld.items() if index in self._group.owned_stripes}
         self._is_awaiting_gossip &= bool(self._group.owned_stripes)
-        gained_stripes = (index for index in moved_stripes if index in self._group.owned_stripes)
-        if any(old.owner_ids[index] in new.by_peer_id for index in gained_stripes):
+        # The sum comes from the previous owner or, if that is in another group now, in parts from the members.
+        if any(index in self._group.owned_stripes for index in moved_stripes):
             wait = Wait(WaitReason.OWNER_CHANGE, now + self._connections.timeouts.sum_transfer_s)
             self._gossip_wait = max(self._gossip_wait, wait, key=lambda each: each.deadline)
+        if not new.has_pending_correction:
+            self._correction_wait = None
+        elif self._correction_wait is None:
+            self._correction_wait = Wait(
+                WaitReason.CORRECTION, now + tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
+            )
         new_weight = sum(each.weight for each in new.members if each.contact.peer_id not in old.by_peer_id)
         if new_weight > tuning.STALE_WEIGHT_FRACTION * new.weight and self._late_mass.has_dominant_peer:
             self._gossip_wait = Wait(WaitReason.NEW_MEMBER, now + self._connections.timeouts.member_drop_s)
@@ -230,8 +241,8 @@ class MixingGate(MixingComponent):
         configuration = self._group.configuration
         return Wait(WaitReason.SYNCING) if configuration.is_forming else None
 
-    def _check_deadline(self, wait: Wait) -> Wait | None:
-        return None if self._clock.is_due(wait.deadline) else wait
+    def _check_deadline(self, wait: Wait | None) -> Wait | None:
+        return None if wait is None or self._clock.is_due(wait.deadline) else wait
 
     def _check_staleness(self) -> Wait | None:
         clock = self._clock

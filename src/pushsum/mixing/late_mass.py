@@ -148,8 +148,10 @@ class LateMass(MixingComponent):
 
     def has_heavy_correction(self, index: int) -> bool:
         """Return whether the stripe's pending corrections weigh enough to matter to the group's mean."""
-        pending = self._accounts[index].pending
-        weight = pending.weight / tuning.STALE_WEIGHT_FRACTION + pending.late_weight / tuning.MAX_LATE_FRACTION
+        return self.is_heavy(self._accounts[index].pending)
+
+    def is_heavy(self, correction: Correction) -> bool:
+        weight = correction.weight / tuning.STALE_WEIGHT_FRACTION + correction.late_weight / tuning.MAX_LATE_FRACTION
         return weight > max(0.0, to_float(self._group.configuration.weight))
 
     def take_pending(self, index: int, fraction: float) -> Correction:

@@ -449,9 +449,16 @@ class GroupMixer(Component):
                 self._merge_stage = _MergeStage.MERGED
 
     def _describe_self(self) -> OwnStatus:
-        return OwnStatus(self._describe_member(self.pending_weight.units), self._late_mass.is_estimate_unverified)
+        member = self._describe_member(
+            self.pending_weight.units,
+            has_installments=self.uploader.has_installments,
+            has_heavy_correction=self.uploader.has_heavy_correction and not self.gate.is_waiting_for_weight,
+        )
+        return OwnStatus(member, self._late_mass.is_estimate_unverified)
 
-    def _describe_member(self, pending_weight: int) -> Member:
+    def _describe_member(
+        self, pending_weight: int, *, has_installments: bool = False, has_heavy_correction: bool = False
+    ) -> Member:
         """Return this peer's entry for its coordinator. Its pending mass is meant for `pending_weight` units."""
         capability = (
             Capability.SLOW if self.slowness.is_slow else Capability.BUSY if self._is_busy_relay else Capability.FAST
@@ -470,6 +477,8 @@ class GroupMixer(Component):
             connectivity=self._connectivity,
             is_stale=self._has_stale_mass,
             provisional_weight=self._state.holding.provisional_weight,
+            has_installments=has_installments,
+            has_heavy_correction=has_heavy_correction,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:

@@ -63,6 +63,10 @@ class Member:
     provisional_weight: PeerUnits | None = None
     # Whether its own estimate was stale, and the difference is not published yet.
     is_stale: bool = False
+    # Whether its rebase goes up in installments, which gossip must spread meanwhile.
+    has_installments: bool = False
+    # Whether a returned part of a sum, or a late share, is pending and weighs enough to matter to the group's mean.
+    has_heavy_correction: bool = False
 
     @property
     def is_public(self) -> bool:
@@ -197,6 +201,13 @@ class GroupConfiguration:
         return len(merged) > 1 and 0 < self.weight < 2 * sum(merged)
 
     @cached_property
+    def has_pending_correction(self) -> bool:
+        """Whether the group counts weight at its estimate, although that weight's own mass has yet to be summed."""
+        members = [each for each in self.members if not each.has_installments]
+        weight = sum(abs(each.weight) for each in members if not each.is_merged)
+        return weight > tuning.MAX_LATE_FRACTION * self.weight > 0 or any(each.has_heavy_correction for each in members)
+
+    @cached_property
     def is_forming(self) -> bool:
         """Whether the group is not mixed, and a member has yet to sync. With a handover, only a queued one counts."""
         if self.is_mixed:
@@ -250,7 +261,13 @@ class GroupConfiguration:
             )
             for each in self.members
         ]
-        flags = self.is_current, self.is_mixed, self.is_forming, self.provisional_weight and self.has_regained_weight
+        flags = (
+            self.is_current,
+            self.is_mixed,
+            self.is_forming,
+            self.has_pending_correction,
+            self.provisional_weight and self.has_regained_weight,
+        )
         return self.group_id, members, self.owner_ids, flags, self.training_weight, self.stale_weight, self.queued_ids
 
     def can_take_updates(self, held_weight: int, joined_weight: int) -> bool:

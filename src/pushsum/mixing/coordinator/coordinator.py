@@ -81,9 +81,17 @@ class Coordinator(Component):
         self._demoted_until: dict[int, float] = {}
         self._ineligible_since: float | None = None
         self._split_at: float | None = None
+        # The other half of the last split, and until when a report from one of its members may have crossed the split.
+        self._last_split: tuple[GroupConfiguration, float] | None = None
 
     def handle_report(self, connection: Connection, report: MemberReport) -> None:
         clock, member = self._clock, replace(report.member, contact=connection.contact, target_weight=0)
+        if self._last_split is not None and report.group_id == self._group_id:
+            half, deadline = self._last_split
+            # Counted again, the member would get its part of each sum twice.
+            if clock.now < deadline and member.contact.peer_id in half.by_peer_id.keys() - self._entries.keys():
+                self._send_report([member], half)
+                return
         previous, configuration = self._entries.get(member.contact.peer_id), self._configuration
         entry = _Entry(member, previous.joined_at if previous else clock.now, clock.now, report.estimate_digest)
         if report.group_id == self._group_id and report.unreachable_owner_ids:
@@ -188,7 +196,8 @@ class Coordinator(Component):
         halves = split_members(members) if len(members) > self._max_size else None
         if self._confirm_split(members, halves or ()) and halves is not None:
             members, others = halves
-            self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), others, own, is_current))
+            half = self._announce(self._build(self._rng.getrandbits(GROUP_ID_BIT_COUNT), others, own, is_current))
+            self._last_split = half, self._clock.now + self._connections.timeouts.failure_s
             for member in others:
                 del self._entries[member.contact.peer_id]
                 self._sender.remove_member(member.contact.peer_id)
@@ -222,6 +231,7 @@ class Coordinator(Component):
 
         A group that merged to get weight must not split before it has moved, nor into a half that lacks it.
         A split waits for one timeout, because the member that needs the weight may be the last of its group to arrive.
+        A member's pending correction is summed first, since a half may have too little of the mass that it cancels.
         A slow group first mixes: a split returns a copy of each sum to each member that leaves, which syncs again.
         """
         if not halves or len(members) > get_max_unsplit_size(self._max_size):
@@ -233,6 +243,7 @@ class Coordinator(Component):
         lacks_weight |= any(GroupConfiguration(0, 0, tuple(half), (), False).has_insufficient_weight for half in halves)
         is_slow = members[0].capability is Capability.SLOW
         is_ready = not lacks_weight and (not is_slow or all(each.is_merged for each in members))
+        is_ready &= not GroupConfiguration(0, 0, tuple(members), (), False).has_pending_correction
         delay_s = tuning.SLOW_SPLIT_ROUNDS * self._clock.period_s if is_slow else self._connections.timeouts.base_s
         split_at = self._split_at or self._clock.now + delay_s
         is_due = is_ready and self._clock.now >= split_at
