@@ -14,6 +14,7 @@ WAIT_DESCRIPTIONS = {
     "stale": "gossip waits for a current group",
     "paused": "gossip and publishes wait after a pause",
     "new_member": "gossip waits for a member's previous group",
+    "correction": "gossip waits for a member's difference from the estimate",
     "owner_change": "gossip waits for the previous owner's sum",
     "late_mass": "a publish waits for late mass to spread",
     "heavy_share": "a share waits for missing weight",
