@@ -9,7 +9,16 @@ from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.node.handover import Throttle
 from pushsum.node.life_cycle import State
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
-from pushsum.wire.messages import Delivery, IdleReply, IdleRequest, Redirect, UnknownMessage
+from pushsum.wire.messages import (
+    Delivery,
+    DepartureNotice,
+    IdleReply,
+    IdleRequest,
+    Redirect,
+    ReleaseReply,
+    ReleaseRequest,
+    UnknownMessage,
+)
 from tests.protocol.support import (
     FixedWorkload,
     assert_converges_to,
@@ -24,6 +33,7 @@ from tests.protocol.support import (
     wait_until,
 )
 from tests.protocol.test_dormancy import set_throttle
+from tests.protocol.test_masked_uploads import record_messages
 
 MIXING_MODES = ["groups", "pairs"]
 FAULTS = ["pause", "kill", "offline"]
@@ -174,6 +184,48 @@ def test_a_suspend_that_is_repeated_after_a_timeout_leaves_no_share_open():
     swarm.devices[phone].hand_over(30 * swarm.period_s, is_permanent=False)
     wait_until(swarm, lambda: get_protocol(swarm, phone).life_cycle.state is State.SUSPEND_CLOSING)
     swarm.devices[phone].call(lambda core, now: core.cancel_handover(now))
+    complete_handover(swarm, phone, is_permanent=False)
+    swarm.destroy_disk(phone)
+    end_fault()
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+def test_a_new_generation_during_a_suspend_strands_no_weight(mixing):
+    swarm = create_swarm("abc", mixing=mixing)
+    device, protocol = swarm.devices["c"], get_protocol(swarm, "c")
+    record_messages(swarm, Delivery)
+    device.hand_over(30 * swarm.period_s, is_permanent=False)
+    wait_until(swarm, lambda: protocol.state.holding.weight == 0)
+    swarm.publish_generation("c")
+    record_messages(swarm)
+    wait_until(swarm, lambda: device.node is None)
+    swarm.destroy_disk("c")
+    assert check_audit(swarm).live_weight == 3
+
+
+def test_a_successor_that_has_suspended_still_answers_for_a_leaver_whose_notice_it_missed():
+    swarm = create_swarm("abcd")
+    leaver = swarm.devices["d"]
+    record_messages(swarm, DepartureNotice)
+    complete_handover(swarm, "d", is_permanent=True)
+    ((successor, _),) = leaver.state.ledger.inbox_successors.values()
+    name = find_name(swarm, successor.peer_id)
+    complete_handover(swarm, name, is_permanent=False)
+    swarm.devices[name].start()
+    swarm.run_rounds(2)
+    sent = record_messages(swarm)
+    request = ReleaseRequest(leaver.state.ledger.peer_id, 0, {0: 0.0}, (), has_weight=True)
+    send_message(swarm, min(swarm.devices.keys() - {name}), name, request)
+    wait_until(swarm, lambda: any(isinstance(message, ReleaseReply) for _, _, message in sent))
+
+
+@pytest.mark.xfail(reason="L11", strict=True)
+def test_a_suspend_after_a_restart_leaves_no_share_for_the_previous_incarnation():
+    swarm, owner, (phone, _) = create_swarm_with_sum("abc")
+    end_fault = start_fault(swarm, owner, "kill")
+    restart_peer(swarm, phone)
+    swarm.run_rounds(5)
     complete_handover(swarm, phone, is_permanent=False)
     swarm.destroy_disk(phone)
     end_fault()

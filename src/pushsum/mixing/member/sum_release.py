@@ -51,7 +51,8 @@ class SumRelease(MixingComponent):
         """Keep `request` until `advance` can answer it, if this peer answers for its former owner."""
         ledger = self._state.ledger
         # The member asks this peer in place of an owner only if it has inherited that owner's last known inbox.
-        if request.owner_id in ledger.inboxes or self._follow_successors(request.owner_id) == ledger.peer_id:
+        has_inherited = request.owner_id in ledger.inboxes or request.owner_id in ledger.inbox_successors
+        if has_inherited or self._follow_successors(request.owner_id) == ledger.peer_id:
             self._open_requests[connection, request.owner_id] = request
 
     def handle_reply(self, reply: ReleaseReply) -> list[Released]:
