@@ -191,9 +191,9 @@ class MixingGate(MixingComponent):
         released_weight = max(0, self._group.own_member.weight - self._state.holding.mixing_weight)
         group_weight = self._group.configuration.weight - released_weight
         is_withheld = kind is ShareKind.WITHHELD
-        if is_withheld and self._group.configuration.provisional_weight:
+        if is_withheld:
             # It may be a leaver's provisional mass, which the estimate already reflects.
-            group_weight = 0
+            group_weight -= self._group.configuration.provisional_weight
         if weight <= to_float(group_weight) * (1 if is_withheld and not is_overdue else MAX_MAGNIFICATION):
             return {}
         # This peer's own updates stay here, and its group merges to get their weight. No group seeks a leaver's.

@@ -54,9 +54,9 @@ def release_provisional_mass(writer: StateWriter) -> None:
         writer.write(ProvisionalMassReleased())
 
 
-def withhold_provisional_mass(writer: StateWriter, transfers: Transfers) -> None:
-    """Make the provisional mass a share, so that it goes on waiting at the peer's successor."""
-    state, weight = writer.state, to_float(writer.state.joined_weight)
+def withhold_provisional_mass(writer: StateWriter, transfers: Transfers, units: int) -> None:
+    """Make the provisional mass a share, which waits for a weight of `units` at the peer's successor."""
+    state, weight = writer.state, to_float(units)
     blocks = [RawBlock(index, weight, mass / weight) for index, mass in state.holding.provisional_mass.items()]
     release_provisional_mass(writer)
     for block in blocks:

@@ -165,13 +165,15 @@ class GroupConfiguration:
         if coordinator.provisional_weight is None:
             weight = coordinator.weight + sum(max(0, each.weight - each.joined_weight) for each in others)
             return 2 * weight > self.joined_weight
-        weight = sum(
-            each.weight - (each.provisional_weight or 0)
-            for each in self.members
-            if each.is_merged and not each.is_stale
+        merged = [each for each in self.members if each.is_merged and not each.is_stale]
+        weight = sum(each.weight - (each.provisional_weight or 0) for each in merged)
+        # A new peer brings only its own weight, whereas the absent weight returns as a surplus.
+        own_weight = sum(min(each.weight, each.joined_weight) for each in merged if not each.provisional_weight)
+        has_surplus = 2 * (weight - own_weight) > sum(
+            each.joined_weight for each in self.members if each.provisional_weight or each.weight < each.joined_weight
         )
-        max_joined_weight = max(each.joined_weight for each in self.members)
-        return weight >= max(1, max_joined_weight, tuning.MIN_REMAINING_WEIGHT_FRACTION * self.joined_weight)
+        is_enough = has_surplus or weight >= tuning.MIN_REMAINING_WEIGHT_FRACTION * self.joined_weight
+        return is_enough and weight >= max(1, *(each.joined_weight for each in self.members))
 
     @cached_property
     def joined_weight(self) -> int:

@@ -12,6 +12,8 @@ Withheld mass is a share that the peer commits to itself. `share_router.py` cred
 
 import math
 
+import numpy as np
+
 from pushsum.base import tuning
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
@@ -33,8 +35,7 @@ class PendingWeight(MixingComponent):
         self.units = self._state.joined_weight
         # Since when the group has had insufficient weight for this peer's joined weight.
         self._insufficient_since = math.inf
-        publications = self._state.publications.values()
-        published_count = min((each.published_count for each in publications), default=0)
+        published_count = self._count_published()
         unpublished = (each for each in self._state.receipts.recent.values() if each.update_index > published_count)
         # The age at this start of the oldest unpublished update.
         self._waited_rounds = next((max(0, self._clock.round_index - each.round_index) for each in unpublished), 0)
@@ -81,7 +82,7 @@ class PendingWeight(MixingComponent):
     def advance(self, *, may_assume_weight: bool) -> None:
         """End a wait that has timed out. `may_assume_weight` says that the peer is synced, and keeps its weight."""
         group, holding = self._group.configuration, self._state.holding
-        if group.has_regained_weight:
+        if self._has_regained_weight():
             provisional_weight.release_provisional_mass(self._writer)
         if holding.provisional_weight:
             return
@@ -92,14 +93,21 @@ class PendingWeight(MixingComponent):
                 self._clock.schedule(self._clock.now)
         elif is_overdue and 0 < group.weight < self.units:
             if self.units > MAX_MAGNIFICATION * group.weight:
-                self._reduce_weight(group.weight)
+                self._reduce_weight(group.weight, only_remainders=not self._state.is_last_update_step)
             self.units = group.weight
 
     def withhold_waiting_mass(self) -> None:
         """Make the mass that waits for weight a share, so that it goes on waiting at this peer's successor."""
-        provisional_weight.withhold_provisional_mass(self._writer, self._transfers)
+        units = max(
+            self._state.joined_weight,
+            int(tuning.MIN_REMAINING_WEIGHT_FRACTION * self._group.configuration.joined_weight),
+        )
+        provisional_weight.withhold_provisional_mass(self._writer, self._transfers, units)
         if self._group.configuration.weight < self.units:
             self._reduce_weight(max(1, self._group.configuration.weight))
+
+    def _count_published(self) -> int:
+        return min((each.published_count for each in self._state.publications.values()), default=0)
 
     def _compute_timeout_s(self) -> float:
         if self._group.configuration.weight <= 0:
@@ -111,27 +119,42 @@ class PendingWeight(MixingComponent):
             round_count = max(round_count, tuning.WEIGHT_SEARCH_ROUNDS)
         return min(self._settings.departure_timeout_s, round_count * self._clock.period_s)
 
+    def _has_regained_weight(self) -> bool:
+        group, state = self._group.configuration, self._state
+        # The weight that a rolled-back disk joined with is another copy's, so its absence must not count.
+        is_written_off = not state.ledger.joined_weight and group.provisional_weight <= state.holding.provisional_weight
+        weight = group.weight - group.provisional_weight
+        return group.has_regained_weight or (
+            is_written_off and 2 * weight > group.joined_weight and weight >= state.joined_weight
+        )
+
     def _needs_provisional_weight(self, *, is_overdue: bool) -> bool:
         group, state = self._group.configuration, self._state
-        if group.has_regained_weight:
+        if self._has_regained_weight():
             return False
         if state.holding.provisional_mass or (group.provisional_weight and state.holding.weight < state.joined_weight):
             return True
         if not is_overdue or group.weight >= self.units:
             return False
         is_withheld_step = state.is_last_update_step and self.units > MAX_MAGNIFICATION * group.weight
-        has_update = not all(
+        has_update = self._count_published() < state.receipts.count and not all(
             self._find_remainders(state.stripes[index], mass, self.units).all()
             for index, mass in state.holding.pending.items()
         )
         return group.weight <= 0 or (has_update and not is_withheld_step)
 
-    def _reduce_weight(self, units: int) -> None:
-        """Withhold the pending mass, unless it is a remainder for `units` too."""
+    def _reduce_weight(self, units: int, *, only_remainders: bool = False) -> None:
+        """Withhold the pending mass, unless it is a remainder for `units` too.
+
+        With `only_remainders`, a tensor whose pending mass is more than a remainder, as after a rebase, stays pending.
+        """
         state, weight = self._state, to_float(self.units)
         for index, mass in sorted(state.holding.pending.items()):
-            if not self._find_remainders(state.stripes[index], mass, units).all():
-                block = RawBlock(index, weight, mass / weight)
+            stripe = state.stripes[index]
+            is_withheld = self._find_remainders(stripe, mass, self.units) | (not only_remainders)
+            withheld = mass * np.repeat(is_withheld, np.diff(stripe.bounds))
+            if not self._find_remainders(stripe, withheld, units).all():
+                block = RawBlock(index, weight, withheld / weight)
                 self._transfers.commit(state.own_contact, MassShare(ShareKind.WITHHELD, block))
                 self._publication.record_withholding(index)
         self.units = units

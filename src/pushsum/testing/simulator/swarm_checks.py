@@ -206,7 +206,8 @@ def _is_settled(swarm: Swarm, bound: StabilityBound, total: Amount) -> bool:
 
 def _check_convergence(swarm: Swarm, devices: list[Device], *, may_wait: bool = False) -> None:
     total = add_provisional_weight(swarm, devices, swarm.oracle.compute_total([device.history for device in devices]))
-    require(total.weight > 0 or len(devices) < 2, "progress", "the connected peers hold no weight, and do not average")
+    joined_count = sum(device.history.current.has_joined for device in devices)
+    require(total.weight > 0 or joined_count < 2, "progress", "the connected peers hold no weight, and do not average")
     if devices and devices[0].state is not None:
         total = subtract_withheld_mass(swarm, devices, total, devices[0].state.holding.estimate, may_wait=may_wait)
     for device in devices if total.weight > 0 else ():
