@@ -25,7 +25,7 @@ _FIELDS_HIDDEN_IN_LIVE_VIEW = {
     *("group_id", "group_size", "owned_stripe_count", "reachability", "relayed_connection_count"),
     *("generation", "pending_generation", "protocol_version", "incompatible_version", "incompatible_contact_count"),
     *("is_throttled", "is_budget_spent", "budget_remaining_s", "credentials_error"),
-    *("budget_remaining_network_bytes", "budget_remaining_disk_bytes"),
+    *("budget_remaining_network_bytes", "budget_remaining_disk_bytes", "unacknowledged_rebase_count"),
 }
 
 
