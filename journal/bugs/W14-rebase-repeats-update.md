@@ -10,3 +10,7 @@
 rounds, in the run that saved it.
 
 **Test.** `tests/training/test_rebase.py`.
+
+**Open.** If other training gives an estimate a lead, a rebase also copies a late update in it, although that was
+scaled for the absent weight too. The average stays below the estimate that was served. In seed 244 of the night
+search, in groups, a step then counted 1.13 times. A scalar distance cannot separate that update from the training.

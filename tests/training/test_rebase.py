@@ -216,3 +216,13 @@ def test_no_phone_rebases_on_the_average_of_two_sides_that_trained_apart(create_
 @pytest.mark.parametrize("seed", range(8))
 def test_rebases_over_several_nights_erase_and_repeat_nothing(monkeypatch, mixing, seed):
     NightSearch(monkeypatch, mixing, seed).run_nights()
+
+
+@pytest.mark.xfail(reason="W14", strict=True)
+def test_a_rebase_copies_no_update_that_was_meant_for_absent_weight(monkeypatch):
+    fleet, (late_delta, later_delta) = Fleet(monkeypatch, "groups"), np.eye(MODEL_SIZE)[:2]
+    save_and_stop(fleet, "phone0", late_delta)
+    train_without(fleet, "phone1", step_size=later_delta)
+    start_phones(fleet, ["phone0"])
+    start_phones(fleet, ["phone1"])
+    assert fleet.compute_average()[0] == pytest.approx(fleet.compute_step_average()[0], rel=0.01)
