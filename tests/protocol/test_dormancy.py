@@ -1,16 +1,13 @@
 """Throttled peers in the simulator. All peers join with a weight of 1."""
 
-import numpy as np
 import pytest
 
 from pushsum.node.handover import Throttle
 from tests.protocol.support import (
-    FixedWorkload,
     assert_converges_to,
     create_swarm,
     get_protocol,
     submit_update,
-    sum_counter,
     wait_until,
 )
 
@@ -58,16 +55,3 @@ def test_with_a_budget_dormant_peers_count_in_the_mean_of_the_steps(has_budget, 
     get_protocol(swarm, "a").steps._has_budget = has_budget
     scale = swarm.submit_update("a", as_step=True).scale
     assert scale / 6 == pytest.approx(expected_fraction)
-
-
-def test_a_larger_coarse_step_ratio_sends_fewer_bytes_while_updates_keep_coming():
-    def measure_payload_bytes(ratio):
-        rng = np.random.default_rng(0)
-        workload = FixedWorkload({"w": rng.standard_normal(4000)})
-        swarm = create_swarm("abc", workload=workload, coarse_step_ratio=ratio)
-        for index in range(20):
-            swarm.devices["a"].submit_update(rng.standard_normal(4000), str(index))
-            swarm.run_rounds(1)
-        return sum_counter(swarm, "payload_bytes_sent")
-
-    assert measure_payload_bytes(2.4) < 0.75 * measure_payload_bytes(1.2)

@@ -220,7 +220,7 @@ def test_update_waits_longer_for_members_that_are_training():
 
 
 @pytest.mark.parametrize("as_step", [False, True])
-def test_stripe_that_steps_change_little_stays_pending_for_a_limited_time(as_step):
+def test_stripe_that_steps_change_little_is_published_in_every_round(as_step):
     workload = FixedWorkload({"w": np.full(4096, -1.0)})
     swarm = create_swarm(NAMES, workload=workload, upload_mode="masked", min_aggregation_count=3)
     rng, changed_rounds = np.random.default_rng(0), []
@@ -234,22 +234,6 @@ def test_stripe_that_steps_change_little_stays_pending_for_a_limited_time(as_ste
         change = swarm.devices["a"].get_estimate().tensors["w"] - previous
         assert change[:2048].std() > 0.2
         changed_rounds += [round_index] if abs(change[2048:].mean()) > 0.02 else []
-    assert (len(changed_rounds) < 6) == as_step
-    assert max(changed_rounds) > 10
+    assert changed_rounds == list(range(20))
     wait_for_convergence(swarm)
     assert sum_counter(swarm, "exposed_uploads") == 0
-
-
-def test_one_step_does_not_make_the_batches_of_a_training_group_fine():
-    workload = FixedWorkload({"w": np.full(2048, -1.0)})
-    swarm, _, members = create_masked_swarm(value=None, workload=workload)
-    rng = np.random.default_rng(0)
-    for round_index in range(8):
-        if round_index <= 2:
-            sent = record_messages(swarm)
-        for name in NAMES:
-            if name != members[0] or round_index == 4:
-                swarm.submit_update(name, {"w": rng.standard_normal(2048)}, as_step=True)
-        swarm.run_rounds(1)
-    assert max(len(message.data) for _, _, message in sent if isinstance(message, MaskedUpload)) <= 2048 * 4 / 8
-    wait_for_convergence(swarm)

@@ -76,7 +76,7 @@ def test_an_owner_that_hands_over_leaves_nothing_in_doubt(is_permanent):
     assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
-def test_a_deferred_stripe_is_settled_but_not_published():
+def test_a_stripe_with_small_steps_is_published_in_every_round():
     workload = FixedWorkload({"w": np.full(6000, -1.0)})
     swarm, rng = create_swarm("abcd", workload=workload, min_aggregation_count=3), np.random.default_rng(0)
     magnitudes, device = np.repeat([1.0, 0.01], 3000), swarm.devices["a"]
@@ -86,8 +86,7 @@ def test_a_deferred_stripe_is_settled_but_not_published():
             swarm.submit_update(name, delta, as_step=True)
         swarm.run_rounds(1)
     status = device.get_status()
-    assert status.settled_update_index >= 7
-    assert status.mixed_update_index <= 3
+    assert status.mixed_update_index == status.settled_update_index >= 7
     wait_until(swarm, lambda: device.get_status().mixed_update_index == 8)
 
 
@@ -140,7 +139,7 @@ def test_an_owner_that_withholds_its_publish_can_suspend(monkeypatch):
     complete_handover(swarm, owner_name, is_permanent=False)
 
 
-def test_an_update_that_a_coarse_masked_upload_clips_is_not_published():
+def test_an_update_that_a_masked_upload_clips_is_not_published():
     swarm = create_swarm("abcde", size=4000, min_aggregation_count=3)
     member, rng, invitations = swarm.devices[find_non_owner(swarm)], np.random.default_rng(0), []
     zeros = {name: np.zeros_like(values) for name, values in swarm.workload.get_model(0).items()}
