@@ -126,7 +126,7 @@ class Status:
     incompatible_version: int | None = None
     # Addresses that it does not dial, because an incompatible peer answered there.
     incompatible_contact_count: int = 0
-    # Each stripe of the updates up to this index is published, in doubt, or deferred until it has grown.
+    # Each stripe of the updates up to this index is published or in doubt.
     settled_update_index: int = 0
     # The updates of which a former owner may still hold a stripe, or which are withheld for missing weight.
     in_doubt_update_count: int = 0

@@ -2,11 +2,15 @@
 
 import math
 from dataclasses import dataclass, field, fields
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from pushsum.errors import InvalidInputError
 
 T = TypeVar("T")
+# With this `coarse_step_ratio`, peers of release 0.3 round plain uploads and publishes as finely as later ones.
+_FINE_STEP_RATIO = 0.0001
+# The defaults up to release 0.3, which were sized for coarse rounding.
+_COARSE_BYTE_LIMITS = {"budget_bytes_per_parameter": 1.0, "relay_bytes_per_parameter": 16.0}
 
 
 def _declare(default: T, description: str, choices: tuple[str, ...] = ()) -> T:
@@ -35,7 +39,7 @@ class SwarmSettings:
         "Relative error, in every tensor, below which nothing more is sent. Estimates end within about twice this.",
     )
     budget_bytes_per_parameter: float = _declare(
-        1.0,
+        4.0,
         "Mean bytes per parameter that a peer may upload and gossip each round. float32 shares get 8 times this.",
     )
     # "float32" saves the codec's CPU and sends 9 times the bytes. Choose it only where bandwidth is free; see
@@ -49,7 +53,7 @@ class SwarmSettings:
     )
     group_size: int = _declare(48, "Most members of a group. Larger groups send fewer bytes over more connections.")
     relay_bytes_per_parameter: float = _declare(
-        16.0, "Mean bytes per parameter that a peer may relay each round, for peers that cannot connect directly."
+        64.0, "Mean bytes per parameter that a peer may relay each round, for peers that cannot connect directly."
     )
     # "plain" saves about 4 MB in each upload of 5M parameters, and the wait for other members' updates, but shows each
     # update to the owners of its stripes. Choose it only if all devices trust each other; see journal/masking.md.
@@ -65,14 +69,23 @@ class SwarmSettings:
     small_batch_policy: str = _declare(
         "upload", "If fewer members update: upload after a bounded wait, or hold the updates.", ("upload", "hold")
     )
-    # 1.2 costs 1.9 bits a value and leaves a third for later. 2.4 halves the bytes of training at the same perplexity,
-    # but estimates trail the target by 1.5 times as much. Choose it for peers with budgets; see journal/budget.md.
     coarse_step_ratio: float = _declare(
-        1.2, "The rounding step, over the RMS of what is sent, while updates keep coming. At most 2.5."
+        _FINE_STEP_RATIO, "The rounding step of peers of release 0.3, over the RMS of what they send. At most 2.5."
     )
     metrics_window_s: float = _declare(
         60.0, "Seconds that one window of fleet metrics covers. It is at least 6 rounds."
     )
+
+    def get_byte_limit(self, name: Literal["budget_bytes_per_parameter", "relay_bytes_per_parameter"]) -> float:
+        """Return the limit `name` that is in force, in bytes per parameter and round.
+
+        Settings from releases up to 0.3 have a coarse `coarse_step_ratio`. Their default limits would not fit one
+        update a round, and stand for the present defaults.
+        """
+        is_former_default = (
+            self.coarse_step_ratio > _FINE_STEP_RATIO and getattr(self, name) == _COARSE_BYTE_LIMITS[name]
+        )
+        return float(getattr(SwarmSettings() if is_former_default else self, name))
 
     def __post_init__(self) -> None:
         for setting in fields(self):

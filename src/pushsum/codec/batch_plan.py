@@ -10,19 +10,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from pushsum.base.arrays import Array, Bounds, Float64Array
+from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.errors import ProtocolError
 
 MIN_STEP, MAX_STEP, MAX_PEAK = 1e-290, 1e78, 1e80
 # The integers of a rotated segment must fit `codec/integers.py`, and the others int64.
 _MAX_ROTATED_BIT_COUNT, _MAX_BIT_COUNT = 30, 63
-# The least mean limit in a coarse batch. It gives 7 bits a value for 22 to 42 members (journal/masking.md).
-_MIN_COARSE_LIMIT = 1.5
-_STEP_SEARCH_FACTOR = 1.05
 
 
 class Rounding(enum.Enum):
-    # Rotated, and rounded to the declared step, or to a larger one if that saves bits.
+    # Rotated, and rounded to the nearest multiple of any step. Only peers of release 0.3 declare or plan it.
     COARSE = 0
     # Rotated, and rounded at random to at most the declared step.
     FINE = 1
@@ -98,16 +95,4 @@ def _plan_segment(declarations: Sequence[SegmentDeclaration]) -> tuple[SegmentFo
     step = max(step, float(peaks.sum()) / 2 ** (_get_max_bit_count(is_rotated) - 2))
     limits = np.ceil(peaks / step).astype(np.int64)
     bit_count = (2 * int(limits.sum())).bit_length()
-    coarse_bit_count = int(2 * _MIN_COARSE_LIMIT * np.count_nonzero(peaks)).bit_length()
-    if roundings == {Rounding.COARSE} and bit_count > coarse_bit_count:
-        rounding, bit_count = Rounding.COARSE, coarse_bit_count
-        step, limits = _fit_limits(peaks, (1 << bit_count - 1) - 1)
     return SegmentFormat(rounding, step, bit_count), limits.tolist()
-
-
-def _fit_limits(peaks: Float64Array, max_sum: int) -> tuple[float, Array]:
-    """Return about the smallest step whose limits add up to at most `max_sum`, and those limits."""
-    step = max(MIN_STEP, float(peaks.sum()) / (max_sum + int(np.count_nonzero(peaks))))
-    while (limits := np.maximum(peaks // step, peaks > 0)).sum() > max_sum:
-        step *= _STEP_SEARCH_FACTOR
-    return min(step, MAX_STEP), limits.astype(np.int64)

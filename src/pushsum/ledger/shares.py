@@ -58,7 +58,7 @@ BLOCKS_SERIALIZER: Serializer[tuple[Block, ...]] = Serializer(tuple[Block, ...])
 
 class ShareKind(enum.Enum):
     UPLOAD = 0
-    # Uploads with a new update, rounded finely, or coarsely because another is expected.
+    # Uploads with a new update, rounded finely, or coarsely by a peer of release 0.3.
     UPDATE = 1
     COARSE_UPDATE = 2
     GOSSIP = 3

@@ -18,7 +18,7 @@ class ByteBudget:
     def __init__(self, clock: Clock, settings: SwarmSettings, parameter_count: int) -> None:
         self._clock = clock
         factor = _FLOAT32_FACTOR if settings.share_encoding == "float32" else 1
-        budget = factor * settings.budget_bytes_per_parameter * parameter_count
+        budget = factor * settings.get_byte_limit("budget_bytes_per_parameter") * parameter_count
         self._bytes_per_s = max(budget, _MIN_BYTES_PER_ROUND) / clock.period_s
         self._bucket = TokenBucket()
         # The time at which the bucket is no longer overdrawn.

@@ -143,7 +143,9 @@ class BatchLoop:
         """Fit the transport and the worker to the core's settings, and to the model of its newest generation."""
         state, settings = self._encoder.core.state, self._encoder.core.settings
         schema, period_s = (state.get_newest_generation() or state).schema, settings.round_period_s
-        relay_bytes = settings.relay_bytes_per_parameter * max(schema.size, _MIN_RELAY_PARAMETER_COUNT)
+        relay_bytes = settings.get_byte_limit("relay_bytes_per_parameter") * max(
+            schema.size, _MIN_RELAY_PARAMETER_COUNT
+        )
         self._transport.set_limits(
             get_max_message_size(schema), _PROGRESS_PERIOD_ROUNDS * period_s, relay_bytes / period_s
         )

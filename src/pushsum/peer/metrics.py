@@ -75,7 +75,7 @@ _DESCRIPTIONS = {
     "rounds_completed": "Rounds in which every stripe of the estimate mixed.",
     "rounds_since_mix": "Rounds since the estimate last mixed.",
     "settings_version": "The version of the signed settings that the peer uses.",
-    "settled_update_index": "The index up to which each update is published, in doubt or deferred.",
+    "settled_update_index": "The index up to which each update is published or in doubt.",
     "shares_received": "Shares credited.",
     "shares_sent": "Shares sent, repetitions included.",
     "snapshots": "Snapshots of the state written.",

@@ -30,6 +30,8 @@ _PAIRS_FACTOR = 2
 _RELEASE_FRACTION = 0.9
 # With less than this fraction of a burst, catching up and handing over would leave little for updates.
 _MIN_BURST_FRACTION = 0.25
+# A small budget keeps the rest for catching up and one update.
+_MAX_RESERVE_FRACTION = 0.5
 _MAX_VALUE = 1e18
 
 
@@ -39,7 +41,7 @@ class _Costs:
 
     # Each burst pays once for catching up and handing over, so smaller ones fit fewer updates into a budget.
     burst: float
-    # Never released. It pays for the last handover.
+    # Never released. It pays for the last update, two publishes and the handover.
     reserve: float
     # What one more batch may need. With less than this left, the peer disconnects even if it holds weight.
     margin: float
@@ -47,9 +49,9 @@ class _Costs:
 
 
 _COSTS = {
-    "network_bytes": _Costs(burst=8, reserve=4, margin=0.25, minimum=8),
+    "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8),
     # The minimum also covers opening and one snapshot, without which the log would grow from run to run.
-    "disk_bytes": _Costs(burst=16, reserve=12, margin=4, minimum=36),
+    "disk_bytes": _Costs(burst=16, reserve=16, margin=4, minimum=36),
 }
 
 
@@ -109,8 +111,9 @@ class _Account:
         self._read_spent_bytes = read_spent_bytes
         self._burst_bytes = costs.burst * scale
         self._margin_bytes = costs.margin * scale
-        self._max_overdraft_bytes = (costs.burst + costs.reserve) * scale
-        self.releasable_bytes = self._limit_bytes - costs.reserve * scale
+        reserve_bytes = min(costs.reserve * scale, _MAX_RESERVE_FRACTION * self._limit_bytes)
+        self._max_overdraft_bytes = self._burst_bytes + reserve_bytes
+        self.releasable_bytes = self._limit_bytes - reserve_bytes
         self._initial_bytes = min(self.releasable_bytes, opening_bytes + self._burst_bytes)
 
     @property

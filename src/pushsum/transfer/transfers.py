@@ -49,6 +49,8 @@ from pushsum.wire.messages import (
 
 # Bounds the memory of one frame, and how long it keeps other messages waiting.
 _MAX_DELIVERY_SHARE_COUNT = 8
+# A member learns of its backlog only from deliveries, so one with several rounds of publishes must arrive soon.
+_MAX_BACKLOG_DELIVERY_BYTES = 16_384
 _MAX_LOCATE_COUNT = 16
 # In each run, since the sender may have been the one that was absent.
 _MAX_OVERDUE_SEARCH_COUNT = 2
@@ -374,7 +376,7 @@ class Transfers(Component):
             shares = [] if channel.is_upload else outbox.list_shares_after(number - 1)[:_MAX_DELIVERY_SHARE_COUNT]
             # The other half is for the stripes that `_prepare_share` adds to weight shares.
             batches = split_into_batches(shares, measure_share_bytes, get_max_message_size(self._state.schema) / 2)
-            self._send_shares(connection, channel, outbox, number, next(batches, []))
+            self._send_shares(connection, channel, outbox, number, _limit_publish_rounds(next(batches, [])))
         return None
 
     def _build_local_delivery(self, channel: Channel, outbox: Outbox, number: int) -> LocalDelivery:
@@ -434,6 +436,18 @@ class Transfers(Component):
         self._counters["payload_bytes_sent"] += size_bytes
         self._counters["shares_sent"] += 1
         return share
+
+
+def _limit_publish_rounds(shares: list[Share]) -> list[Share]:
+    """Return `shares` up to the first repeated publish of a stripe that ends beyond `_MAX_BACKLOG_DELIVERY_BYTES`."""
+    stripe_indexes, size_bytes = set(), 0
+    for position, share in enumerate(shares):
+        size_bytes += measure_share_bytes(share)
+        if isinstance(share, PublishShare):
+            if share.publish.stripe_index in stripe_indexes and size_bytes > _MAX_BACKLOG_DELIVERY_BYTES:
+                return shares[:position]
+            stripe_indexes.add(share.publish.stripe_index)
+    return shares
 
 
 def _get_next_number(outbox: Outbox, receiver_incarnation: int) -> int:

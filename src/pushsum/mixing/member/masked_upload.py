@@ -22,9 +22,7 @@ from pushsum.ledger.records import PrivateBitCleared, UploadCommitted
 from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.context import MixingComponent, MixingContext
-from pushsum.mixing.member.masked_deferral import compute_tensor_ratios, measure_pending_tensors
 from pushsum.mixing.member.slowness import SlownessDetector
-from pushsum.mixing.precision import MIN_COARSE_SIZE
 from pushsum.overlay.connections import Connection
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.arithmetic import compute_max_magnitude, compute_rms
@@ -32,10 +30,6 @@ from pushsum.tensors.stripes import Stripe
 from pushsum.transfer.upload_settlement import Settlement
 from pushsum.wire.messages import Acknowledgment, MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
 
-# A coarse upload is clipped at about this multiple of its RMS, which minimizes the error of five levels.
-_COARSE_PEAK_RATIO = 2.2
-# The RMS of what that clips stays far below this fraction of the limit.
-_MAX_CLIPPED_RATIO = 0.25
 # The step over the peak, by the coding that an upload without masks would use.
 _UNROTATED_STEP_RATIOS = {STEP_EXACT: 2.0**-56, STEP_FLOAT32: 2.0**-24}
 
@@ -49,8 +43,8 @@ def can_fill_batch(state: PeerState, settings: SwarmSettings) -> bool:
 class _SentOffer(NamedTuple):
     # None if this peer owns the stripe.
     connection: Connection | None
-    # The offer is replaced when any of these changes: the update count, `kind`, `due_round` and `may_defer`.
-    version: tuple[int, ShareKind, int | None, bool]
+    # The offer is replaced when any of these changes: the update count, `kind` and `due_round`.
+    version: tuple[int, ShareKind, int | None]
     sent_at: float
 
 
@@ -61,8 +55,6 @@ class MaskedSender(MixingComponent):
         self._is_enabled = self._settings.upload_mode == "masked"
         self._may_expose = self._settings.small_batch_policy == "upload"
         self._keys = MaskKeys()
-        # Measured once for each update, so that all stripes are compared with the same values.
-        self._measured_update_count, self._tensor_magnitudes = -1, np.zeros(0)
         # By stripe index.
         self._offers: dict[int, _SentOffer] = {}
 
@@ -92,7 +84,6 @@ class MaskedSender(MixingComponent):
         owner: Contact,
         kind: ShareKind,
         due_round: int | None,
-        may_defer: bool,
         compute_fine_steps: Callable[[Stripe], Float64Array],
     ) -> UploadOffer | None:
         """Offer `stripe` to `owner`, unless the same offer is recent. Return the offer if `owner` is this peer.
@@ -103,15 +94,21 @@ class MaskedSender(MixingComponent):
         connection, previous = self._connections.get_by_contact(owner), self._offers.get(stripe.index)
         if not is_own and connection is None:
             return None
-        sent = _SentOffer(connection, (self._state.receipts.count, kind, due_round, may_defer), clock.now)
+        sent = _SentOffer(connection, (self._state.receipts.count, kind, due_round), clock.now)
         interval_s = max(clock.period_s, self._connections.timeouts.failure_s)
         if previous is not None and previous[:2] == sent[:2] and not clock.is_due(previous.sent_at + interval_s):
             return None
         self._offers[stripe.index] = sent
-        declarations = () if is_own else self._declare_segments(stripe, kind, compute_fine_steps(stripe))
-        ratios, key = self._compute_tensor_ratios(stripe) if may_defer else (), self._keys.public_key
-        is_urgent, is_slow = due_round is not None, self._slowness.is_slow
-        offer = UploadOffer(stripe.index, kind, declarations, key, is_urgent, is_slow, ratios, due_round)
+        declarations = () if is_own else self._declare_segments(stripe, compute_fine_steps(stripe))
+        offer = UploadOffer(
+            stripe.index,
+            kind,
+            declarations,
+            self._keys.public_key,
+            needs_fine_rounding=True,
+            is_slow=self._slowness.is_slow,
+            due_round=due_round,
+        )
         if connection is None:
             return offer
         self._connections.send(connection, offer)
@@ -125,7 +122,7 @@ class MaskedSender(MixingComponent):
         if index not in self._offers or self._offers[index].connection is not connection:
             return False
         del self._offers[index]
-        is_unmasked = invitation.batch_id is None and connection is not None and not invitation.is_deferral
+        is_unmasked = invitation.batch_id is None and connection is not None
         return self.is_private(index) and (self._may_expose or not (invitation.is_exposed or is_unmasked))
 
     def forget_offer(self, index: int) -> None:
@@ -143,7 +140,7 @@ class MaskedSender(MixingComponent):
         scale: float,
         correction: Correction,
     ) -> bool:
-        """Commit and send `fraction` of the stripe. Return False if a fine upload was clipped."""
+        """Commit and send `fraction` of the stripe. Return False if the upload was clipped."""
         stripe, batch_id = self._state.stripes[invitation.stripe_index], invitation.batch_id or 0
         pending, codec = self._state.holding.pending[stripe.index], BatchCodec(stripe.bounds, invitation.formats)
         # Whoever knew the dither could tell from a remainder what was rounded.
@@ -159,24 +156,14 @@ class MaskedSender(MixingComponent):
         )
         self._budget.spend(len(data))
         self._counters.update(upload_bytes_sent=len(data), payload_bytes_sent=len(data), shares_sent=1)
-        if any(each.rounding is Rounding.COARSE for each in invitation.formats):
-            return True
         # Rounding to float64 can leave more than a fixed-point step.
         max_remainders = [each.step * (1 + 2.0 ** (each.bit_count - 48)) for each in invitation.formats]
-        is_complete = bool((compute_rms(pending, stripe.bounds) <= max_remainders).all())
+        # A segment whose limit is 0 was not sent, and its step was chosen for other members.
+        is_sent = np.array(invitation.limits) > 0
+        is_complete = bool((compute_rms(pending, stripe.bounds) <= is_sent * max_remainders).all())
         if is_complete and fraction == 1:
             self.clear_private_bit(stripe.index)
         return is_complete
-
-    def has_coarse_remainder(self, invitation: UploadInvitation) -> bool:
-        """Return whether the stripe's pending mass is no more than a coarse upload for `invitation` leaves.
-
-        It is more if mass that became pending after the offer has exceeded the limits.
-        """
-        stripe, limits = self._state.stripes[invitation.stripe_index], np.array(invitation.limits, np.float64)
-        step_counts = np.maximum(limits > 0, _MAX_CLIPPED_RATIO * limits)
-        remainders = compute_rms(self._state.holding.pending[stripe.index], stripe.bounds)
-        return bool((remainders <= step_counts * [each.step for each in invitation.formats]).all())
 
     def count_upload(self, invitation: UploadInvitation) -> None:
         if self.is_private(invitation.stripe_index):
@@ -203,24 +190,12 @@ class MaskedSender(MixingComponent):
             if data := encode_rounded(noise, stripe.bounds, steps, factor=1 / scale):
                 self._transfers.commit(receiver, MassShare(ShareKind.RETURN, CodedBlock(stripe.index, scale, data)))
 
-    def _compute_tensor_ratios(self, stripe: Stripe) -> tuple[float, ...]:
-        state = self._state
-        if self._measured_update_count != state.receipts.count:
-            self._measured_update_count, self._tensor_magnitudes = state.receipts.count, measure_pending_tensors(state)
-        magnitudes = compute_rms(state.holding.pending[stripe.index], stripe.bounds)
-        return compute_tensor_ratios(self._tensor_magnitudes[stripe.tensor_range], magnitudes)
-
-    def _declare_segments(
-        self, stripe: Stripe, kind: ShareKind, fine_steps: Float64Array
-    ) -> tuple[SegmentDeclaration, ...]:
+    def _declare_segments(self, stripe: Stripe, fine_steps: Float64Array) -> tuple[SegmentDeclaration, ...]:
         pending, declarations = self._state.holding.pending[stripe.index], []
-        magnitudes = compute_rms(pending, stripe.bounds)
         codings = self._precision.select_codings(stripe, fine_steps, np.zeros(len(fine_steps), bool))
-        for (start, end), magnitude, step in zip(pairwise(stripe.bounds), magnitudes, codings.tolist(), strict=True):
+        for (start, end), step in zip(pairwise(stripe.bounds), codings.tolist(), strict=True):
             if step in _UNROTATED_STEP_RATIOS:
                 rounding, peak = Rounding.UNROTATED, compute_max_magnitude(pending[start:end])
-            elif kind is ShareKind.COARSE_UPDATE and end - start >= MIN_COARSE_SIZE:
-                rounding, peak = Rounding.COARSE, _COARSE_PEAK_RATIO * magnitude
             else:
                 rounding, peak = Rounding.FINE, compute_max_magnitude(rotate_segment(pending[start:end]))
             peak = float(round_up_peaks(np.array(peak)))

@@ -8,7 +8,7 @@ An update is published once each of its stripes is:
                            in doubt -- the former owner has passed its sum on, and a publish follows --> published
 
 An update is settled once nothing that this peer or its group can do now would publish more of it: each stripe is
-published, in doubt, or deferred by its owner. Trainers and handovers wait only for that.
+published or in doubt. Trainers and handovers wait only for that.
 """
 
 import itertools
@@ -36,7 +36,6 @@ class _Upload(NamedTuple):
     # The peer's update count at the time.
     update_count: int
     sent_at: float
-    is_deferral: bool = False
 
 
 @dataclass(slots=True)
@@ -51,7 +50,7 @@ class _Release:
 
 @dataclass(slots=True)
 class _StripeProgress:
-    # Update counts. A deferral counts as an upload.
+    # Update counts.
     uploaded_count: int = 0
     settled_count: int = 0
     uploads: deque[_Upload] = field(default_factory=deque)
@@ -115,11 +114,6 @@ class PublicationTracker(MixingComponent):
         if saved.published_count >= saved.sent_count:
             saved = replace(saved, sent_at=self._earliest_swarm_time)
         self._save(index, replace(self._assign_owner(saved, owner_id), sent_count=self._state.receipts.count))
-
-    def record_deferral(self, index: int) -> None:
-        progress = self._stripes[index]
-        progress.uploaded_count = self._state.receipts.count
-        progress.uploads.append(_Upload(0, progress.uploaded_count, self._earliest_swarm_time, is_deferral=True))
 
     def record_withholding(self, index: int) -> None:
         """Note that the stripe's pending mass has become a share to this peer itself."""
@@ -190,7 +184,8 @@ class PublicationTracker(MixingComponent):
             if upload.number > included_number:
                 break
             progress.settled_count = upload.update_count
-            if is_published and not progress.uploads.popleft().is_deferral:
+            if is_published:
+                progress.uploads.popleft()
                 saved = replace(saved, published_count=upload.update_count, sent_at=upload.sent_at)
         for peer_id, release in list(progress.releases.items()) if is_published else ():
             is_included = release.number is not None and release.number <= included_number

@@ -26,7 +26,7 @@ from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.owner.gossip_coding import PartnerMean, Selection, check_segment_values
 from pushsum.mixing.owner.swarm_size import SwarmSizeEstimator
 from pushsum.overlay.connections import Connection
-from pushsum.tensors.arithmetic import add_scaled, compute_rms
+from pushsum.tensors.arithmetic import add_scaled
 from pushsum.tensors.stripes import Stripe
 from pushsum.wire.messages import GossipDecline, GossipMean, GossipOffer, GossipRefinement, MeanSummary
 
@@ -59,8 +59,8 @@ class _OwnedStripe:
     started_count: int = 0
     # Gossip ends for the round when this reaches zero. Each agreement lowers it, and a disagreement raises it.
     unconfirmed_count: int = 0
-    # From the last exchange since the last publish.
-    distances: Float64Array | None = None
+    # Whether its mean has been compared with a partner's since the last publish.
+    has_compared: bool = False
 
 
 class Gossip(MixingComponent):
@@ -76,7 +76,7 @@ class Gossip(MixingComponent):
 
     @property
     def is_busy(self) -> bool:
-        """Whether any group expects more updates, so that publishes and gossip may be coarse."""
+        """Whether any group has received an update for the next publish."""
         return self._clock.swarm_time < self._busy_until
 
     def lacks_partners(self, count: int) -> bool:
@@ -91,24 +91,21 @@ class Gossip(MixingComponent):
         return self._swarm
 
     def record_upload(self, kind: ShareKind) -> None:
-        """Extend `is_busy` if `kind` has an update, so that the next publish is coarse.
-
-        After a coarse update, so are all publishes until its remainder is due.
-        """
+        """Extend `is_busy` beyond the next publish if `kind` has an update."""
         if kind.has_update:
-            last_round = self._clock.swarm_round + 1 + tuning.STREAMING_ROUNDS * (kind is ShareKind.COARSE_UPDATE)
-            self._busy_until = max(self._busy_until, (last_round + tuning.UPLOAD_END_PHASE) * self._clock.period_s)
+            end_round = self._clock.swarm_round + 1 + tuning.UPLOAD_END_PHASE
+            self._busy_until = max(self._busy_until, end_round * self._clock.period_s)
 
     def resume_stripe(self, index: int) -> None:
         """Restart this round's gossip of the stripe `index`, whose mean has changed since its agreements."""
         if (owned := self._owned.get(index)) is not None:
             owned.started_count, owned.unconfirmed_count = 0, max(1, owned.unconfirmed_count)
 
-    def take_distances(self, index: int) -> Float64Array | None:
-        """Return the distances to the last partner, or None if the stripe has had none since the previous call."""
+    def take_comparison(self, index: int) -> bool:
+        """Return whether the stripe's mean has been compared with a partner's since the previous call."""
         owned, self._swarm = self._owned[index], None
-        distances, owned.distances = owned.distances, None
-        return distances
+        has_compared, owned.has_compared = owned.has_compared, False
+        return has_compared
 
     def reconfigure(self, change: GroupChange) -> None:
         previous, configuration, self._swarm = change.old, change.new, None
@@ -300,9 +297,6 @@ class Gossip(MixingComponent):
         clock, exchange_id = self._clock, self._rng.getrandbits(32) + 1
         thresholds = self._precision.compute_tolerances(stripe)
         summary = self._late_mass.summarize_mean(stripe.index)
-        if self.is_busy and (total := self._state.holding.sums.get(stripe.index)) is not None:
-            changes = compute_rms(total, stripe.bounds) / to_float(self._group.configuration.weight)
-            thresholds = np.maximum(thresholds, tuning.GOSSIP_STOP_RATIO * changes)
         offer = GossipOffer(
             stripe.index,
             exchange_id,
@@ -329,10 +323,8 @@ class Gossip(MixingComponent):
         own_sketch = sketch.compute_sketch(mean, stripe.bounds, offer.exchange_id)
         distances = sketch.estimate_rms(own_sketch.astype(np.float64) - offer.sketch, stripe.bounds)
         summaries = self._late_mass.summarize_mean(stripe.index), offer.summary
-        # A coarse threshold would leave part of the late mass where it is.
-        needs_precision = any(each.needs_heavy_partner for each in summaries)
-        thresholds = self._precision.compute_tolerances(stripe) if needs_precision else offer.thresholds
-        distances[distances <= thresholds] = 0
+        # While updates arrive, a peer of release 0.3 offers thresholds far above the tolerance.
+        distances[distances <= np.minimum(offer.thresholds, self._precision.compute_tolerances(stripe))] = 0
         is_exact = self._precision.find_exact_segments(stripe)
         exact = Selection.from_mask(stripe, (distances > 0) & is_exact)
         coded, data = Selection.from_mask(stripe, (distances > 0) & ~is_exact), b""
@@ -392,7 +384,7 @@ class Gossip(MixingComponent):
     def _record_distances(self, owned: _OwnedStripe, distances: Float64Array) -> bool:
         """Return whether the two means disagree."""
         disagrees = bool(distances.any())
-        owned.distances = distances.astype(np.float64)
+        owned.has_compared = True
         owned.unconfirmed_count = 2 if disagrees else owned.unconfirmed_count - (owned.exchange is not None)
         return disagrees
 

@@ -23,7 +23,6 @@ from pushsum.ledger.records import BatchSummed
 from pushsum.ledger.shares import CodedBlock, Correction, ShareKind
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.late_mass import LateMass
-from pushsum.mixing.member.masked_deferral import coarsen_offer, is_group_streaming, should_defer
 from pushsum.mixing.member.masked_upload import can_fill_batch
 from pushsum.mixing.owner.gossip import Gossip
 from pushsum.mixing.owner.publish import Publisher
@@ -80,9 +79,8 @@ class BatchCollector(MixingComponent):
         self._may_expose = self._settings.small_batch_policy == "upload"
         # By batch id.
         self._batches: dict[int, _Batch] = {}
-        # Both by stripe index.
+        # By stripe index.
         self._queues: dict[int, _OfferQueue] = {}
-        self._deferred_since: dict[int, float] = {}
         self._open_channels: set[Channel] = set()
 
     def is_in_open_batch(self, channel: Channel) -> bool:
@@ -97,7 +95,7 @@ class BatchCollector(MixingComponent):
                 return
         queue = self._queues.setdefault(index, _OfferQueue(self._clock.now))
         queue.has_new_offer = True
-        # A fine publish would be wasted on an estimate that is about to change.
+        # Publishes must not wait for slow members while updates are queued.
         if self._may_expose:
             self._gossip.record_upload(offer.kind)
         if connection is None:
@@ -180,7 +178,7 @@ class BatchCollector(MixingComponent):
         return next(time for time in times if time > self._clock.now)
 
     def _close_queue(self, index: int, queue: _OfferQueue) -> list[UploadInvitation]:
-        """Invite or defer the offers in `queue`, or keep them while there are too few for the stripe `index`.
+        """Invite the offers in `queue`, or keep them while there are too few for the stripe `index`.
 
         Return the invitation for this peer itself if no batch opens. Otherwise `_sum_batch` returns it.
         """
@@ -197,26 +195,14 @@ class BatchCollector(MixingComponent):
         if is_exposed and not self._may_close_small_batch(index, queue):
             return []
         queue.offers = {}
-        is_deferral = len(offers) > 1 and self._defer_offers(index, list(offers.values()), queue.own_offer)
-        if len(offers) > 1 and not is_deferral:
-            for connection in offers if is_group_streaming(offers.values()) else ():
-                if self._group.configuration.by_peer_id[connection.contact.peer_id].is_training:
-                    offers[connection] = coarsen_offer(offers[connection], self._state.stripes[index].bounds)
+        if len(offers) > 1:
             for part in self._separate_slow_members(offers):
                 self._open_batch(index, part, is_exposed)
             return []
-        invitation = UploadInvitation(index, is_exposed=not is_deferral, is_deferral=is_deferral)
+        invitation = UploadInvitation(index, is_exposed=True)
         for connection in offers:
             self._connections.send(connection, invitation)
         return self._invite_self(invitation)
-
-    def _defer_offers(self, index: int, offers: list[UploadOffer], own_offer: UploadOffer | None) -> bool:
-        """Return whether the stripe stays pending, and track for how long it has."""
-        since = self._deferred_since.pop(index, self._clock.now)
-        is_in_time = self._clock.now - since < tuning.MAX_DEFERRAL_ROUNDS * self._clock.period_s
-        if is_in_time and (own_offer is None or own_offer.tensor_ratios) and should_defer(offers):
-            self._deferred_since[index] = since
-        return index in self._deferred_since
 
     def _meets_min_aggregation_count(self, offers: list[UploadOffer]) -> bool:
         """Return whether `offers` has at least `min_aggregation_count` updates. If it has none, count all offers."""

@@ -21,10 +21,10 @@ class UploadOffer:
     kind: ShareKind
     declarations: tuple[SegmentDeclaration, ...]
     public_key: bytes
-    # Whether the sender is handing over.
-    is_urgent: bool
+    # Keeps an owner of release 0.3 from rounding the batch coarsely or deferring it. Later owners do neither.
+    needs_fine_rounding: bool
     is_slow: bool
-    # For each segment, the RMS of its whole tensor over its own. Empty unless the upload may be deferred.
+    # Ignored. A member of release 0.3 sends them to allow a deferral.
     tensor_ratios: tuple[Annotated[float, Range(0, MAX_TENSOR_RATIO)], ...] = ()
     # During a handover, the swarm round whose first batch must include the upload. After that it is overdue.
     due_round: int | None = None
@@ -46,7 +46,7 @@ class UploadInvitation:
     previous_key: bytes = b""
     next_key: bytes = b""
     sealing_key: bytes = b""
-    # Whether to upload nothing until the next update.
+    # Only between peers of release 0.3.
     is_deferral: bool = False
 
     def check_invariants(self) -> None:
