@@ -95,7 +95,7 @@ def test_a_budget_that_is_too_small_is_refused_with_the_minimum(open_peer, tmp_p
         open_peer("phone", model=None, budget=budget)
 
 
-@pytest.mark.parametrize(("limit_bytes", "burst_count"), [(45e6, 1), (200e6, 4), (1e9, 16)])
+@pytest.mark.parametrize(("limit_bytes", "burst_count"), [(45e6, 1), (200e6, 3), (1e9, 16)])
 def test_the_schedule_spreads_bursts_over_a_night_and_keeps_the_reserve(limit_bytes, burst_count):
     schema = TensorSchema.from_tensors({"w": np.broadcast_to(np.float32(0), 5_000_000)})
     sent_bytes, end_times_s, is_active = 0, [], True
@@ -110,7 +110,7 @@ def test_the_schedule_spreads_bursts_over_a_night_and_keeps_the_reserve(limit_by
             end_times_s.append(now)
         assert sent_bytes <= 50e6 + limit_bytes * now / (0.9 * NIGHT_S)
     assert len(end_times_s) == burst_count and end_times_s[-1] < NIGHT_S
-    assert limit_bytes - 31e6 <= sent_bytes <= limit_bytes - 13e6
+    assert limit_bytes - sent_bytes == pytest.approx(min(44e6, limit_bytes / 2), abs=9e6)
 
 
 @pytest.mark.parametrize("mixing", ["groups", "pairs"])

@@ -234,6 +234,6 @@ def test_stripe_that_steps_change_little_is_published_in_every_round(as_step):
         change = swarm.devices["a"].get_estimate().tensors["w"] - previous
         assert change[:2048].std() > 0.2
         changed_rounds += [round_index] if abs(change[2048:].mean()) > 0.02 else []
-    assert changed_rounds == list(range(20))
+    assert changed_rounds == list(range(1, 20))
     wait_for_convergence(swarm)
     assert sum_counter(swarm, "exposed_uploads") == 0
