@@ -7,15 +7,19 @@ It is the joined weight, unless the peer's group has less. The pending mass then
 - The wait times out. Steps and rounding remainders are withheld if they were meant for over twice the group's weight.
   For other updates, and in a group with no weight at all, provisional weight stands in (`provisional_weight.py`).
 
+A step can be meant for more than the joined weight. It is withheld once the group has under half of that.
+
 Withheld mass is a share that the peer commits to itself. `share_router.py` credits it once the weight is connected.
 """
 
 import math
+from itertools import takewhile
 
 import numpy as np
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Array, Float64Array
+from pushsum.ledger.rebase_state import REBASE_ID_PREFIX
 from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.ledger.weights import to_float
 from pushsum.mixing import provisional_weight
@@ -35,6 +39,9 @@ class PendingWeight(MixingComponent):
         self.units = self._state.joined_weight
         # Since when the group has had insufficient weight for this peer's joined weight.
         self._insufficient_since = math.inf
+        self._is_step_check_due = True
+        # The update count when `_withhold_heavy_steps` last withheld the pending mass.
+        self._withheld_count = 0
         published_count = self._count_published()
         unpublished = (each for each in self._state.receipts.recent.values() if each.update_index > published_count)
         # The age at this start of the oldest unpublished update.
@@ -55,6 +62,7 @@ class PendingWeight(MixingComponent):
     def reconfigure(self, change: GroupChange) -> None:
         old, new, state = change.old, change.new, self._state
         has_lost_weight = new.weight < tuning.MIN_REMAINING_WEIGHT_FRACTION * old.weight > 0
+        self._is_step_check_due |= new.weight < old.weight
         if new.weight >= state.joined_weight:
             self.units = state.joined_weight
         if new.can_take_updates(self._group.own_member.weight, state.joined_weight):
@@ -82,6 +90,9 @@ class PendingWeight(MixingComponent):
     def advance(self, *, may_assume_weight: bool) -> None:
         """End a wait that has timed out. `may_assume_weight` says that the peer is synced, and keeps its weight."""
         group, holding = self._group.configuration, self._state.holding
+        if self._is_step_check_due and group.weight > 0:
+            self._is_step_check_due = False
+            self._withhold_heavy_steps()
         if self._has_regained_weight():
             provisional_weight.release_provisional_mass(self._writer)
         if holding.provisional_weight:
@@ -105,6 +116,21 @@ class PendingWeight(MixingComponent):
         provisional_weight.withhold_provisional_mass(self._writer, self._transfers, units)
         if self._group.configuration.weight < self.units:
             self._reduce_weight(max(1, self._group.configuration.weight))
+
+    def _withhold_heavy_steps(self) -> None:
+        """Withhold the pending mass if it has a step that was scaled for over twice the group's weight."""
+        state, group_weight, units = self._state, self._group.configuration.weight, self.units
+        count = max(self._withheld_count, self._count_published())
+        receipts = takewhile(lambda each: each.update_index > count, reversed(state.receipts.recent.values()))
+        scale = max((each.scale for each in receipts if not each.update_id.startswith(REBASE_ID_PREFIX)), default=0.0)
+        if (
+            scale > 1
+            and scale * state.joined_weight > MAX_MAGNIFICATION * group_weight / tuning.MIN_REMAINING_WEIGHT_FRACTION
+        ):
+            # With this margin, the step enters although a light member has not returned.
+            self.units = int(tuning.MIN_REMAINING_WEIGHT_FRACTION * scale * state.joined_weight)
+            self._reduce_weight(group_weight)
+            self.units, self._withheld_count = units, state.receipts.count
 
     def _count_published(self) -> int:
         return min((each.published_count for each in self._state.publications.values()), default=0)

@@ -1,0 +1,26 @@
+"""A step that was scaled for a whole group is not published over a small part of it."""
+
+import pytest
+
+from tests.protocol.support import assert_converges_to, create_swarm, restart_peer, submit_update
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_a_step_waits_for_the_weight_that_it_was_scaled_for(has_restarted):
+    stopped_names = "cdefghijkl"
+    swarm = create_swarm("ab" + stopped_names)
+    first = submit_update(swarm, "a", 1.0, as_step=True)
+    start_value = 1 + first.scale / 12
+    assert_converges_to(swarm, start_value)
+    for name in stopped_names:
+        swarm.network.set_offline(name, True)
+    swarm.run_rounds(0.2)
+    assert submit_update(swarm, "a", 1.0, as_step=True).scale == 12
+    if has_restarted:
+        restart_peer(swarm, "a")
+    for _ in range(40):
+        swarm.run_rounds(1)
+        assert swarm.devices["b"].get_estimate().tensors["w"].max() <= start_value + 1.01
+    assert swarm.devices["b"].get_estimate().is_current
+    swarm.network.heal()
+    assert_converges_to(swarm, start_value + 1)
