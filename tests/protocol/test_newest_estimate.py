@@ -1,5 +1,7 @@
 """An older estimate neither replaces a newer one, nor becomes current or is adopted while a newer one may exist."""
 
+from dataclasses import replace
+
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
@@ -146,3 +148,21 @@ def test_a_new_peer_adopts_from_a_seed_whose_partners_have_suspended_or_departed
     device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
     wait_until(swarm, lambda: not device.state.is_joining, max_rounds)
     assert_converges_to(swarm, 1.0, ["a", "new"])
+
+
+@for_each_mixing
+def test_a_new_public_peer_adopts_the_newest_estimate_of_stale_phones_that_cannot_mix_without_it(mixing):
+    swarm = create_swarm("a", mixing=mixing)
+    for name in "xyz":
+        add_peer(swarm, name, is_dial_only=True, nat_kind="symmetric")
+    assert_converges_to(swarm, 1.0)
+    complete_handover(swarm, "x", is_permanent=False)
+    submit_update(swarm, "y", 4.0)
+    assert_converges_to(swarm, 2.0, list("ayz"))
+    swarm.destroy_disk("a")
+    swarm.devices["x"].start()
+    swarm.run_rounds(45)
+    swarm.hosts["a"] = replace(swarm.hosts["a"], seeds=("x:7400",))
+    device = add_peer(swarm, "a", 7.0, adopt=True)
+    wait_until(swarm, lambda: not device.state.is_joining)
+    assert device.call(lambda core, _: core.get_join_receipt()).adopted_tensors["w"][0] == pytest.approx(2, abs=1e-2)

@@ -24,6 +24,8 @@ class Adoption(Component):
         self._retry_at = self._sample_at = self._clock.now
         self._needs_current_until = self._clock.now + tuning.CURRENT_ESTIMATE_TIMEOUT_ROUNDS * self._clock.period_s
         self._started_at = self._clock.local_time
+        # Of each connected partner that has refused, `EstimateReply.mixed_round` and the time of its first refusal.
+        self._refusals: dict[Connection, tuple[float, float]] = {}
         self._copy_count = 0
         self._values: Array | None = None
         # The swarm time at which the adopted estimate last mixed.
@@ -64,7 +66,21 @@ class Adoption(Component):
             if connections and clock.is_due(self._retry_at):
                 self._retry_at = clock.now + clock.poll_s
                 needs_current = not self._state.is_joining or clock.now < self._needs_current_until
-                self._connections.send_request(self._rng.choice(connections), EstimateRequest(needs_current), _ESTIMATE)
+                self._refusals = {key: each for key, each in self._refusals.items() if key in connections}
+                newest = None if needs_current else self._find_newest_partner()
+                request = EstimateRequest(needs_current, accepts_stale=newest is not None)
+                self._connections.send_request(newest or self._rng.choice(connections), request, _ESTIMATE)
+
+    def _find_newest_partner(self) -> Connection | None:
+        """Return the partner with the newest estimate, once two have refused and no current one has been found since.
+
+        They would make each other current if they could mix, which may need this peer as their only public one.
+        """
+        refused_times = sorted(refused_at for _, refused_at in self._refusals.values())
+        cutoff = self._clock.now - tuning.CURRENT_PEER_SEARCH_ROUNDS * self._clock.period_s
+        if len(refused_times) < 2 or refused_times[1] > cutoff:
+            return None
+        return max(self._refusals, key=self._refusals.__getitem__)
 
     def has_newest_estimate(self, departure_timeout_s: float) -> bool:
         """Return whether a new peer may adopt this estimate although it is not current.
@@ -87,14 +103,20 @@ class Adoption(Component):
         age_s = max(0.0, clock.local_time - (clock.mixed_at or 0.0))
         self._connections.send(connection, NewerEstimateReply(self.copy_estimate(), age_s, clock.mixed_round))
 
-    def handle_request(self, connection: Connection, *, is_suitable: bool, is_current: bool) -> None:
+    def handle_request(self, connection: Connection, *, is_suitable: bool, is_current: bool, is_active: bool) -> None:
         """Send a copy of the estimate if `is_suitable` and the round's limit allow it, or else an empty reply."""
         clock, stripes = self._clock, self.copy_estimate() if is_suitable else ()
         mixed_at = clock.to_swarm_time(clock.mixed_at) if is_current and clock.mixed_at is not None else None
         observations = () if is_current else self._state.ledger.observations.values()
-        contacts = [each.contact for each in observations if each.address and each.joined_weight and not each.has_left]
+        contacts = [
+            each.contact
+            for each in observations
+            if each.address not in (None, connection.contact.address) and each.joined_weight and not each.has_left
+        ]
         referrals = self._rng.sample(contacts[-tuning.VIEW_SIZE :], min(len(contacts), tuning.SAMPLE_COUNT))
-        self._connections.send(connection, EstimateReply(stripes, mixed_at, tuple(referrals)))
+        self._connections.send(
+            connection, EstimateReply(stripes, mixed_at, tuple(referrals), clock.mixed_round if is_active else None)
+        )
 
     def handle_export_request(self, connection: Connection, refusal: str | None) -> None:
         """Send the estimate on `connection`, or else `refusal`, which says why the estimate is not current."""
@@ -108,6 +130,14 @@ class Adoption(Component):
     def handle_reply(self, connection: Connection, reply: EstimateReply) -> None:
         state = self._state
         is_expected = self._connections.complete_request(connection, _ESTIMATE) is not None
+        if reply.mixed_at is not None:
+            # A current partner is at most busy.
+            self._refusals.clear()
+        elif is_expected and state.is_joining and not reply.stripes and reply.mixed_round is not None:
+            _, refused_at = self._refusals.get(connection, (0.0, self._clock.now))
+            self._refusals[connection] = reply.mixed_round, refused_at
+        else:
+            self._refusals.pop(connection, None)
         for contact in reply.referrals if is_expected and state.is_joining and not reply.stripes else ():
             if contact.address is not None:
                 self._connections.dial(contact.address, contact.peer_id)

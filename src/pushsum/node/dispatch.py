@@ -225,10 +225,14 @@ class Dispatcher:
         protocol = self._protocol
         protocol.refresh_estimate()
         is_current = protocol.is_current
-        is_suitable = is_current
-        if not (is_current or request.needs_current or protocol.mixer is None or protocol.models.is_outdated):
-            is_suitable = protocol.adoption.has_newest_estimate(protocol.settings.departure_timeout_s)
-        protocol.adoption.handle_request(connection, is_suitable=is_suitable, is_current=is_current)
+        is_suitable, is_active = is_current, protocol.mixer is not None and not protocol.models.is_outdated
+        if is_active and not (is_current or request.needs_current):
+            is_suitable = request.accepts_stale or protocol.adoption.has_newest_estimate(
+                protocol.settings.departure_timeout_s
+            )
+        protocol.adoption.handle_request(
+            connection, is_suitable=is_suitable, is_current=is_current, is_active=is_active
+        )
 
     def _handle_distance_report(self, connection: Connection, report: messages.DistanceReport) -> None:
         self._protocol.distances.handle_report(connection, report)

@@ -14,6 +14,8 @@ from pushsum.tensors.schema import TensorSchema
 class EstimateRequest:
     # False if the sender has found no current peer to adopt from, and also takes an estimate that cannot be outdated.
     needs_current: bool
+    # Whether it takes this estimate at any age, as the newest of several peers that are not current.
+    accepts_stale: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,6 +27,8 @@ class EstimateReply:
     mixed_at: SwarmTime | None
     # From a sender that is not current: public peers that it has seen, and that the receiver may be able to reach.
     referrals: Annotated[tuple[Contact, ...], MaxLength(tuning.SAMPLE_COUNT)] = ()
+    # The sender's `Clock.mixed_round`, or None if it cannot mix yet.
+    mixed_round: SwarmRound | None = None
 
 
 @dataclass(frozen=True, slots=True)
