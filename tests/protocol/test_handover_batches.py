@@ -7,6 +7,7 @@ from pushsum.ledger.shares import Inbox, MassShare, RawBlock, ShareKind
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from pushsum.wire import messages
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update
+from tests.protocol.test_retention import pause_running_peers
 
 pytestmark = pytest.mark.parametrize("mixing", ["groups", "pairs"])
 
@@ -65,3 +66,15 @@ def test_inboxes_that_exceed_one_header_pass_to_a_successor(mixing):
     swarm.devices["a"]._store._write_snapshot(swarm.devices["a"].state)
     complete_handover(swarm, "a", is_permanent=True)
     assert all(successor.inboxes[key].cursors == inbox.cursors for key, inbox in inboxes.items())
+
+
+def test_records_neither_grow_nor_become_younger_with_each_leave(mixing):
+    swarm = create_swarm("ab", mixing=mixing)
+    restart_peer(swarm, "a")
+    for leaver, joiner in zip("abcd", "cdef", strict=True):
+        swarm.run_rounds(5)
+        complete_handover(swarm, leaver, is_permanent=True)
+        add_peer(swarm, joiner, seeds=list(swarm.devices))
+        pause_running_peers(swarm, 10)
+    ledger = swarm.devices["e"].state.ledger
+    assert (ledger.liabilities, max(len(inbox.former_holders) for inbox in ledger.inboxes.values())) == ({}, 1)

@@ -7,6 +7,7 @@ from pushsum.ledger.ledger import LINEAGE_LENGTH, Ledger
 from pushsum.ledger.lineage import Lineage, LineageEntry
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
+from tests.protocol.test_retention import pause_running_peers
 
 both_modes = pytest.mark.parametrize("mixing", ["groups", "pairs"])
 
@@ -122,6 +123,45 @@ def test_an_old_backup_that_is_detected_one_run_late_owes_its_weight(mixing):
     swarm.devices["a"].start()
     assert_converges_to(swarm, 2.0)
     assert check_audit(swarm).live_weight == 5
+
+
+@both_modes
+@pytest.mark.parametrize("later_order", ["az", "za"])
+def test_of_two_copies_with_many_restarts_the_later_first_start_pays(mixing, later_order):
+    swarm = create_swarm("abcd", mixing=mixing)
+    swarm.devices["a"].stop()
+    swarm.add_host("z", "bcd")
+    swarm.restore_backup(swarm.take_backup("a"), "z")
+    swarm.network.set_partition("bz")
+    for name in "az" + later_order * (LINEAGE_LENGTH + 2):
+        swarm.devices[name].start()
+        swarm.run_rounds(4)
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.network.heal()
+    for name in later_order:
+        swarm.devices[name].start()
+    submit_update(swarm, "b", 4.0)
+    assert_converges_to(swarm, 2.0)
+    assert (check_audit(swarm).live_weight, list_rollback_counts(swarm, "az")) == (4, [0, 1])
+
+
+@both_modes
+def test_a_fork_whose_accounts_have_expired_owes_what_it_resumed(mixing):
+    swarm = create_swarm("abcd", mixing=mixing)
+    swarm.add_host("z", "bcd")
+    swarm.network.set_partition("bz")
+    swarm.restore_backup(swarm.take_backup("a"), "z").start()
+    submit_update(swarm, "a", 4.0)
+    for _ in range(2):
+        swarm.run_rounds(5)
+        complete_handover(swarm, "z", is_permanent=False)
+        swarm.devices["z"].start()
+    swarm.run_rounds(5)
+    pause_running_peers(swarm)
+    assert swarm.devices["z"].state.ledger.retired_count > 1
+    swarm.network.heal()
+    assert_converges_to(swarm, 2.0)
+    assert check_audit(swarm).live_weight == 4
 
 
 def create_lineage(peer_id, depths):

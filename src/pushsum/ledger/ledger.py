@@ -92,6 +92,8 @@ class Liability:
     received_at: float = 0.0
     # As in `Inbox`.
     former_holders: dict[int, int] = field(default_factory=dict)
+    # In handover records: how long successors have held it.
+    age_s: float = 0.0
 
 
 @dataclass(slots=True)
@@ -199,17 +201,22 @@ class Ledger:
         while entry_count > MAX_TOTAL_HISTORY_LENGTH:
             entry_count -= sum(len(each.entries) for each in histories.pop(next(iter(histories))))
 
-    def retire(self, count: int) -> None:
-        """Compact the accounts of the first `count` incarnations, and stop answering for them."""
+    def compact_accounts(self, count: int) -> None:
+        """Replace the accounts of the first `count` incarnations by their total."""
         retired = {entry.incarnation for entry in self.chain[:count]}
         for key in [key for key in self.accounts if key[0] in retired]:
             account = self.accounts.pop(key)
             self.retired_outflow += account.debited - account.credited
+        self.retired_count = count
+
+    def retire(self, count: int) -> None:
+        """Compact the accounts of the first `count` incarnations, and stop answering for them."""
+        self.compact_accounts(count)
+        retired = {entry.incarnation for entry in self.chain[:count]}
         self.inboxes = {key: each for key, each in self.inboxes.items() if each.holder_incarnation not in retired}
         self.liabilities = {
             key: each for key, each in self.liabilities.items() if each.holder_incarnation not in retired
         }
-        self.retired_count = count
 
 
 def build_lineage(chain: list[Incarnation], length: int | None = None) -> Lineage:

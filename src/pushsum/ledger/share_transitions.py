@@ -187,8 +187,10 @@ def _credit_weight(state: PeerState, channel: Channel, weight: int) -> None:
     ledger, (sender, receiver) = state.ledger, channel
     holder = ledger.inboxes[receiver].holder_incarnation
     state.holding.weight += weight
-    # The audit counts weight that was sent to a leaver as departed, so it returns from 0, which is no incarnation.
-    ledger.get_account(holder, sender if holder == receiver else 0).credited += weight
+    # The audit counts weight that was sent to a leaver or a retired incarnation as departed, so it returns from 0,
+    # which is no incarnation.
+    is_retired = any(entry.incarnation == holder for entry in ledger.chain[: ledger.retired_count])
+    ledger.get_account(holder, sender if holder == receiver and not is_retired else 0).credited += weight
 
 
 def _remove_records(state: PeerState, handover: HandoverRecords, successor: Contact) -> None:
@@ -235,7 +237,8 @@ def _add_records(state: PeerState, handover: HandoverRecords, leaver_incarnation
     state.staged.update(handover.staged)
     for key, liability in handover.liabilities.items():
         holders = {} if key == leaver_incarnation else list_holders(liability)
-        if not ledger.is_forfeited(entry := Liability(liability.chain, holder_incarnation, now, holders)):
+        entry = Liability(liability.chain, holder_incarnation, now - max(0.0, liability.age_s), holders)
+        if not ledger.is_forfeited(entry):
             ledger.liabilities[key] = entry
 
 

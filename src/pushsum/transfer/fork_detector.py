@@ -113,7 +113,7 @@ class ForkDetector(Component):
         conflict = self.add_observation(PeerObservation(lineage, hello.joined_weight, address, self._clock.local_time))
         if hello.is_unconfirmed:
             self._announce(conflict or lineage, address)
-        evidence = known.lineage if known is not None and known.lineage.ends_before(lineage) else conflict
+        evidence = known.lineage if known is not None and not have_common_entry(known.lineage, lineage) else conflict
         if evidence is not None:
             self._send_evidence(connection, lineage, evidence)
         elif hello.is_unconfirmed:
@@ -149,6 +149,8 @@ class ForkDetector(Component):
                 self._connections.dial(address)
         elif known is not None and find_fork(known.lineage, lineage) is not None:
             # This peer knows only the old disk, and now has evidence against it.
+            if not have_common_entry(known.lineage, lineage):
+                self._send_evidence(connection, lineage, known.lineage)
             self.add_observation(replace(known, lineage=lineage, address=address))
             self._announce(lineage, address)
         elif announcement.age_rounds < tuning.MAX_ANNOUNCEMENT_AGE_ROUNDS:
@@ -165,7 +167,7 @@ class ForkDetector(Component):
                 return known.lineage if find_fork(claim, extended) is not None else None
             if has_lost := self._keep_losing_branch(replace(known, lineage=extended), claim):
                 self._announce(claim, observation.address)
-            if (extended.ends_before(claim) or not has_lost) and known.lineage.first_depth < claim.first_depth:
+            if not (has_lost and have_common_entry(extended, claim)) and known.lineage.first_depth < claim.first_depth:
                 self._writer.write(records.LineageArchived(known.lineage))
             observation = replace(observation, joined_weight=observation.joined_weight or known.joined_weight)
             if known.has_left and known.lineage.head.incarnation == claim.head.incarnation:
@@ -290,9 +292,6 @@ class ForkDetector(Component):
         return True
 
     def _roll_back(self, liability_key: int | None, chain: list[Incarnation], fork_depth: int, winner: Contact) -> None:
-        if liability_key is None:
-            # The accounts of retired incarnations are compacted together, so they can only be truncated together.
-            fork_depth = max(fork_depth, self._ledger.retired_count)
         debts = list_debts(chain, fork_depth)
         owed_blocks = tuple(
             replace(block, scale=mass.sign * block.scale)

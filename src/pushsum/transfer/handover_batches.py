@@ -57,7 +57,10 @@ def split_observations(state: PeerState) -> Iterator[HandoverRecords]:
 
 def split_inboxes(state: PeerState, load_blob: Callable[[str], Buffer]) -> Iterator[HandoverRecords]:
     """Yield whole inboxes with their staged mass. With a part of its cursors, an inbox would credit shares again."""
-    inboxes = state.ledger.inboxes
+    inboxes = {
+        key: replace(each, former_holders=_prune_holders(state, each.former_holders))
+        for key, each in state.ledger.inboxes.items()
+    }
 
     def count_integers(key: int) -> int:
         inbox = inboxes[key]
@@ -87,7 +90,16 @@ def pack_liability(
         return mass if is_kept else replace(mass, blob_name=None, share_id=None)
 
     chain = [replace(entry, resumed=list(map(drop_missing_blob, entry.resumed))) for entry in liability.chain]
-    return HandoverRecords(liabilities={key: replace(liability, chain=chain)}, blobs=blobs)
+    holders, age_s = _prune_holders(state, liability.former_holders), state.clock.local_time - liability.received_at
+    packed = replace(
+        liability, chain=chain, former_holders=holders, age_s=age_s if key in state.ledger.liabilities else 0.0
+    )
+    return HandoverRecords(liabilities={key: packed}, blobs=blobs)
+
+
+def _prune_holders(state: PeerState, former_holders: dict[int, int]) -> dict[int, int]:
+    """Return the `former_holders` whose chains can still lose a fork after them. Each leave adds one."""
+    return {key: holder for key, holder in former_holders.items() if key != holder and key in state.ledger.liabilities}
 
 
 def _get_max_payload_bytes(state: PeerState) -> int:
