@@ -10,6 +10,9 @@ by its whole chain.
 **Fix.** Offline starts no longer count towards a lineage's 8 entries. Depth alone no longer causes a rollback (L13). An
 observer that sees the clone under its new id drops the clone's former lineage, with which it would refuse the original.
 
+Evidence with no common entry must be repeated after a timeout, and is ignored if its incarnations are proved to have
+lost. Without that, an original that restarted just after its clone still paid in 6 of 64 simulated schedules.
+
 **Test.** `tests/protocol/test_long_lineages.py`: `test_a_clone_with_many_starts_does_not_make_its_original_pay`.
 
 **Cost.** A lineage has up to 128 entries after offline starts.

@@ -164,6 +164,22 @@ def test_a_fork_whose_accounts_have_expired_owes_what_it_resumed(mixing):
     assert check_audit(swarm).live_weight == 4
 
 
+@both_modes
+def test_an_original_that_restarts_just_after_its_deeper_clone_does_not_pay(mixing):
+    swarm = create_swarm("abcd", mixing=mixing)
+    swarm.add_host("z", "bcd")
+    swarm.restore_backup(swarm.take_backup("a"), "z")
+    swarm.network.set_partition("bz")
+    restart_repeatedly(swarm, "a", 1)
+    restart_repeatedly(swarm, "z", LINEAGE_LENGTH + 4)
+    swarm.network.heal()
+    for name in "za":
+        restart_peer(swarm, name)
+    swarm.run_rounds(20)
+    assert_converges_to(swarm, 1.0)
+    assert list_rollback_counts(swarm, "az") == [0, 1]
+
+
 def create_lineage(peer_id, depths):
     return Lineage(peer_id, depths.start, tuple(LineageEntry(100 + depth, 1, 0) for depth in depths))
 

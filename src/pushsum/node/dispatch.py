@@ -180,7 +180,7 @@ class Dispatcher:
         protocol = self._protocol
         if reply.conflicting_lineage is not None:
             protocol.check_evidence(reply.conflicting_lineage)
-        protocol.forks.record_reply(connection.contact.peer_id)
+        protocol.forks.record_reply(connection.contact.peer_id, reply.conflicting_lineage)
 
     def _handle_departure_notice(self, connection: Connection, notice: messages.DepartureNotice) -> None:
         protocol = self._protocol

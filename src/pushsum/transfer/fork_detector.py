@@ -5,14 +5,15 @@ early or late, turns the mass that the peer resumed into a debt; updates saved s
 evidence itself, so a stale announcement is harmless.
 
 Only evidence with an incarnation in common locates a fork, so observers keep the entries that a peer no longer
-announces. Other evidence can still show that a copy exists. If no observer locates that fork within a timeout, the
-start times of the incarnations do.
+announces. Other evidence can still show that a copy exists. If it is repeated after a timeout in which no observer has
+located that fork, the start times of the incarnations do.
 
 A rollback changes the peer id, and a losing branch may have copies of its own. So no evidence is lost at a fork: an
 observer files the losing branch under the id that it takes, and the loser keeps the evidence against its former id.
 """
 
 import logging
+import math
 from dataclasses import replace
 
 from pushsum.base import tuning
@@ -53,8 +54,16 @@ class ForkDetector(Component):
         self._partner_ids = {contact.peer_id for contact in self._state.recent_partners} - left_ids
         self._replied_ids: set[int] = set()
         self._announcements: dict[int, LineageAnnouncement] = {}
-        # By peer id: evidence against a chain on this disk that does not locate its fork, and the deadline for better.
-        self._unlocated_forks: dict[int, tuple[Lineage, float]] = {}
+        # By peer id: from when on a repeat of evidence that does not locate its fork causes a rollback.
+        self._estimate_at: dict[int, float] = {}
+        # The incarnations of copies that are proved to lose to a chain on this disk.
+        self._losing_incarnations: set[int] = set()
+
+    @property
+    def _is_accused(self) -> bool:
+        """Whether this peer waits for observers to locate, repeat or withdraw their evidence against it."""
+        estimate_at = self._estimate_at.get(self._ledger.peer_id)
+        return estimate_at is not None and self._clock.now < estimate_at + tuning.FENCE_ROUNDS * self._clock.period_s
 
     def announce_restart(self) -> None:
         for contact in self._writer.state.recent_partners:
@@ -71,11 +80,8 @@ class ForkDetector(Component):
             self._connections.broadcast(Activation(self._writer.sequence))
 
     def start_round(self) -> None:
-        self._unlocated_forks = {
-            peer_id: (evidence, deadline)
-            for peer_id, (evidence, deadline) in self._unlocated_forks.items()
-            if any(_loses_fork(key, chain, evidence) for key, chain in self._list_chains())
-        }
+        if self._is_accused:
+            self.announce_restart()
         self._announcements = {
             peer_id: replace(each, age_rounds=each.age_rounds + 1)
             for peer_id, each in self._announcements.items()
@@ -95,7 +101,7 @@ class ForkDetector(Component):
             for key, chain in self._list_chains()
             for evidence in lineages[chain[0].incarnation]
             if _loses_fork(key, chain, evidence)
-        ] + [evidence for evidence, _ in self._unlocated_forks.values()]
+        ]
 
     def list_announcements(self) -> tuple[LineageAnnouncement, ...]:
         """Return the recent ones and a random sample, since an observer and an old disk may never connect."""
@@ -120,24 +126,28 @@ class ForkDetector(Component):
             self._connections.send(connection, ForkCheckReply(None))
         other = self._connections.get_by_peer_id(lineage.peer_id)
         if other is not None and other.contact.incarnation != lineage.head.incarnation:
-            self._connections.send(other, ForkCheckReply(lineage))
+            if other.lineage is None or have_common_entry(other.lineage, lineage):
+                self._connections.send(other, ForkCheckReply(lineage))
             # The new connection replaces `other`, which may close before that reply is sent.
             if evidence is None:
                 self._connections.send(connection, ForkCheckReply(other.lineage))
         return conflict is None
 
-    def record_reply(self, peer_id: int) -> None:
-        """Count the `ForkCheckReply` of `peer_id`, whose evidence has been through `check_evidence`."""
+    def record_reply(self, peer_id: int, evidence: Lineage | None) -> None:
+        """Count the `ForkCheckReply` of `peer_id`, whose `evidence` has been through `check_evidence`."""
+        # Only a reply comes with all the history that its sender has, so an announcement starts no timeout.
+        if evidence is not None and any(_loses_fork(key, chain, evidence) for key, chain in self._list_chains()):
+            self._estimate_at.setdefault(evidence.peer_id, self._clock.now + self._connections.timeouts.failure_s)
         self._replied_ids.add(peer_id)
         has_majority = 2 * len(self._replied_ids & self._partner_ids) > len(self._partner_ids)
-        if has_majority and not (self._ledger.head.is_confirmed or self._ledger.peer_id in self._unlocated_forks):
+        if has_majority and not (self._ledger.head.is_confirmed or self._is_accused):
             self._writer.write(records.RestartConfirmed())
 
     def handle_announcement(self, connection: Connection, announcement: LineageAnnouncement) -> None:
         """Compare the lineage of `announcement`, which has been through `check_evidence`, with the one observed."""
         lineage, address = announcement.lineage, announcement.address
         known = self._ledger.observations.get(lineage.peer_id)
-        if known is not None and known.lineage.ends_before(lineage):
+        if known is not None and _is_undecided(self._extend_lineage(known.lineage), lineage):
             # Only the holder of the whole chain can compare the two. The sender may be it.
             self._send_evidence(connection, lineage, known.lineage)
             known = None
@@ -149,8 +159,6 @@ class ForkDetector(Component):
                 self._connections.dial(address)
         elif known is not None and find_fork(known.lineage, lineage) is not None:
             # This peer knows only the old disk, and now has evidence against it.
-            if not have_common_entry(known.lineage, lineage):
-                self._send_evidence(connection, lineage, known.lineage)
             self.add_observation(replace(known, lineage=lineage, address=address))
             self._announce(lineage, address)
         elif announcement.age_rounds < tuning.MAX_ANNOUNCEMENT_AGE_ROUNDS:
@@ -162,17 +170,18 @@ class ForkDetector(Component):
         known = self._ledger.observations.get(claim.peer_id)
         if known is not None:
             extended = self._extend_lineage(known.lineage)
-            if choose_lineage(extended, claim) is not claim:
+            is_undecided = _is_undecided(extended, claim)
+            if not is_undecided and choose_lineage(extended, claim) is not claim:
                 self._keep_losing_branch(observation, extended)
                 return known.lineage if find_fork(claim, extended) is not None else None
-            if has_lost := self._keep_losing_branch(replace(known, lineage=extended), claim):
+            if not is_undecided and self._keep_losing_branch(replace(known, lineage=extended), claim):
                 self._announce(claim, observation.address)
-            if not (has_lost and have_common_entry(extended, claim)) and known.lineage.first_depth < claim.first_depth:
+            elif is_undecided or known.lineage.first_depth < claim.first_depth:
                 self._writer.write(records.LineageArchived(known.lineage))
             observation = replace(observation, joined_weight=observation.joined_weight or known.joined_weight)
             if known.has_left and known.lineage.head.incarnation == claim.head.incarnation:
                 observation = replace(observation, has_left=True, successor=known.successor)
-        elif len(claim.entries) > 1:
+        if len(claim.entries) > 1 and (known is None or known.lineage.head.incarnation != claim.head.incarnation):
             self._withdraw_former_claims(claim)
         self._writer.write(records.PeerObserved(observation))
         return None
@@ -213,8 +222,8 @@ class ForkDetector(Component):
                 self.add_observation(PeerObservation(proof, 0, None, self._clock.local_time))
                 self._announce(proof, None)
                 has_rolled_back = True
-        if has_rolled_back:
-            self._unlocated_forks.pop(evidence.peer_id, None)
+            elif chain[0].incarnation == evidence.peer_id:
+                self._record_loser(build_lineage(chain, len(chain)), evidence)
         head = self._ledger.head
         if (
             not (self.is_fenced or has_rolled_back)
@@ -230,9 +239,13 @@ class ForkDetector(Component):
         lineage, now = build_lineage(chain, len(chain)), self._clock.now
         if have_common_entry(lineage, evidence):
             return find_fork(lineage, evidence)
-        deadline = now + self._connections.timeouts.failure_s
-        _, deadline = self._unlocated_forks.setdefault(evidence.peer_id, (evidence, deadline))
-        return estimate_fork(lineage, evidence) if now >= deadline else None
+        if any(entry.incarnation in self._losing_incarnations for entry in evidence.entries):
+            return None
+        return estimate_fork(lineage, evidence) if now >= self._estimate_at.get(evidence.peer_id, math.inf) else None
+
+    def _record_loser(self, lineage: Lineage, evidence: Lineage) -> None:
+        if have_common_entry(lineage, evidence) and (depth := find_fork(evidence, lineage)):
+            self._losing_incarnations.update(entry.incarnation for entry in evidence.cut_at(depth).entries)
 
     def _withdraw_former_claims(self, claim: Lineage) -> None:
         """Drop what the peer of `claim` announced before a rollback, if it could be taken for the winner's lineage."""
@@ -259,7 +272,7 @@ class ForkDetector(Component):
 
     def _can_activate(self) -> bool:
         clock, started_at = self._clock, self._started_at
-        if self._ledger.peer_id in self._unlocated_forks:
+        if self._is_accused:
             return False
         if len(self._ledger.chain) == 1 or self._membership.is_alone:
             return True
@@ -286,8 +299,8 @@ class ForkDetector(Component):
             return False
         branch = observation.lineage.cut_at(fork_depth)
         known = self._ledger.observations.get(branch.peer_id)
-        # With no depth in common, `observation` is usually just an old view of an honest peer.
-        if not observation.lineage.ends_before(winner) and (known is None or known.lineage != branch):
+        # With no entry in common, `observation` is usually just an old view of an honest peer.
+        if have_common_entry(observation.lineage, winner) and (known is None or known.lineage != branch):
             self.add_observation(replace(observation, lineage=branch, joined_weight=0))
         return True
 
@@ -313,6 +326,11 @@ class ForkDetector(Component):
             "The data directory" if liability_key is None else "The data directory of a peer that left",
             to_float(sum(mass.sign * mass.weight for mass in debts)),
         )
+
+
+def _is_undecided(known: Lineage, claim: Lineage) -> bool:
+    """Return whether `claim` may continue `known`, or diverges from it at a depth that only its owner can find."""
+    return not (have_common_entry(known, claim) or claim.ends_before(known))
 
 
 def _rename_peer(saved: StripePublication, former_id: int, peer_id: int) -> StripePublication:
