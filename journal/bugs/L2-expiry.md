@@ -16,3 +16,6 @@ that each inbox fits one.
 
 **Cost.** Disk use has no bound: the archived shares for each uninstalled peer, and one cursor for each channel. Both
 pass to successors.
+
+**Open.** A gap that 0.3 has already made still blocks its channel. A receiver cannot skip it on its own, since the
+missing shares may be with a successor. A statement from the sender was not attempted.

@@ -2,6 +2,9 @@
 
 import pytest
 
+from pushsum.ledger.channels import Channel
+from pushsum.ledger.records import OutboxExpired
+from pushsum.ledger.shares import EMPTY_SHARE
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from tests.protocol.support import assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
 from tests.protocol.test_retention import pause_running_peers
@@ -46,3 +49,29 @@ def test_a_peer_suspends_within_two_rounds_of_resuming_and_then_leaves_no_blobs(
     names = [name for each in swarm.devices.values() for name in each.state.list_blob_names()]
     assert not [name for name in names if name.startswith("mass-")]
     assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.xfail(reason="H25", strict=True)
+def test_a_peer_whose_last_partners_are_mostly_absent_suspends_within_two_rounds(mixing):
+    swarm = create_swarm("abcd", mixing=mixing)
+    swarm.run_rounds(10)
+    for name in "cd":
+        swarm.devices[name].stop()
+    restart_peer(swarm, "b")
+    swarm.devices["b"].hand_over(1e6, is_permanent=False)
+    wait_until(swarm, lambda: swarm.devices["b"].node is None, max_rounds=2)
+
+
+@pytest.mark.xfail(reason="L2", strict=True)
+def test_a_share_settles_on_a_channel_in_which_release_3_has_expired_another(mixing):
+    swarm = create_swarm("ab", mixing=mixing)
+    receiver = swarm.devices["a"].state.own_contact
+
+    def expire_share(core, now):
+        core._protocol.transfers.commit(receiver, EMPTY_SHARE)
+        core._protocol.writer.write(OutboxExpired(Channel(core.state.ledger.head.incarnation, receiver.incarnation)))
+
+    swarm.devices["b"].call(expire_share)
+    commit_weight_and_stop(swarm, "b", "a")
+    swarm.devices["b"].start()
+    assert_weight_settles(swarm, 2)
