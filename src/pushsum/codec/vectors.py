@@ -128,6 +128,19 @@ def encode_exact(values: Array, bounds: Bounds, reference_samples: Array | None 
     return encode_residues(values, bounds, radii)
 
 
+def encode_bit_exact(values: Array, bounds: Bounds) -> bytes:
+    """Encode `values` like `encode_exact`, but keep the sign of each zero, which an integer cannot hold."""
+    return b"".join(
+        b"".join(_encode_planes(each)) if find_negative_zeros(each).any() else encode_exact(each, (0, len(each)))
+        for each in np.split(values, bounds[1:-1])
+    )
+
+
+def find_negative_zeros(values: Array) -> Array:
+    mask: Array = np.signbit(values) & (values == 0)
+    return mask
+
+
 def encode_residues(values: Array, bounds: Bounds, radii: Sequence[float]) -> bytes:
     """Encode `values` for a reference that differs from each segment by at most its entry in `radii`.
 

@@ -177,7 +177,7 @@ class ModelExchange(Component):
         """All these records are in one batch, which the store saves atomically."""
         state, writer = self._state, self._writer
         pieces = load_pieces(generation, writer.archive.load_blob)
-        writer.write(records.GenerationSwitched(pieces), sync=True)
+        writer.write(records.GenerationSwitched(pieces, keeps_negative_zeros=True), sync=True)
         for channel, outbox in state.outboxes.items():
             if outbox.archived:
                 shares = load_shares(outbox, writer.archive.load_blob)

@@ -10,7 +10,7 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.base.arrays import Buffer
-from pushsum.codec.vectors import decode_vector
+from pushsum.codec.vectors import decode_vector, find_negative_zeros
 from pushsum.errors import CorruptDataError
 from pushsum.ledger import records
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records, encode_handover_records
@@ -36,8 +36,13 @@ def switch_generation(state: PeerState, record: records.GenerationSwitched) -> N
     state.has_adopted = state.has_late_mass = False
     state.training, state.rebases, state.trailing_estimate = SavedDistance(), replace(state.rebases, updates=()), None
     state.holding = LocalMass(np.empty(state.schema.size, state.schema.estimate_dtype), state.holding.weight)
+    is_negative_zero = np.empty(state.schema.size, bool)
     for stripe, data in zip(state.stripes, record.pieces, strict=True):
-        stripe.select(state.holding.estimate)[:] = state.holding.cast_values(decode_vector(data, stripe.bounds))
+        values = decode_vector(data, stripe.bounds)
+        stripe.select(state.holding.estimate)[:] = state.holding.cast_values(values)
+        stripe.select(is_negative_zero)[:] = find_negative_zeros(values)
+    has_bits = record.keeps_negative_zeros and is_negative_zero.any()
+    state.negative_zero_bits = np.packbits(is_negative_zero).tobytes() if has_bits else None
     _convert_chain(state.ledger.chain)
     own = HandoverRecords(outboxes=state.outboxes, staged=state.staged, liabilities=state.ledger.liabilities)
     _convert_records(state, own, record.pieces)

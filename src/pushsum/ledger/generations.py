@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from pushsum.base.arrays import Buffer, Tensors
 from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument, parse_document
-from pushsum.codec.vectors import encode_exact
+from pushsum.codec.vectors import encode_bit_exact
 from pushsum.errors import CredentialsError, InvalidInputError
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.tensors.schema import MAX_PARAMETER_COUNT, TensorSchema
@@ -50,7 +50,7 @@ def encode_model(tensors: Tensors, stripe_count: int | None = None) -> tuple[byt
     schema = TensorSchema.from_tensors(tensors)
     values = schema.flatten(tensors)
     stripes = split_stripes(schema.bounds, stripe_count or choose_stripe_count(schema.size))
-    pieces = tuple(encode_exact(stripe.select(values), stripe.bounds) for stripe in stripes)
+    pieces = tuple(encode_bit_exact(stripe.select(values), stripe.bounds) for stripe in stripes)
     return b"".join(_CONTENT_SERIALIZER.encode((schema, tuple(map(_hash_piece, pieces))))), pieces
 
 

@@ -75,6 +75,8 @@ class Incarnation:
     is_confirmed: bool = False
     # Whether it became active before any peer had checked its lineage.
     is_unchecked: bool = False
+    # The `UpdateRange` of which the resumed mass had a stripe that was not uploaded yet, or None.
+    unsent_updates: tuple[int, int] | None = None
 
     @property
     def is_offline(self) -> bool:

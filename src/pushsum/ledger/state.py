@@ -167,6 +167,10 @@ class PeerState:
     rebases: SavedRebases = field(default_factory=SavedRebases)
     # A moving average of the estimate. Only a peer that mixes in pairs and rebases has one.
     trailing_estimate: Array | None = None
+    # A rollback has removed these with the rest of the resumed mass. Only the other copy can have uploaded them.
+    written_off_updates: tuple[UpdateRange, ...] = ()
+    # Packed bits that mark the values -0.0 of the generation's model, or None if it has none.
+    negative_zero_bits: bytes | None = None
 
     @property
     def own_contact(self) -> Contact:
@@ -196,6 +200,18 @@ class PeerState:
             previous = ranges.pop() if ranges and start <= ranges[-1][1] else (start, end)
             ranges.append((previous[0], max(previous[1], end)))
         return ranges
+
+    def find_unsent_updates(self) -> UpdateRange | None:
+        """Return the updates of which a stripe has not been uploaded, or None if there is none."""
+        sent_count = min(self.publications.get(each.index, StripePublication()).sent_count for each in self.stripes)
+        return (sent_count, self.receipts.count) if sent_count < self.receipts.count else None
+
+    def restore_negative_zeros(self, values: Array) -> Array:
+        """Return the estimate `values` with the sign that each of its zeros has in the generation's model."""
+        if self.negative_zero_bits is None:
+            return values
+        is_negative = np.unpackbits(np.frombuffer(self.negative_zero_bits, np.uint8), count=len(values)).view(bool)
+        return np.where(is_negative & (values == 0), -0.0, values)
 
     def list_piece_blobs(self) -> dict[tuple[int, int], str]:
         """Return the blob name of each saved piece, by (generation number, piece index)."""

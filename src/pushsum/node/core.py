@@ -344,7 +344,8 @@ class PeerCore:
             raise UpdateConflictError(f"session_number {session_number} is not the last that start_session returned")
 
     def _build_estimate(self, values: Array, round_index: int, is_current: bool) -> Estimate:
-        return Estimate(self.state.schema.unflatten(values), round_index, is_current, self.state.generation_number)
+        tensors = self.state.schema.unflatten(self.state.restore_negative_zeros(values))
+        return Estimate(tensors, round_index, is_current, self.state.generation_number)
 
     def _set_time(self, now: float) -> ProtocolNode:
         """Move the clock to `now`, and return the node. After a stall, extend deadlines or close the connections."""

@@ -12,6 +12,7 @@ from typing import Self, TypeVar
 
 from pushsum.base.arrays import Buffer, Tensors
 from pushsum.base.documents import DocumentKind
+from pushsum.base.floating_point import enable_subnormals
 from pushsum.base.forking import release_on_fork
 from pushsum.errors import (
     BudgetError,
@@ -88,6 +89,7 @@ class PeerDriver:
     async def open(cls, config: PeerConfig) -> Self:
         """Return the peer once its join is saved. On failure or cancellation every resource is released."""
         config.validate()
+        enable_subnormals()
         driver = cls()
         try:
             await driver._start(config)
@@ -198,7 +200,7 @@ class PeerDriver:
     async def wait_for_estimate(self, *, mixed_after: Receipt | str | None = None, timeout_s: float) -> Estimate:
         """Return the estimate once it is current and `mixed_after`, a receipt or id of this peer, is published.
 
-        Raise StaleUpdateError if that update's generation has been replaced, before or during the wait.
+        Raise StaleUpdateError if that update was replaced by a generation or written off, before or during the wait.
         """
         receipt = None
         if mixed_after is not None:
@@ -210,6 +212,11 @@ class PeerDriver:
                 raise StaleUpdateError(
                     f"update_id {receipt.update_id!r} was dropped with generation {receipt.generation}; "
                     f"the peer is in generation {core.state.generation_number}"
+                )
+            if any(start < update_index <= end for start, end in core.state.written_off_updates):
+                raise StaleUpdateError(
+                    f"update {update_index} was written off with a restored or cloned data directory, on which it was "
+                    "still pending; it is in the average only if the other copy uploaded it"
                 )
             return core.get_estimate(now) if core.has_mixed(update_index, now) else PENDING
 

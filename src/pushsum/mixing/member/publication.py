@@ -78,7 +78,8 @@ class PublicationTracker(MixingComponent):
         """Return the index of the last published update up to `max_index`, or 0."""
         published_counts = (self._get_saved(index).published_count for index in range(len(self._stripes)))
         update_index = min(max_index, self.settled_update_index, *published_counts)
-        for start, end in reversed(self._state.list_updates_in_doubt()):
+        ranges = (*self._state.list_updates_in_doubt(), *self._state.written_off_updates)
+        for start, end in sorted(ranges, reverse=True):
             update_index = start if start < update_index <= end else update_index
         return update_index
 
