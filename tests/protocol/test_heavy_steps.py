@@ -5,10 +5,16 @@ import pytest
 from tests.protocol.support import assert_converges_to, create_swarm, restart_peer, submit_update
 
 
-@pytest.mark.parametrize("has_restarted", [False, True])
-def test_a_step_waits_for_the_weight_that_it_was_scaled_for(has_restarted):
-    stopped_names = "cdefghijkl"
-    swarm = create_swarm("ab" + stopped_names)
+@pytest.mark.parametrize(
+    ("stopped_names", "has_restarted"),
+    [
+        ("cdefghijkl", False),
+        ("cdefghijkl", True),
+        pytest.param("ghijkl", True, marks=pytest.mark.xfail(reason="W62", strict=True)),
+    ],
+)
+def test_a_step_waits_for_the_weight_that_it_was_scaled_for(stopped_names, has_restarted):
+    swarm = create_swarm("abcdefghijkl")
     first = submit_update(swarm, "a", 1.0, as_step=True)
     start_value = 1 + first.scale / 12
     assert_converges_to(swarm, start_value)

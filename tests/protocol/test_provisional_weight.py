@@ -112,3 +112,12 @@ def test_the_provisional_mass_of_a_leaver_delays_neither_updates_nor_handovers(m
         device.start()
     swarm.devices["a"].start()
     assert_converges_to(swarm, 5.0)
+
+
+@pytest.mark.xfail(reason="H10", strict=True)
+def test_the_weight_of_new_peers_does_not_repeat_the_updates_that_they_adopted():
+    swarm = create_trained_swarm("groups")
+    swarm.destroy_disk("a")
+    add_peer(swarm, "e", seeds=["c"], adopt=True, weight=30.0)
+    swarm.run_rounds(10)
+    assert_converges_to(swarm, 5.0)
