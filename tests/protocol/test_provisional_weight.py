@@ -1,10 +1,20 @@
 """Connected peers keep averaging while the weight that they joined with is absent."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
+from tests.protocol.support import (
+    add_peer,
+    assert_converges_to,
+    create_swarm,
+    get_protocol,
+    restart_peer,
+    submit_update,
+    wait_until,
+)
 
 PHONE_NAMES = ["b", "c", "d"]
 for_each_mixing = pytest.mark.parametrize("mixing", ["groups", "pairs"])
@@ -121,3 +131,16 @@ def test_the_weight_of_new_peers_does_not_repeat_the_updates_that_they_adopted()
     add_peer(swarm, "e", seeds=["c"], adopt=True, weight=30.0)
     swarm.run_rounds(10)
     assert_converges_to(swarm, 5.0)
+
+
+def test_a_written_off_disk_decides_once_whether_it_needs_provisional_weight():
+    swarm = create_swarm("abcde")
+    mixer, state = get_protocol(swarm, "a").mixer, swarm.devices["a"].state
+    own, weight = mixer._group.own_member, state.joined_weight
+    other, *rest = (each for each in mixer.configuration.members if each is not own)
+    members = (*rest, replace(own, weight=0), replace(other, provisional_weight=weight))
+    mixer._group.configuration = replace(mixer.configuration, members=members)
+    state.holding.weight = state.ledger.joined_weight = 0
+    for _ in range(2):
+        mixer.pending_weight.advance(may_assume_weight=True)
+        assert state.holding.provisional_weight == weight

@@ -148,7 +148,8 @@ class PendingWeight(MixingComponent):
     def _has_regained_weight(self) -> bool:
         group, state = self._group.configuration, self._state
         # The weight that a rolled-back disk joined with is another copy's, so its absence must not count.
-        is_written_off = not state.ledger.joined_weight and group.provisional_weight <= state.holding.provisional_weight
+        own_weight = self._group.own_member.provisional_weight or 0
+        is_written_off = not state.ledger.joined_weight and group.provisional_weight == own_weight
         weight = group.weight - group.provisional_weight
         return group.has_regained_weight or (
             is_written_off and 2 * weight > group.joined_weight and weight >= state.joined_weight
