@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from pushsum.ledger.records import ProvisionalWeightSet
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from tests.protocol.support import (
     add_peer,
@@ -143,4 +144,4 @@ def test_a_written_off_disk_decides_once_whether_it_needs_provisional_weight():
     state.holding.weight = state.ledger.joined_weight = 0
     for _ in range(2):
         mixer.pending_weight.advance(may_assume_weight=True)
-        assert state.holding.provisional_weight == weight
+    assert get_protocol(swarm, "a").effects.records == [ProvisionalWeightSet(weight)]
