@@ -11,3 +11,5 @@
 **Test.** `tests/peer/test_unusual_calls.py`.
 
 **Cost.** None.
+
+An independent check found it again in a later argument, so the limit now applies to every integer parameter.

@@ -11,3 +11,5 @@
 **Test.** `tests/protocol/test_seed_retries.py`.
 
 **Cost.** None.
+
+An independent check found that a move from IPv4 to IPv6 was still missed. A new address family now causes a dial-back too.

@@ -19,3 +19,5 @@ the two tests after it.
 
 **Cost.** The two sides do not mix until the operator signs a higher number. Signing times have a resolution of one second,
 and one that is over an hour ahead of a peer's clock is ignored.
+
+A peer of release 0.3 sends no digests, so it still mixes with another generation of its number.

@@ -14,3 +14,6 @@ there is none.
 **Test.** `tests/tensors/test_checkpoint_ties.py`.
 
 **Cost.** A template with such equal tensors needs a `config.json`.
+
+An independent check of the first fix found that an untied output layer also untied the shared input embedding of an
+encoder and its decoder, which lost its training. Those names stay tied.

@@ -12,3 +12,6 @@ current, three at 11 and three at 1.
 **Test.** `tests/peer/test_restored_authority.py`, `tests/identity/test_enrollment.py`.
 
 **Cost.** None.
+
+An independent check found that settings which `configure` had refused now won through the next credentials. `configure`
+restores the previous signed file after a refusal.

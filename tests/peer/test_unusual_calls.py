@@ -48,6 +48,8 @@ def test_a_very_long_integer_is_refused(front_end):
         front_end.submit_update(create_model(1), update_id="a", base=Estimate({}, 1 - 10**4300, is_current=True))
     with pytest.raises(InvalidInputError, match="generation must fit in 64 bits"):
         front_end.submit_update(create_model(1), update_id="a", generation=10**5000)
+    with pytest.raises(InvalidInputError, match="session_number must fit in 64 bits"):
+        front_end.submit_update(create_model(1), update_id="a", session_number=10**5000)
     assert front_end.get_receipt("a") is None
 
 

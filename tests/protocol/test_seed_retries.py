@@ -37,7 +37,7 @@ def test_a_new_ipv6_address_causes_a_dial_back():
     protocol = get_protocol(swarm, "b")
     (connection,) = protocol.connections
     swarm.network.intercept = lambda _, __, message: requests.append(isinstance(message, DialBackRequest)) or message
-    for address, expected_count in (("[2001:db8::1]:1", 0), ("[2001:db8:1::1]:1", 1)):
+    for address, expected_count in (("[2001:db8::1]:1", 1), ("[2001:db8::1]:2", 1), ("[2001:db8:1::1]:1", 2)):
         protocol.reachability._observe_own_address(connection, address)
         swarm.run_rounds(2)
         assert sum(requests) == expected_count

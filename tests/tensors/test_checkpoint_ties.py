@@ -60,3 +60,10 @@ def test_a_missing_shard_is_named(tmp_path):
         read_checkpoint(tmp_path)
     path.rename(tmp_path / "model.safetensors")
     assert list(read_checkpoint(tmp_path)) == ["w"]
+
+
+def test_an_untied_output_layer_leaves_the_embeddings_of_an_encoder_and_decoder_tied():
+    names = "shared.weight", "encoder.embed_tokens.weight", "decoder.embed_tokens.weight"
+    template = create_tensors(*names, "lm_head.weight")
+    actual = fill_template(create_tensors(names[0], value=3), template, UNTIED)
+    np.testing.assert_equal(actual, template | create_tensors(*names, value=3))

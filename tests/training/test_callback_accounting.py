@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import pushsum
+import tests.training.torch_support  # noqa: F401  It skips this module if torch is missing.
 from tests.peer.support import wait_until
 from tests.training.test_callbacks import (  # noqa: F401
     CountingModel,

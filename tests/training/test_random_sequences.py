@@ -14,6 +14,7 @@ import pytest
 
 import pushsum
 import pushsum.training
+import tests.training.torch_support  # noqa: F401  It skips this module if torch is missing.
 from tests.training.test_callbacks import create_callback, framework, train_model  # noqa: F401
 from tests.training.torch_support import nn, torch
 

@@ -68,7 +68,8 @@ class DocumentGossip:
                 continue
             if kind is DocumentKind.GENERATION and number == document.number:
                 # Each end reads the other's inventory before any share, and the delivery then reports the conflict.
-                connection.has_generation_conflict, connection.can_mix = True, False
+                connection.has_generation_conflict = True
+                connection.can_mix &= connection.remote is None
             if kind.label not in connection.requests:
                 self._connections.send_request(connection, DocumentDelivery(kind, document.data), kind.label)
         if inventory.needs_reply or (any(inventory.numbers) and not self._installed):

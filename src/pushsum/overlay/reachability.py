@@ -137,6 +137,8 @@ class Reachability(Component):
             # Connections from the previous address are dead, and nothing tells either end.
             for each in self._connections:
                 self._connections.confirm_alive(each)
+        elif self._observed_hosts and is_ipv6(address) not in self._observed_hosts:
+            self._dial_back_at = -math.inf
         self._observed_hosts[is_ipv6(address)] = host
         if connection.local_address is None or is_ipv6(address):
             return

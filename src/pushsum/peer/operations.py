@@ -80,15 +80,15 @@ class Operation(Generic[T_co]):
 
     def convert_arguments(self, arguments: Arguments) -> Arguments:
         """Return `arguments`, whose types are checked, as the driver takes them, or raise InvalidInputError."""
+        for name in (each.name for each in self.parameters if each.value_type is int):
+            if (bit_count := int(arguments[name] or 0).bit_length()) > 64:
+                raise InvalidInputError(f"{name} must fit in 64 bits, got {bit_count} bits")
         return arguments | self.convert(arguments)
 
 
 def _convert_update(arguments: Arguments) -> Arguments:
     if _SURROGATE_PAIR_PATTERN.search(update_id := arguments["update_id"]):
         raise InvalidInputError(f"update_id {update_id!a:.80} has a UTF-16 surrogate pair; pass it as one character")
-    for name in ("base_round_index", "generation"):
-        if (bit_count := int(arguments[name] or 0).bit_length()) > 64:
-            raise InvalidInputError(f"{name} must fit in 64 bits, got {bit_count} bits")
     if (step_weight := arguments["step_weight"]) is not None:
         check_step_weight(step_weight)
         if not arguments["as_step"]:

@@ -29,6 +29,8 @@ _DEFAULT_ADAPTER_NAME = "default"
 _TIEABLE_PATTERN = re.compile(r"embed|\b(wte|shared|lm_head|proj_out|vocab_projector)\b|\bdecoder\.(weight|bias)$")
 # Embeddings of something other than words.
 _UNTIED_PATTERN = re.compile(r"position|pos_?embed|type_embed|patch_embed")
+# An encoder and its decoder share their input embedding even if the output layer is untied.
+_SHARED_INPUT_PATTERN = re.compile(r"\b(shared|(en|de)coder\.embed_tokens)\.weight$")
 _SHARD_PATTERN = re.compile(r"(.*)-\d{5}-of-(\d{5})\.safetensors")
 _CONFIG_FILE_NAME = "config.json"
 _MAX_JSON_SIZE_BYTES = 64 * 2**20
@@ -164,9 +166,13 @@ def _read_json_object(path: Path) -> dict[str, Any]:
 def _find_aliases(template: Tensors, name: str, other_names: Collection[str], ties: Ties) -> list[str]:
     """Return those of `other_names` under which `template` stores the tied weight `name` again."""
     # `save_model` stores a tied weight once, so if it has recorded a tie of `name`, equal tensors are separate ones.
-    if ties.tie_word_embeddings is False or name in ties.kept_names.values() or template[name].ndim != 2:
+    if name in ties.kept_names.values() or template[name].ndim != 2:
         return []
     aliases = [each for each in filter(_is_tieable, other_names) if np.array_equal(template[each], template[name])]
+    if ties.tie_word_embeddings is False:
+        aliases = [
+            each for each in aliases if _SHARED_INPUT_PATTERN.search(each) and _SHARED_INPUT_PATTERN.search(name)
+        ]
     # Two layers of one name belong to two models, except in an encoder and its decoder.
     layers = {("encoder" in each, "decoder" in each, *each.split(".")[-2:]) for each in (name, *aliases)}
     if aliases and (ties.tie_word_embeddings is None or len(layers) <= len(aliases)):
