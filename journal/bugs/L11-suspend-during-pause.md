@@ -15,8 +15,9 @@ Unless all confirm and its own shares are acknowledged, it passes its inbox and 
 **Rejected.** Passing the inbox on every suspend: peers that never stop would keep one for each phone and night.
 
 **Still open.** A share waits for the suspended disk if it is for an incarnation before the last restart, whose inbox cannot
-move without a liability, or if its sender has been silent for `departure_timeout_s`. A successor would also need to take
-over the answers to `ReleaseRequest`.
+move without a liability, or if its sender has been silent for `departure_timeout_s`. The first case has a test that is
+expected to fail. Not yet tried: pass recent inboxes with a liability whose chain has no resumed mass, while the peer keeps its own debts.
+Also, a resumed peer answers a `ReleaseRequest` without the outboxes that it has passed on, so a doubt could end early.
 
 **Test.** `tests/protocol/test_suspend_channels.py`. Its random scenario failed 66 of 240 runs before, and none after.
 The reproduction on real processes passes 6 of 6 trials.
