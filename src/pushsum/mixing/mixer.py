@@ -205,7 +205,7 @@ class GroupMixer(Component):
         self.formation.advance(
             self._describe_self(),
             self.replica.unreachable_owner_ids,
-            may_send_weight=self.uploader.is_rebase_published,
+            may_send_weight=self._may_send_weight(),
         )
         self.uploader.track_held_weight()
         self._apply_configuration()
@@ -289,6 +289,14 @@ class GroupMixer(Component):
     def cancel_handover(self) -> None:
         self._drain.cancel()
         self.uploader.stop_flush()
+
+    def _may_send_weight(self) -> bool:
+        """Return whether no sum has a rebase of this peer's weight, and no upload could now add one.
+
+        In a handover, a rebase that waits for missing weight stays with the other pending mass.
+        """
+        is_waiting = self._drain.is_releasing and self.gate.is_waiting_for_weight
+        return self.uploader.is_rebase_published or (is_waiting and not self.uploader.is_rebase_in_transit)
 
     def _apply_configuration(self) -> None:
         """Pass the configuration of `formation` to all components, if it has changed."""
