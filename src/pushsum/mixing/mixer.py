@@ -355,6 +355,8 @@ class GroupMixer(Component):
 
     def _handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
         self._late_mass.observe_heaviest(report.heaviest)
+        if connection.contact.peer_id in self.configuration.stripes_by_owner and report.stripes:
+            self._steps.record_totals(report.step_totals, self.configuration.group_id)
         self._route_events(self.replica.handle_report(connection, report))
 
     def _handle_masked_upload(self, connection: Connection, upload: MaskedUpload) -> None:
@@ -487,6 +489,7 @@ class GroupMixer(Component):
             provisional_weight=self._state.holding.provisional_weight,
             has_installments=has_installments,
             has_heavy_correction=has_heavy_correction,
+            has_saved_step=self._steps.has_saved_step,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:
@@ -538,6 +541,8 @@ class GroupMixer(Component):
                     self._handle_invitation(None, event)
 
     def _record_report(self, report: Reported) -> None:
+        if report.stripe_index in self._group.owned_stripes:
+            self._steps.record_totals(self.gossip.step_totals, self.configuration.group_id)
         # A handover does not wait for a withheld publish, since its updates have left this disk.
         included_number = report.included_number if report.is_published or self._drain.is_leaving else None
         self.uploader.record_report(report.stripe_index, report.swarm_size, included_number)

@@ -67,6 +67,8 @@ class Member:
     has_installments: bool = False
     # Whether a returned part of a sum, or a late share, is pending and weighs enough to matter to the group's mean.
     has_heavy_correction: bool = False
+    # Whether it has saved a step in this run, or as its last update. True if that is unknown.
+    has_saved_step: bool = True
 
     @property
     def is_public(self) -> bool:

@@ -1,13 +1,28 @@
-"""The factor by which a training step is multiplied, so that the members' steps move the estimate by their mean."""
+"""The factor by which a training step is multiplied, so that the swarm's steps move the estimate by their mean.
+
+A receipt fixes the factor before the peer can know who else steps in that round. So a step counts every peer that may
+be stepping too: those that are training; after a pause, also those that have paused; and for its first step, all.
+"""
 
 import math
 from itertools import islice
+from typing import NamedTuple
 
 from pushsum.ledger.state import PeerState
+from pushsum.ledger.weights import to_float
 from pushsum.overlay.clock import Clock
 from pushsum.wire.configuration import GroupConfiguration, Member, get_min_size
+from pushsum.wire.messages.group import StepTotals
 
 _SAMPLE_COUNT = 64
+_TOTALS_EXPIRY_ROUNDS = 2
+
+
+class _ReportedTotals(NamedTuple):
+    totals: StepTotals
+    # The group that `totals` omits.
+    group_id: int
+    received_at: float
 
 
 class StepScaler:
@@ -18,6 +33,9 @@ class StepScaler:
         self._clock = clock
         self._has_budget = has_budget
         self._stepped_at = -math.inf
+        # The first step of this run, and the first since `is_training` was last false.
+        self._first_stepped_at = self._training_since = math.inf
+        self._reported: _ReportedTotals | None = None
         # The weight of this peer's steps, as its group is told.
         self.step_weight = state.joined_weight
 
@@ -25,25 +43,48 @@ class StepScaler:
     def is_training(self) -> bool:
         return self._clock.now - self._stepped_at <= self._clock.staleness_limit_s
 
+    @property
+    def has_saved_step(self) -> bool:
+        return self._stepped_at > -math.inf or self._state.is_last_update_step
+
+    def record_totals(self, totals: StepTotals | None, group_id: int) -> None:
+        """Keep the `totals` that an owner of the group `group_id` reports, unless another's in this round are newer."""
+        previous = self._get_totals(group_id, max_age_rounds=0.5)
+        if totals is not None and (previous is None or totals.measured_at >= previous.measured_at):
+            self._reported = _ReportedTotals(totals, group_id, self._clock.now)
+
     def record_step(self, step_weight: int) -> None:
+        if not self.is_training:
+            self._training_since = self._clock.now
+        self._first_stepped_at = min(self._first_stepped_at, self._clock.now)
         self._stepped_at = self._clock.now
         # Each change costs a broadcast of the configuration.
         if abs(step_weight - self.step_weight) > self.step_weight / 8:
             self.step_weight = step_weight
 
     def compute_fraction(self, step_weight: int, group: GroupConfiguration, max_group_size: int) -> float:
-        """Return the part that a step of `step_weight` has in the mean of the steps of `group`.
+        """Return the weight with which a step of `step_weight` counts, over the weight of `group`.
+
+        That is its part in the mean of all steps times the connected weight, so it exceeds 1 if other groups are idle.
 
         Budgets can leave a few peers awake for many rounds, and the mean of their steps alone would fit the model to
         their data. So on a budget, absent peers fill the group with steps of zero (journal/budget.md).
         """
         own = group.by_peer_id[self._state.ledger.peer_id]
-        # If this peer was idle, the other idle members may be starting at this moment too.
-        others = [each for each in group.members if each is not own and each.is_training >= own.is_training]
+        others = [each for each in group.members if each is not own and _rank_activity(each) >= _rank_activity(own)]
         weights = [step_weight, *(each.step_weight for each in others if each.step_weight)]
         if self._has_budget and (absent_count := get_min_size(max_group_size) - len(weights)) > 0:
             weights.append(self._estimate_absent_weight(group.members, absent_count))
-        return step_weight / sum(weights)
+        group_fraction = step_weight / sum(weights)
+        totals = self._get_totals(group.group_id, _TOTALS_EXPIRY_ROUNDS)
+        if totals is None or group.weight < self._state.joined_weight:
+            return group_fraction
+        # The peers that started after this time may be missing from `totals`.
+        complete_until = self._clock.now - (self._clock.swarm_time - totals.measured_at) - self._clock.period_s
+        other_weight = totals.training_weight if self._training_since < complete_until else totals.saved_step_weight
+        fraction = to_float(step_weight) / (to_float(sum(weights)) + other_weight)
+        fraction *= 1 + totals.weight / to_float(group.weight)
+        return fraction if self._first_stepped_at < complete_until else min(fraction, group_fraction)
 
     def estimate_scale(self, step_weight: int, max_group_size: int) -> float:
         """Return the scale of a step of `step_weight` on a peer that has no fellow members.
@@ -56,6 +97,10 @@ class StepScaler:
         # The weight that this peer holds may be that of the absent peers, which must not count twice.
         return min(scale, max(state.holding.weight, state.joined_weight + absent_weight) / state.joined_weight)
 
+    def _get_totals(self, group_id: int, max_age_rounds: float) -> StepTotals | None:
+        reported, cutoff = self._reported, self._clock.now - max_age_rounds * self._clock.period_s
+        return reported.totals if reported and reported.group_id == group_id and reported.received_at > cutoff else None
+
     def _estimate_absent_weight(self, members: tuple[Member, ...], max_count: int) -> int:
         """Return the joined weight of up to `max_count` typical peers of the swarm, other than staying `members`."""
         present_ids = {member.contact.peer_id for member in members if member.step_weight}
@@ -65,3 +110,7 @@ class StepScaler:
             if each.joined_weight and not each.has_left and each.lineage.peer_id not in present_ids
         ]
         return sum(weights) * min(max_count, len(weights)) // len(weights) if weights else 0
+
+
+def _rank_activity(member: Member) -> int:
+    return 2 if member.is_training else int(member.has_saved_step)

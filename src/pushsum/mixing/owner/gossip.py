@@ -24,11 +24,13 @@ from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.owner.gossip_coding import PartnerMean, Selection, check_segment_values
+from pushsum.mixing.owner.step_census import StepCensus
 from pushsum.mixing.owner.swarm_size import SwarmSizeEstimator
 from pushsum.overlay.connections import Connection
 from pushsum.tensors.arithmetic import add_scaled
 from pushsum.tensors.stripes import Stripe
 from pushsum.wire.messages import GossipDecline, GossipMean, GossipOffer, GossipRefinement, MeanSummary
+from pushsum.wire.messages.group import StepTotals
 
 _EMPTY = np.zeros(0)
 
@@ -69,6 +71,9 @@ class Gossip(MixingComponent):
         self._late_mass = late_mass
         self._swarm_size = SwarmSizeEstimator(self._clock)
         self._swarm: tuple[float, float] | None = None
+        self._step_census = StepCensus(self._clock)
+        # As of the last publish.
+        self.step_totals: StepTotals | None = None
         self._owned: dict[int, _OwnedStripe] = {}
         # The swarm time until which some group expects more updates.
         self._busy_until = 0.0
@@ -104,6 +109,7 @@ class Gossip(MixingComponent):
     def take_comparison(self, index: int) -> bool:
         """Return whether the stripe's mean has been compared with a partner's since the previous call."""
         owned, self._swarm = self._owned[index], None
+        self.step_totals = self._step_census.sum_other_groups(self._group.configuration.group_id)
         has_compared, owned.has_compared = owned.has_compared, False
         return has_compared
 
@@ -112,6 +118,7 @@ class Gossip(MixingComponent):
         has_split = len(previous.members) >= 1.5 * len(configuration.members)
         if previous.group_id != configuration.group_id and not has_split:
             self._swarm_size.retire_group(previous.group_id)
+            self._step_census.retire_group(previous.group_id)
         indexes = self._group.owned_stripes
         self._owned = {index: self._owned.get(index) or _OwnedStripe() for index in indexes}
         # A member that has restarted keeps its peer id, but its previous incarnation's part leaves the sum.
@@ -308,6 +315,7 @@ class Gossip(MixingComponent):
             _EMPTY if owned.started_count else self._swarm_size.build_table(self._group.configuration),
             self._busy_until,
             clock.swarm_time,
+            None if owned.started_count else self._step_census.build_table(self._group.configuration),
         )
         owned.exchange = _Exchange(connection.contact, clock.now, exchange_id, summary=summary)
         owned.started_count, owned.offered_at = owned.started_count + 1, clock.now
@@ -353,6 +361,7 @@ class Gossip(MixingComponent):
             self._swarm_size.build_table(self._group.configuration) if len(offer.census) else _EMPTY,
             self._busy_until,
             self._clock.swarm_time,
+            None if offer.step_census is None else self._step_census.build_table(self._group.configuration),
         )
         self._count_bytes(len(data) + message.exact_values.nbytes)
         self._connections.send(connection, message)
@@ -391,6 +400,8 @@ class Gossip(MixingComponent):
     def _record_swarm_state(self, connection: Connection, message: GossipOffer | GossipMean) -> None:
         self._busy_until = max(self._busy_until, message.busy_until)
         self._swarm_size.merge_table(message.census)
+        if message.step_census is not None:
+            self._step_census.merge_table(message.step_census)
         self._late_mass.observe_heaviest(message.summary.heaviest)
         if message.stripe_index in self._owned and message.summary.weight >= message.summary.heaviest.weight:
             self._owned[message.stripe_index].heavy_partner_id = connection.contact.peer_id

@@ -40,6 +40,7 @@ class GossipOffer(Timed):
     # The swarm time until which more updates are expected.
     busy_until: SwarmTime
     swarm_time: SwarmTime
+    step_census: Float64Array | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +69,7 @@ class GossipMean(Timed):
     census: Float64Array
     busy_until: SwarmTime
     swarm_time: SwarmTime
+    step_census: Float64Array | None = None
 
 
 @dataclass(frozen=True, slots=True)

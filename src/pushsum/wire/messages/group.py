@@ -69,6 +69,18 @@ class StripeStatus:
 
 
 @dataclass(frozen=True, slots=True)
+class StepTotals:
+    """Totals over the connected groups other than the sender's."""
+
+    # Of the oldest row in the totals.
+    measured_at: SwarmTime
+    weight: Weight
+    # The `step_weight` of the members with `has_saved_step`, and of those with `is_training`.
+    saved_step_weight: Weight
+    training_weight: Weight
+
+
+@dataclass(frozen=True, slots=True)
 class OwnerReport(Timed):
     """Follows each round's publishes, also if there were none, and answers a SyncRequest."""
 
@@ -84,6 +96,7 @@ class OwnerReport(Timed):
     swarm_time: SwarmTime
     # The sender's, so that a report that a later message has overtaken is not taken to include a later batch.
     sequence: int
+    step_totals: StepTotals | None = None
 
 
 @dataclass(frozen=True, slots=True)
