@@ -26,6 +26,8 @@ from pushsum.errors import ProtocolError
 
 _CACHED_SECRET_COUNT = 256
 _TAG_SIZE_BYTES = 32
+# Releases 0.2 and 0.3 generated lower keys.
+_MIN_INBOX_KEY = 2 * 10**39
 
 
 class MaskKeys:
@@ -112,7 +114,12 @@ class BatchCodec:
 
 def generate_inbox_key() -> int:
     """Every key has 40 digits, so that the size of a log does not depend on it."""
-    return 10**39 + secrets.randbits(128)
+    return _MIN_INBOX_KEY + secrets.randbits(128)
+
+
+def requires_tag(inbox_key: int) -> bool:
+    """Return whether the inbox is too recent to have had a member of release 0.2, which sealed without a tag."""
+    return inbox_key >= _MIN_INBOX_KEY
 
 
 def derive_sealing_key(inbox_key: int, sender: int) -> bytes:

@@ -14,6 +14,7 @@ A leaver seals an upload that is in doubt. Its successor gets the key from the o
 from dataclasses import replace
 
 from pushsum.codec.masking import apply_keystream, decrypt_authenticated, encrypt_authenticated
+from pushsum.errors import ProtocolError
 from pushsum.ledger import records
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.ledger import Ledger
@@ -59,6 +60,15 @@ def unseal_share(number: int, share: Share, sealing_key: bytes) -> Share:
     else:
         data = apply_keystream(data, sealing_key, number)
     return replace(share, block=replace(block, data=data))
+
+
+def check_tags(outbox: Outbox) -> None:
+    """Raise ProtocolError if `unseal_share` would decrypt an upload of the sealed `outbox` without authentication."""
+    for share in outbox.shares:
+        if isinstance(share, MassShare) and not (
+            isinstance(share.block, CodedBlock) and bytes(share.block.data).startswith(_AUTHENTICATED_PREFIX)
+        ):
+            raise ProtocolError("a sealed upload failed authentication: it has no tag")
 
 
 def seal_outbox(outbox: Outbox) -> Outbox:

@@ -6,10 +6,10 @@ answers for the owner, but without its share. The acknowledgment then carries th
 
 from dataclasses import dataclass, replace
 
-from pushsum.codec.masking import derive_sealing_key
+from pushsum.codec.masking import derive_sealing_key, requires_tag
 from pushsum.ledger import records
 from pushsum.ledger.channels import Channel
-from pushsum.ledger.masked_uploads import get_cursor
+from pushsum.ledger.masked_uploads import check_tags, get_cursor
 from pushsum.ledger.shares import MassShare, Share, ShareKind, is_empty
 from pushsum.overlay.context import Component
 from pushsum.wire.messages import Acknowledgment
@@ -33,7 +33,9 @@ class UploadSettlement(Component):
             return Acknowledgment(channel, None, (), self._writer.sequence)
         cursor = inbox.cursors.get(channel.cursor_key, 0)
         sealing_key = None if is_open or cursor >= number else derive_sealing_key(inbox.key, channel.cursor_key)
-        return Acknowledgment(channel, number - is_open, (), self._writer.sequence, cursor, sealing_key)
+        return Acknowledgment(
+            channel, number - is_open, (), self._writer.sequence, cursor, sealing_key, requires_tag(inbox.key)
+        )
 
     def settle_upload(self, outcome: Acknowledgment, acknowledger_incarnation: int) -> Settlement | None:
         """Apply `outcome` from `acknowledger_incarnation`. Return None if it settles no mass of an outbox in memory."""
@@ -42,6 +44,8 @@ class UploadSettlement(Component):
         if outbox is None or outbox.archived or not outbox.first_number <= number <= outbox.last_number:
             return None
         if outcome.sealing_key and not outbox.sealing_key:
+            if outcome.requires_tag:
+                check_tags(outbox)
             self._writer.write(records.UploadUnsealed(channel, outcome.sealing_key))
             self._counters["exposed_uploads"] += 1
         share = outbox.shares[number - outbox.first_number] if outbox.sealing_key else None

@@ -58,6 +58,8 @@ class Acknowledgment(Sequenced):
     summed_number: int = 0
     # With a refusal.
     sealing_key: bytes | None = None
+    # Whether an upload that `sealing_key` unseals must be authenticated.
+    requires_tag: bool = False
 
 
 @dataclass(frozen=True, slots=True)
