@@ -21,19 +21,18 @@ as one, and only select among this peer's own steps:
 
 | The model after the replacement | Unsaved steps that remain |
 |---|---|
-| Has the values of a step since the last load | Those up to that step |
+| Has the values of a recorded step or `state_dict()` call since the last update | Those up to that step |
+| Is along them: a cosine over 0.5, and over a tenth of the way | That fraction |
 | Is nearer to their start than to their end, and within 10 times their norm of the start | None |
-| Is elsewhere on the line between the two | All, scaled |
 | Anything else | All |
 
-The factor of 10 is chosen, not measured. A callback's final replacement keeps all progress.
+These numbers are chosen, not measured. A callback's final replacement keeps all progress.
 
 A loop may also train a copy and load it back in every step. Ignoring those loads would ignore all its training, so they count
 once two consecutive steps have directly followed one.
 
-An in-place copy has no hook. `step()` samples about 4,096 values, and recognizes a step that is far above the recent ones
-and ends at earlier values. In 24 runs of 800 noisy steps, with 11 PyTorch optimizers and loads that took back 80% of each
-update, it misjudged no step. Any other copy needs `replace_weights()`.
+An in-place copy has no hook, and needs `replace_weights()`. Recognizing one by its size and its end point dropped honest
+training ([L40](bugs/L40-training-taken-for-restore.md)).
 
 ## Optimizer state
 

@@ -6,7 +6,7 @@
 | Case | State | Cause, and fix or obstacle |
 |---|---|---|
 | Momentum survived a rollback after `gc.freeze()` | Fixed (`test_weight_copies.py`) | The search of the heap missed the optimizer. A step hook now finds it too. |
-| Old weights copied in place counted as training | Partly fixed (`test_replacement_accounting.py`) | A step far above all recent ones that ends at values of this run is a replacement. Weights of an earlier run are unknown to the trainer, and look like a large step. |
+| Old weights copied in place counted as training | Open | Taking a large step that ends at earlier values for a replacement dropped honest training, and was removed ([L40](L40-training-taken-for-restore.md)). |
 | A harmful step of the model's size passes | Open | A healthy step after a warm-up has the same norm. A lower floor dropped 103 of 160 healthy steps ([diverged-steps.md](../diverged-steps.md)). Telling them apart needs the loss, which the trainer does not see. |
 | `submit_update` has no guard by default | Open | Its values need not be a model's, and any finite update is promised to count. A default limit would refuse correct ones. |
 | Constant integer buffers that differ go unnoticed | Open | A permutation cannot be told from a per-peer counter or seed, which must be allowed to differ. New digests would also make 0.3 peers refuse new ones. |

@@ -8,9 +8,10 @@ checkpoint's 1.
 **Cause.** One step that directly followed a load was enough to take loads for the loop's way to train.
 
 **Fix.** The first such load stays in the model but out of the progress. It counts only once the next step follows a
-load too, and is at least a tenth as large.
+load too, or at a synchronization if no optimizer can have taken the step.
 
 **Test.** `tests/training/test_replacement_accounting.py`.
 
-**Cost.** A loop that trains by loading loses its first step if it synchronizes before the second. That is counted in
-`weight_replacements`.
+**Still wrong.** Two loops cannot be told from one that trains by loading ([L44](L44-single-load-dropped.md)): one that
+restores the checkpoint into the copy that it trains, and one without an optimizer that synchronizes after a single step
+of zero. Both are expected failures.

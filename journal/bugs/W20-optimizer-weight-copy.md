@@ -9,8 +9,8 @@ rollbacks in the same way.
 progress.
 
 **Fix.** Copies in a PyTorch optimizer, a pytree or a dict are identified by key or by value, and move with each load. A
-copy from before the join or from a checkpoint is set to the weights. For a copy that the trainer cannot reach, `step()`
-raises an error when a step undoes the last load, or when Optax's schedule-free state is outside the pytree.
+copy from before the join or from a checkpoint is set to the weights. `step()` raises an error when Optax's
+schedule-free state is outside the pytree.
 
 **Test.** `tests/training/test_weight_copies.py` and `test_jax_replacement.py`.
 
@@ -20,6 +20,5 @@ closures.
 **Cost.** A global PyTorch optimizer hook while a trainer is open, one copy of the weights from a load to the next step,
 and one or two searches of the heap for each trainer.
 
-**Still wrong.** With an unreachable copy, a load goes unnoticed if it is under `max_step_ratio` times the largest
-recent step, if it is undone gradually, or if the loop never calls `step()`. Honest training on uneven data does the
-same. `tests/training/test_undetected_faults.py` shows it.
+**Still wrong.** An unreachable copy undoes loads. Refusing a step that undoes a load also refused honest training on
+uneven data ([H50](H50-training-refused-as-overwrite.md)). `tests/training/test_undetected_faults.py` shows it.

@@ -6,10 +6,13 @@
 
 **Cause.** The flag that guards the initialization stays on each peer, and is unset in a new process.
 
-**Fix.** When a layer's flag changes, the trainer puts back those of its tensors that the swarm has trained.
+**Fix.** When a forward pass in PyTorch changes a layer's flag, the trainer puts back the trained tensors that it changed.
 
 **Test.** `tests/training/test_initialization.py`.
 
 **Rejected.** Saving the flag does not help a new peer, and skips the filling of a local table that the flag may guard.
 
-**Cost.** That layer loses its unsaved progress, usually one step in each run.
+**Cost.** Those tensors lose one step in each run.
+
+**Still wrong.** In NumPy and JAX, or outside a forward pass, no hook separates an initialization from training
+([L42](L42-unrelated-initialization-flag.md)). `tests/training/test_undetected_faults.py` shows it.

@@ -6,9 +6,9 @@
 
 **Cause.** It overwrites the tensors of `state_dict()` in place, before any load hook runs.
 
-**Fix.** `state_dict()` takes a snapshot of the progress. What has changed since is a replacement if those same tensors
-are then loaded, or if it is far more than a step and no optimizer made it.
+**Fix.** It logs its start and its end, and a filter on that logger marks the change between them as a load. Inferring
+the load from a `state_dict()` call lost training ([L41](L41-state-dict-in-swap.md)).
 
 **Test.** `tests/training/test_replacement_accounting.py`.
 
-**Cost.** One copy of the progress for the first `state_dict()` call after each step.
+**Cost.** The logger is internal to PyTorch, and was checked in 2.13 only. `logging.disable` hides the load.

@@ -97,6 +97,18 @@ def test_suspend_abandons_a_silent_peer_after_its_timeout_or_another_interrupt(p
     is_released.set()
 
 
+def test_close_does_not_wait_for_the_metrics_that_suspend_has_abandoned(peer):
+    silent_peer, is_released, wait_results = FaultyPeer(peer), threading.Event(), []
+    with Trainer(silent_peer, create_model()) as trainer:
+        # The first value is sent at once, and the second is buffered.
+        trainer.record_metric("loss", 1)
+        silent_peer.record_metric = lambda *_: wait_results.append(is_released.wait(30))
+        trainer.record_metric("loss", 1)
+        assert not trainer.suspend(0)
+    assert not wait_results
+    is_released.set()
+
+
 def test_a_revocation_ends_the_wait_for_the_budget(peer, monkeypatch):
     revoked_peer, model = FaultyPeer(peer), create_model()
     trainer = Trainer(revoked_peer, model, UNPACED)

@@ -37,4 +37,6 @@ def test_a_trained_layer_is_not_initialized_again(join_trainer, dtype, calls_ste
         assert trainer.synchronize()
         peer = trainer.peer
     # The layer's first step in the second run started from the initialization, and is undone with it.
-    assert [trainer.mixed_estimate.tensors[name].item() for name in ("layer.shift", "other.w")] == [-1 + 4 + 3, 8]
+    # A floating-point flag is averaged, unless `step` finds that it was filled once. The layer then initializes once.
+    expected = [-1 + 4 + (4 if dtype is torch.float32 and not calls_step else 3), 8]
+    assert [trainer.mixed_estimate.tensors[name].item() for name in ("layer.shift", "other.w")] == expected

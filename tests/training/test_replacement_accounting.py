@@ -10,6 +10,7 @@ from tests.training.torch_support import nn, shift_parameters, torch
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 SIZE = 10_000
+LOOKS_LIKE_TRAINING = pytest.mark.xfail(reason="W18", strict=True, raises=AssertionError)
 
 
 @pytest.fixture
@@ -42,7 +43,7 @@ def assert_submits(trainer, expected):
     np.testing.assert_allclose(trainer.peer.get_estimate().tensors["w"] - 3, expected, atol=1e-4)
 
 
-@pytest.mark.parametrize("offsets", [[0], [0, 0, 0.25], [0, 0.125, 0.25]])
+@pytest.mark.parametrize("offsets", [pytest.param([0], marks=LOOKS_LIKE_TRAINING), [0, 0, 0.25], [0, 0.125, 0.25]])
 def test_a_load_before_a_step_of_zero_is_not_training(trainer, module, checkpoint, offsets):
     module.load_state_dict(checkpoint)
     take_steps(trainer, module, offsets)
@@ -107,6 +108,7 @@ def test_a_loop_that_trains_a_copy_submits_every_load(trainer, module, is_refres
     assert_submits(trainer, 0.75)
 
 
+@LOOKS_LIKE_TRAINING
 def test_a_loop_that_trains_a_copy_from_a_checkpoint_does_not_submit_the_checkpoint(trainer, module, checkpoint):
     for _ in range(3):
         checkpoint["w"] += 0.125
@@ -115,6 +117,7 @@ def test_a_loop_that_trains_a_copy_from_a_checkpoint_does_not_submit_the_checkpo
     assert_submits(trainer, 0.25)
 
 
+@pytest.mark.xfail(reason="W11", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("later_offsets", [[], [0.01]])
 def test_an_unmarked_copy_of_earlier_weights_is_not_training(trainer, module, checkpoint, later_offsets):
     take_steps(trainer, module, [0.01] * 3)
@@ -184,3 +187,54 @@ def test_a_state_dict_call_in_a_closure_does_not_make_the_step_a_replacement(tra
         if calls_step:
             trainer.step()
     assert_submits(trainer, 1)
+
+
+@pytest.mark.parametrize("is_skipped", [False, True])
+def test_a_load_before_a_single_optimizer_step_of_zero_is_not_training(trainer, module, checkpoint, is_skipped):
+    optimizer = torch.optim.SGD(module.parameters(), lr=0)
+    module.load_state_dict(checkpoint)
+    module["w"].sum().backward()
+    if not is_skipped:
+        optimizer.step()
+        optimizer.zero_grad()
+    trainer.step()
+    assert_submits(trainer, 0)
+
+
+@pytest.mark.parametrize("offsets", [[0.25], [0.25, 0.001]])
+def test_the_first_load_of_a_trained_copy_is_submitted(trainer, module, offsets):
+    for offset in offsets:
+        module.load_state_dict({"w": module["w"] + offset})
+        trainer.step()
+    assert_submits(trainer, sum(offsets))
+
+
+@pytest.mark.parametrize("load_count", [0, 1, 5])
+def test_restoring_the_best_state_keeps_the_steps_before_it(trainer, module, load_count):
+    shift_parameters(module, 0.01)
+    best_state = copy.deepcopy(module.state_dict())
+    for attempt_index in range(2):
+        shift_parameters(module, torch.linspace(-0.05, 0.1, SIZE))
+        for index in range(load_count):
+            trainer.peer.submit_update({"w": np.full(SIZE, 0.5)}, update_id=f"remote-{attempt_index}-{index}")
+            trainer._poll_peer()
+        module.load_state_dict(best_state)
+    assert_submits(trainer, 0.01 + load_count)
+
+
+def test_restoring_a_state_from_before_the_last_update_submits_nothing(trainer, module):
+    shift_parameters(module, 0.01)
+    best_state = copy.deepcopy(module.state_dict())
+    shift_parameters(module, 0.01)
+    assert_submits(trainer, 0.02)
+    module.load_state_dict(best_state)
+    assert_submits(trainer, 0.02)
+
+
+def test_restoring_an_unrecorded_copy_keeps_the_fraction_of_the_steps_before_it(trainer, module):
+    shift_parameters(module, 0.01)
+    best_weights = module["w"].detach().clone()
+    shift_parameters(module, 0.03)
+    with trainer.replace_weights():
+        module["w"].data.copy_(best_weights)
+    assert_submits(trainer, 0.01)

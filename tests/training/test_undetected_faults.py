@@ -52,3 +52,15 @@ def test_an_unreachable_copy_of_the_weights_does_not_undo_a_small_update(join_tr
         model["w"][...] = [value, 0]
         trainer.step()
     assert trainer.mixed_estimate.tensors["w"][1] == pytest.approx(1)
+
+
+@pytest.mark.xfail(reason="W25", strict=True, raises=AssertionError)
+def test_an_unmarked_initialization_of_a_numpy_model_is_not_submitted(join_trainer):
+    trainer = join_trainer(model := {"w": np.zeros(1), "initialized": np.array(False)}, trainer_class=pushsum.Trainer)
+    model["w"] += 3
+    trainer.step()
+    trainer.synchronize()
+    with pushsum.Trainer(trainer.peer, model) as trainer:
+        model["w"][...], model["initialized"][...] = -1, True
+        trainer.step()
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx(3)

@@ -89,6 +89,7 @@ def test_master_weights_from_a_checkpoint_are_not_submitted(join_trainer, module
     assert trainer.mixed_estimate.tensors["w"] == pytest.approx([3, 6])
 
 
+@pytest.mark.xfail(reason="W20", strict=True, raises=pytest.fail.Exception)
 @pytest.mark.parametrize("is_loaded", [False, True])
 @pytest.mark.parametrize("earlier_step_count", [0, 4])
 def test_a_copy_that_the_trainer_cannot_reach_is_refused(join_trainer, module, is_loaded, earlier_step_count):

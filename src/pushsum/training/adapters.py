@@ -8,7 +8,7 @@ import numpy as np
 
 from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
-from pushsum.training.roles import TensorRole, create_initial_state, infer_roles, is_initialization_flag
+from pushsum.training.roles import TensorRole, create_initial_state, infer_roles
 from pushsum.training.selection import TensorSelection
 from pushsum.training.weight_copies import is_weight_copy, match_state_names, move_weight_copy
 
@@ -33,9 +33,13 @@ class ModelAdapter(abc.ABC):
     def sample_tensor(self, name: str, indexes: Array) -> Array:
         """Return the values at the flat `indexes`, modulo the tensor's size, without a copy of the whole tensor."""
 
-    @abc.abstractmethod
     def list_flag_names(self) -> list[str]:
-        """Return the names of the scalars in which a layer may record that it has initialized itself."""
+        """Return the scalars in which a layer may record its initialization, if hooks report its forward passes."""
+        return []
+
+    def has_active_optimizer(self) -> bool:
+        """Return whether an optimizer that changes the model in place has stepped, or has gradients for a step."""
+        return False
 
     def read_flag(self, name: str) -> bool:
         return bool(self.read_tensor(name).any())
@@ -97,13 +101,6 @@ def widen_values(values: Array) -> Array:
 
 def sample_values(values: Array, indexes: Array) -> Array:
     return widen_values(values.flat[indexes % values.size]) if values.size else np.zeros(indexes.size)
-
-
-def is_flag(name: str, value: object) -> bool:
-    """Return whether `value` is an array of one element that is boolean, or is named like a flag."""
-    dtype = getattr(value, "dtype", None)
-    is_scalar = isinstance(dtype, np.dtype) and getattr(value, "size", 0) == 1
-    return is_scalar and (dtype == np.bool_ or is_initialization_flag(name))
 
 
 def clip_values(values: Array, dtype: np.dtype[Any]) -> Array:
@@ -198,11 +195,6 @@ class NumpyAdapter(ModelAdapter):
 
     def sample_tensor(self, name: str, indexes: Array) -> Array:
         return sample_values(np.asarray(self._tensors.get(name, ())), indexes)
-
-    def list_flag_names(self) -> list[str]:
-        roles = infer_roles(self._tensors)
-        names = [name for name, role in roles.items() if role is not TensorRole.OPTIMIZER_STATE]
-        return [name for name in names if is_flag(name, self._tensors[name])]
 
     def write_tensor(self, name: str, values: Array) -> None:
         tensor = self._tensors[name]

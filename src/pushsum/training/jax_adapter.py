@@ -12,7 +12,6 @@ from pushsum.training.adapters import (
     ModelAdapter,
     clip_values,
     create_unsupported_error,
-    is_flag,
     sample_values,
     widen_values,
 )
@@ -72,10 +71,6 @@ class JaxAdapter(ModelAdapter):
         if isinstance(leaf, jax.Array) and leaf.size:
             return widen_values(np.array(_take_values(leaf.addressable_data(0), indexes)))
         return sample_values(np.array(leaf), indexes)
-
-    def list_flag_names(self) -> list[str]:
-        names = [name for name, role in self._structural_roles.items() if role is not TensorRole.OPTIMIZER_STATE]
-        return [name for name in names if is_flag(name, self._leaves[name])]
 
     def write_tensor(self, name: str, values: Array) -> None:
         self._leaves[name] = self._create_leaf(name, values)

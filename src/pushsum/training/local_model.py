@@ -36,6 +36,8 @@ class _Write(NamedTuple):
     values: Tensors
     progress: Tensors
     saved_progress: Tensors
+    # False if the progress no longer has the earlier steps.
+    keeps_steps: bool = True
 
 
 class LocalModel:
@@ -56,7 +58,7 @@ class LocalModel:
         sizes = {name: estimate[name].size for name in sorted(self.parameter_names)}
         self.history = StepHistory(adapter, sizes, max_step_ratio)
         averaged = {name: estimate[name] for name in self._roles}
-        self._flags = InitializationFlags(adapter, averaged, has_trained=has_trained)
+        self.flags = InitializationFlags(adapter, averaged, self.lazy_buffers, has_trained=has_trained)
         # The part of the progress that is saved in a checkpoint.
         self._saved_progress: Tensors = {}
         self._held_change: Tensors = {}
@@ -86,7 +88,8 @@ class LocalModel:
                 # A repair counts as progress, so that the next step applies it to the estimate.
                 progress[name] = values - base
             weights[name] = np.asarray(values + self._held_change[name] if name in self._held_change else values)
-        self._write_weights(_Write(weights, progress, self._saved_progress if keep_progress else {}), not keep_progress)
+        saved_progress = self._saved_progress if keep_progress else {}
+        self._write_weights(_Write(weights, progress, saved_progress, keep_progress), not keep_progress)
 
     def finish_write(self) -> None:
         """Complete a write that an exception has interrupted. Until then, `model - origin` is not the progress."""
@@ -100,7 +103,8 @@ class LocalModel:
         self._saved_progress = write.saved_progress
         if write.values:
             self.history.end_write()
-        self.history.restart_hashes()
+            self.flags.record_values()
+        self.history.start_segment(self._origin, keeps_steps=write.keeps_steps)
         self._unfinished_write = None
 
     def select_valid_values(self, estimate: Tensors) -> Tensors:
@@ -149,16 +153,6 @@ class LocalModel:
         if change:
             self.set_progress({name: each + change.get(name, 0) for name, each in self.compute_progress().items()})
 
-    def undo_initialization(self, *, is_step: bool) -> set[str]:
-        """Undo the unsaved progress of the trained tensors that a layer has just initialized again, and return them."""
-        if names := self._flags.pop_initialized_names(is_step=is_step):
-            names = {name for name in names & self._select_roles().keys() if not self.lazy_buffers.is_unfilled(name)}
-        if names:
-            progress = {name: values for name, values in self.get_saved_progress().items() if name in names}
-            weights = {name: np.asarray(self._origin[name] + progress[name]) for name in names}
-            self._write_weights(_Write(weights, progress, self._saved_progress))
-        return names
-
     def measure_progress(self) -> float:
         """Return the L2 norm of the progress since the last step."""
         return compute_total_norm(self.compute_progress())
@@ -198,7 +192,7 @@ class LocalModel:
 
     def clear_progress(self) -> None:
         zeros = {name: np.zeros((), self._origin[name].dtype) for name in self._select_roles()}
-        self._apply_write(_Write({}, zeros, {}))
+        self._apply_write(_Write({}, zeros, {}, keeps_steps=False))
 
     def create_zero_delta(self) -> Tensors:
         return self._add_local_zeros({name: np.zeros(each.shape, each.dtype) for name, each in self._origin.items()})

@@ -3,9 +3,10 @@
 Older weights lack the progress that other peers have made since, so submitting the difference would undo it. No part of
 a replacement is submitted. Consecutive replacements count as one, which decides only which unsaved steps remain:
 
-- Those up to the step whose values it restores, if no estimate was loaded and no update taken since that step.
+- Those up to the step or export whose values it restores, if that is since the last update and still recorded.
+- Otherwise a fraction of them, if it returns the model to a point along them.
 - Otherwise none, if it returns the model to about where they began, as after a loss spike.
-- Otherwise all of them, scaled if the replacement is an interpolation between their start and their end.
+- Otherwise all of them.
 
 See journal/weight-replacement.md.
 """
@@ -17,30 +18,26 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import numpy as np
 
 from pushsum.base.arrays import Tensors
-from pushsum.errors import InvalidInputError, PeerStateError
+from pushsum.errors import PeerStateError
 from pushsum.training.adapters import ModelAdapter
 from pushsum.training.completion import run_to_completion
 from pushsum.training.local_model import LocalModel
 from pushsum.training.rounding import compute_total_norm
-from pushsum.training.step_history import StepKind, StepStart
+from pushsum.training.step_history import StepStart
 
 _logger = logging.getLogger(__name__)
 
-# In a loop that trains by loading, a first step above this multiple of the second includes a restored checkpoint.
-_MAX_FIRST_LOAD_RATIO = 10.0
 # A replacement that ends over this multiple of the unsaved progress from its start is not a reaction to that progress.
 _MAX_UNDO_DISTANCE_RATIO = 10.0
 _COLLINEAR_TOLERANCE = 1e-7
-
-
-class Snapshot(NamedTuple):
-    progress: Tensors
-    start: StepStart
+# A point is along the unsaved steps if its offset from their start has at least this cosine with them.
+_MIN_COSINE = 0.5
+# A return to less than this fraction of them is one to their start.
+_MIN_KEPT_FRACTION = 0.1
 
 
 @dataclass(slots=True)
@@ -53,8 +50,8 @@ class _Replacement:
     start: StepStart
     # Whether only loads have changed the model.
     is_load: bool
-    # The parameters whose replaced values are those of an earlier step from the same origin.
-    rewound_names: set[str] = field(default_factory=set)
+    # The progress at the earlier step whose values it has restored, if any.
+    rewound: Tensors = field(default_factory=dict)
 
 
 class _LoopKind(enum.Enum):
@@ -62,7 +59,8 @@ class _LoopKind(enum.Enum):
 
     # No step has changed a parameter, other than by a load.
     UNKNOWN = enum.auto()
-    # The same, and the last step directly followed a load. That load is training if the next step follows one too.
+    # The same, and the last step directly followed a load. That load is training if the next step follows one too,
+    # or if the loop synchronizes first and no optimizer can have taken that step.
     LOADED_ONCE = enum.auto()
     LOADING = enum.auto()
     IN_PLACE = enum.auto()
@@ -84,37 +82,39 @@ class ReplacementTracker:
         self._loop_kind = _LoopKind.UNKNOWN
         # Whether a parameter has changed outside a replacement since the last step.
         self._has_trained = False
-        # The norm of the unsaved progress at the step of LOADED_ONCE, including its load.
-        self._first_load_norm = 0.0
 
     @property
     def is_replacing(self) -> bool:
         return bool(self._open_blocks)
 
-    def take_snapshot(self) -> Snapshot:
-        """Return the `snapshot` for a `begin_replacement` that is only called after the model has changed."""
-        self._has_trained |= self._history.begin_write()
-        return Snapshot(self._local_model.compute_progress(), self._history.start)
+    def record_export(self) -> None:
+        """Call when the application may copy the model, so that a return to that copy takes back only later steps."""
+        if self._open_blocks:
+            return
+        self._local_model.finish_write()
+        if self._replacement and self._history.is_trained():
+            self._remove_replacement()
+        if not self._replacement:
+            self._history.record_export()
 
-    def begin_replacement(
-        self, *, is_load: bool = False, updates_statistics: bool = False, snapshot: Snapshot | None = None
-    ) -> None:
+    def begin_replacement(self, *, is_load: bool = False, updates_statistics: bool = False) -> None:
         """`is_load` means that the caller has only observed a load, which may also be the loop's way to train.
 
         If `updates_statistics`, changes of the statistics count as training, except in nested replacements.
         """
+        self.undo_initialization()
         if self._open_blocks:
             self._record_changes()
         else:
-            progress, start = snapshot or self.take_snapshot()
-            self._history.set_start(start)
+            self._has_trained |= self._history.begin_write()
             self._adapter.prepare_replacement()
-            self._replacement = self._extend_replacement(progress, start, is_current=snapshot is None)
+            self._replacement = self._extend_replacement(self._local_model.compute_progress(), self._history.start)
             self._block_start = {} if is_load else self._replacement.replaced
         self._open_blocks.append(updates_statistics)
 
     def end_replacement(self) -> None:
         try:
+            self.undo_initialization()
             run_to_completion(self._record_changes)
         finally:
             self._open_blocks.pop()
@@ -123,6 +123,12 @@ class ReplacementTracker:
             self._block_start = {}
             if not _list_changed_names(replacement.trained, replacement.replaced):
                 self._replacement = None
+
+    def undo_initialization(self) -> None:
+        """Restore the trained tensors that a layer has initialized again. Not for use between forward and backward."""
+        if names := self._local_model.flags.restore_tensors():
+            _logger.warning("undid the initialization of tensors that the swarm has trained: %s", sorted(names))
+            self._counters["weight_replacements"] += 1
 
     def compute_trained_progress(self) -> Tensors:
         self._remove_replacement()
@@ -141,13 +147,11 @@ class ReplacementTracker:
         self._counters["reverted_updates"] += 1
 
     def record_step(self) -> None:
-        """Remove finished replacements from the progress. Call it before a step reads or writes the model.
-
-        Raises InvalidInputError, and discards the unsaved progress, if the step has undone the last load.
-        """
+        """Remove finished replacements from the progress. Call it before a step reads or writes the model."""
         if self._open_blocks:
             raise PeerStateError("step() cannot be called inside replace_weights()")
         self._local_model.finish_write()
+        self.undo_initialization()
         replacement, kind = self._replacement, self._loop_kind
         if kind is not _LoopKind.IN_PLACE and replacement and replacement.is_load and self._is_last_change(replacement):
             self._record_load_step(replacement)
@@ -159,17 +163,23 @@ class ReplacementTracker:
                 self._loop_kind = _LoopKind.UNKNOWN
         self._has_trained = False
         self._remove_replacement()
-        self._check_step(is_step=True)
+        self._history.record_step(is_step=True)
+        self._local_model.flags.record_step()
 
     @contextlib.contextmanager
     def exclude_replacements(self) -> Iterator[None]:
         """Let the block submit the progress and load an estimate. The values of an open replacement are put back."""
         local_model, replacement = self._local_model, self._replacement
         local_model.finish_write()
+        self.undo_initialization()
+        if self._loop_kind is _LoopKind.LOADED_ONCE and not (
+            self._has_trained or self._history.is_trained() or self._adapter.has_active_optimizer()
+        ):
+            self._accept_first_load()
         self._discard_first_load()
         if not (self._open_blocks and replacement):
             self._remove_replacement()
-            self._check_step(is_step=False)
+            self._history.record_step(is_step=False)
             yield
             return
         self._record_changes()
@@ -205,7 +215,7 @@ class ReplacementTracker:
             if not self._open_blocks:
                 self._replacement = None
 
-    def _extend_replacement(self, progress: Tensors, start: StepStart, *, is_current: bool) -> _Replacement:
+    def _extend_replacement(self, progress: Tensors, start: StepStart) -> _Replacement:
         """Return the replacement that a change from `progress` belongs to. Training since the last one ends that."""
         if replacement := self._replacement:
             trained_names = set(_list_changed_names(replacement.replaced, progress))
@@ -214,10 +224,8 @@ class ReplacementTracker:
                     replacement.trained[name] = progress[name]
                 replacement.replaced = progress
                 return replacement
-            progress = progress | self._remove_replacement(progress)
-            if is_current:
-                # Moving the origin has rounded it, and a block that changes nothing must leave `progress` equal.
-                progress = self._local_model.compute_progress()
+            self._remove_replacement(can_be_undone=False)
+            progress = self._local_model.compute_progress()
         return _Replacement(progress, dict(progress), start, is_load=True)
 
     def _record_changes(self) -> None:
@@ -229,7 +237,12 @@ class ReplacementTracker:
                 replacement.trained[name] = progress[name]
         replacement.replaced = progress
         self._history.end_write()
-        replacement.rewound_names = set(self._history.list_rewound_names())
+        self._local_model.flags.record_values()
+        names = _list_changed_names(replacement.trained, progress)
+        parameter_names = self._local_model.parameter_names.intersection(names)
+        origin = self._history.find_origin(parameter_names) if parameter_names else None
+        read_tensor = self._adapter.read_tensor
+        replacement.rewound = {name: np.asarray(read_tensor(name) - origin[name]) for name in names} if origin else {}
 
     def _is_last_change(self, replacement: _Replacement) -> bool:
         return not _list_changed_names(replacement.replaced, self._local_model.compute_progress())
@@ -237,64 +250,38 @@ class ReplacementTracker:
     def _record_load_step(self, replacement: _Replacement) -> None:
         """Count the loads of `replacement` as training. The first ones wait for the next step to confirm that."""
         local_model = self._local_model
-        norm = compute_total_norm(local_model.subtract_saved_progress(replacement.replaced))
         if self._loop_kind is _LoopKind.UNKNOWN:
-            self._loop_kind, self._first_load_norm = _LoopKind.LOADED_ONCE, norm
+            self._loop_kind = _LoopKind.LOADED_ONCE
             kept = self._compute_kept_progress(replacement)
             local_model.hold_change({name: replacement.replaced[name] - values for name, values in kept.items()})
             self._finish_replacement(kept)
         else:
-            if self._first_load_norm <= _MAX_FIRST_LOAD_RATIO * norm:
-                local_model.accept_held_change()
-            self._discard_first_load()
-            self._loop_kind = _LoopKind.LOADING
+            self._accept_first_load()
             self._history.set_start(replacement.start)
             self._replacement = None
+
+    def _accept_first_load(self) -> None:
+        self._local_model.accept_held_change()
+        self._loop_kind = _LoopKind.LOADING
 
     def _discard_first_load(self) -> None:
         if self._local_model.hold_change({}):
             self._count_replacement()
 
-    def _check_step(self, *, is_step: bool) -> None:
-        """Remove the changes since the last step that no hook has reported, but that are not training."""
-        local_model = self._local_model
-        if names := local_model.undo_initialization(is_step=is_step):
-            _logger.warning("undid the initialization of tensors that the swarm has trained: %s", sorted(names))
-            self._counters["weight_replacements"] += 1
-        kind = self._history.record_step(can_overwrite=is_step and self._loop_kind is not _LoopKind.LOADED_ONCE)
-        if kind is StepKind.TRAINING:
-            return
-        self.discard_steps()
-        self._count_replacement()
-        if kind is StepKind.OVERWRITE:
-            raise InvalidInputError(
-                "a training step has overwritten the weights that were last loaded, which would undo other peers' "
-                "updates, so the steps since the last update are not submitted; if the optimizer or the loop keeps its "
-                "own copy of the weights, refresh that copy from the model after the join and after each step(), and "
-                "restore weights only inside replace_weights(); max_step_ratio=math.inf turns this check off"
-            )
-
-    def _remove_replacement(self, progress: Tensors | None = None) -> Tensors:
-        """Move the origin so that the finished replacement is not progress.
-
-        Return the new values of the tensors that this changes in `progress`, which was computed since the replacement.
-        """
+    def _remove_replacement(self, *, can_be_undone: bool = True) -> None:
+        """Move the origin so that the finished replacement is not progress."""
         if (replacement := self._replacement) is None:
-            return {}
+            return
         # The second half of a swap may come outside any block. The two halves then cancel in the progress.
-        is_undone = progress is None and self._history.has_returned_to(replacement.start.written)
+        is_undone = can_be_undone and self._history.has_returned_to(replacement.start.written)
         if is_undone:
             self._history.set_start(replacement.start)
-        kept = {} if is_undone else self._compute_kept_progress(replacement)
-
-        def remove_change(tensors: Tensors) -> Tensors:
-            names = _list_changed_names({name: replacement.replaced[name] for name in kept}, tensors)
-            return kept | {name: kept[name] + (tensors[name] - replacement.replaced[name]) for name in names}
-
-        if kept:
+        if kept := {} if is_undone else self._compute_kept_progress(replacement):
             self._count_replacement()
-        self._finish_replacement(remove_change(self._local_model.compute_progress()) if kept else {})
-        return remove_change(progress) if progress else {}
+            progress = self._local_model.compute_progress()
+            names = _list_changed_names({name: replacement.replaced[name] for name in kept}, progress)
+            kept |= {name: kept[name] + (progress[name] - replacement.replaced[name]) for name in names}
+        self._finish_replacement(kept)
 
     def _finish_replacement(self, progress: Tensors) -> None:
         def set_progress() -> None:
@@ -320,8 +307,8 @@ class ReplacementTracker:
         trained = {name: replacement.trained[name] for name in names}
         replaced = {name: replacement.replaced[name] for name in names}
         parameter_names = names & local_model.parameter_names
-        if not names or (parameter_names and parameter_names <= replacement.rewound_names):
-            return replaced
+        if names <= replacement.rewound.keys():
+            return {name: replacement.rewound[name] for name in names}
         unsaved, remaining = map(local_model.subtract_saved_progress, (trained, replaced))
         # The distances of the model from where the unsaved steps began, and from where they ended.
         deciding_names = parameter_names or names
@@ -329,11 +316,15 @@ class ReplacementTracker:
         end_distance = compute_total_norm({name: remaining[name] - unsaved[name] for name in deciding_names})
         norm = compute_total_norm({name: unsaved[name] for name in deciding_names})
         is_undone = start_distance < min(end_distance, _MAX_UNDO_DISTANCE_RATIO * norm)
-        if is_undone or not math.isfinite(compute_total_norm(unsaved)):
+        product = (start_distance * start_distance + norm * norm - end_distance * end_distance) / 2
+        is_collinear = start_distance + end_distance <= norm * (1 + _COLLINEAR_TOLERANCE)
+        is_along = product > max(_MIN_COSINE * start_distance, _MIN_KEPT_FRACTION * norm) * norm
+        is_finite = math.isfinite(compute_total_norm(unsaved))
+        if is_finite and is_along and (is_undone or is_collinear):
+            return {name: np.asarray(trained[name] - (1 - product / norm**2) * unsaved[name]) for name in names}
+        if is_undone or not is_finite:
             self._counters["reverted_updates"] += 1
             return {name: values for name, values in local_model.get_saved_progress().items() if name in names}
-        if start_distance + end_distance <= norm * (1 + _COLLINEAR_TOLERANCE):
-            return {name: np.asarray(trained[name] - end_distance / norm * unsaved[name]) for name in names}
         return trained
 
     def _count_replacement(self) -> None:

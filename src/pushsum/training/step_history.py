@@ -1,37 +1,31 @@
-"""Recognizes a model that has returned to earlier values, from a fixed sample of its parameters.
+"""Recognizes a replacement that returns the model to earlier values, from a fixed sample of its parameters.
 
-No hook reports an in-place copy. A step counts as one only if it is far larger than the recent steps and also ends
-where the model has been before, which training does not do.
+It never classifies a change that no hook has reported: training on uneven data also returns to earlier values.
 """
 
-import enum
 import itertools
 import math
+import zlib
 from collections import defaultdict, deque
+from collections.abc import Collection
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
-from pushsum.base.arrays import Array
+from pushsum.base.arrays import Array, Tensors
 from pushsum.training.adapters import ModelAdapter
 
 _SAMPLE_SIZE = 4096
 _MIN_TENSOR_SAMPLE_SIZE = 16
 _MAX_STEP_COUNT = 4096
 _RECENT_STEP_COUNT = 64
+# Each origin other than the current one is a copy of the model.
+_MAX_ORIGIN_COUNT = 3
 # A step returns to earlier values if its distance from them is at most this fraction of its norm.
 _RETURN_TOLERANCE = 0.25
-# A step with fewer distinct values can do so by chance, and has a stricter tolerance.
-_MIN_DISTINCT_VALUE_COUNT = 32
+# The fraction of its norm by which that distance may exceed an ordinary step.
 _STRICT_RETURN_TOLERANCE = 0.02
-
-
-class StepKind(enum.Enum):
-    TRAINING = enum.auto()
-    # It returned to the values of an earlier step.
-    RESTORE = enum.auto()
-    # It undid the load or replacement before it, so it was computed from another copy of the weights.
-    OVERWRITE = enum.auto()
 
 
 class StepStart(NamedTuple):
@@ -39,6 +33,22 @@ class StepStart(NamedTuple):
 
     trained: Array
     written: Array
+
+
+def _create_hash_queue() -> deque[int]:
+    return deque(maxlen=_MAX_STEP_COUNT)
+
+
+@dataclass(slots=True, eq=False)
+class _Segment:
+    """The values that the model has had while its progress was measured from `origin`."""
+
+    origin: Tensors
+    # The hash of each parameter's sample at the start, and at each step.
+    first_hashes: dict[str, int]
+    hashes: defaultdict[str, deque[int]] = field(default_factory=lambda: defaultdict(_create_hash_queue))
+    # The checksum of each whole parameter at each export.
+    checksums: defaultdict[str, deque[int]] = field(default_factory=lambda: defaultdict(_create_hash_queue))
 
 
 class StepHistory:
@@ -54,14 +64,9 @@ class StepHistory:
         self._whole_names = {name for name, size in sizes.items() if size <= count}
         sample = self.read_sample()
         self.start = StepStart(sample, sample)
-        self._norms: deque[float] = deque(maxlen=_MAX_STEP_COUNT)
-        # By sequence number. Older ones are sparser, so that their count is logarithmic.
-        self._samples = {0: sample}
-        # The hash of each parameter's sample at each step since the origin last moved.
-        self._hashes: defaultdict[str, deque[int]] = defaultdict(lambda: deque(maxlen=_MAX_STEP_COUNT))
-        self._first_hashes: dict[str, int] = {}
-        # Whether the first step undid the first load. It is compared with the second, for lack of an earlier one.
-        self._is_first_step_suspect = False
+        self._norms: deque[float] = deque(maxlen=_RECENT_STEP_COUNT)
+        # Since the last update, oldest first.
+        self._segments: list[_Segment] = []
 
     def read_sample(self) -> Array:
         parts = [self._adapter.sample_tensor(name, indexes) for name, indexes in self._indexes.items()]
@@ -84,89 +89,57 @@ class StepHistory:
     def set_start(self, start: StepStart) -> None:
         self.start = start
 
-    def restart_hashes(self) -> None:
-        """Call after the origin has moved: earlier values then differ from it by more than this peer's steps."""
+    def start_segment(self, origin: Tensors, *, keeps_steps: bool) -> None:
+        """Call after the origin has moved. `keeps_steps` is False if the earlier steps were submitted or discarded."""
+        segments = self._segments if keeps_steps else []
+        kept = sorted(segments, key=lambda each: bool(each.checksums))[1 - _MAX_ORIGIN_COUNT :]
         sample = self.read_sample()
-        self._hashes.clear()
+        self._segments = [*filter(kept.__contains__, segments), _Segment(dict(origin), self._compute_hashes(sample))]
         self._add_hashes(sample)
-        self._first_hashes = self._compute_hashes(sample)
 
-    def list_rewound_names(self) -> list[str]:
-        """Return the parameters that the last writes have set to their values at a step since `restart_hashes`."""
+    def record_export(self) -> None:
+        """Call when the application may copy the model, unless a replacement is still part of the progress."""
+        for name in self._indexes:
+            self._segments[-1].checksums[name].append(self._compute_checksum(name))
+
+    def find_origin(self, names: Collection[str]) -> Tensors | None:
+        """Return the origin at the step or export whose values the last writes have restored in parameters `names`."""
         trained, written = map(self._compute_hashes, self.start)
-        # If a sample has not changed since `restart_hashes`, older values that differ elsewhere may have it too.
-        return [
-            name
-            for name, value in written.items()
-            if value in self._hashes[name]
-            and (name in self._whole_names or value not in (trained[name], self._first_hashes[name]))
-        ]
+        has_export = any(each.checksums for each in self._segments)
+        checksums = {name: self._compute_checksum(name) for name in names if has_export}
 
-    def is_replaced_since(self, sample: Array) -> bool:
-        """Return whether most values differ from `sample`, by far more than any recent step."""
-        current = self.read_sample()
-        is_large = _measure_distance(current, sample) > self._max_step_ratio * self._get_recent_norm()
-        return is_large and 2 * int(np.count_nonzero(current != sample)) > sample.size
+        def is_restored(segment: _Segment, name: str) -> bool:
+            # If a sample has not changed in the segment, older values that differ elsewhere may have it too.
+            is_unique = name in self._whole_names or written[name] not in (trained[name], segment.first_hashes[name])
+            is_exported = checksums.get(name) in segment.checksums.get(name, ())
+            return is_exported or (is_unique and written[name] in segment.hashes[name])
+
+        segments = (each for each in reversed(self._segments) if all(is_restored(each, name) for name in names))
+        return next((each.origin for each in segments), None)
 
     def has_returned_to(self, sample: Array) -> bool:
         """Return whether the change since the last write is an ordinary step from `sample`, and none from `start`."""
         current = self.read_sample()
-        return self._is_return(_measure_distance(current, self.start.written), _measure_distance(current, sample))
-
-    def record_step(self, *, can_overwrite: bool) -> StepKind:
-        """Classify the change since `start`, and start the next step. OVERWRITE needs `can_overwrite`."""
-        start, sample = self.start, self.read_sample()
-        norm = _measure_distance(sample, start.written)
-        if can_overwrite and self._detect_overwrite(norm, _measure_distance(sample, start.trained)):
-            kind = StepKind.OVERWRITE
-        else:
-            kind = StepKind.RESTORE if self._is_restore(sample, norm) else StepKind.TRAINING
-        if kind is StepKind.TRAINING and math.isfinite(norm) and (norm or can_overwrite):
-            self._norms.append(norm)
-        if start.written is not start.trained:
-            self._add_sample(start.written)
-        self._add_sample(sample)
-        self._add_hashes(sample)
-        self.start = StepStart(sample, sample)
-        return kind
-
-    def _detect_overwrite(self, norm: float, distance: float) -> bool:
-        """`distance` is the norm that the step has if it started from the values before the last writes."""
-        was_suspect, has_returned = self._is_first_step_suspect, distance < _RETURN_TOLERANCE * norm
-        self._is_first_step_suspect = has_returned and not self._norms
-        if was_suspect and self._norms and self._norms[0] > self._max_step_ratio * norm:
-            return True
-        return self._is_return(norm, distance)
-
-    def _is_return(self, norm: float, distance: float) -> bool:
+        norm, distance = _measure_distance(current, self.start.written), _measure_distance(current, sample)
         if not (distance < _RETURN_TOLERANCE * norm and self._norms):
             return False
-        limit = self._max_step_ratio * self._get_recent_norm()
-        return distance - _STRICT_RETURN_TOLERANCE * norm <= limit < norm
+        return distance - _STRICT_RETURN_TOLERANCE * norm <= self._max_step_ratio * max(self._norms) < norm
 
-    def _is_restore(self, sample: Array, norm: float) -> bool:
-        ratio = self._max_step_ratio
-        if not (self._norms and all(norm > ratio * each for each in reversed(self._norms)) and math.isfinite(norm)):
-            return False
-        distances = (_measure_distance(sample, each) for each in self._samples.values())
-        if np.unique((sample - self.start.written).astype(np.float32)).size >= _MIN_DISTINCT_VALUE_COUNT:
-            return any(distance < _RETURN_TOLERANCE * norm for distance in distances)
-        return norm > ratio**2 * max(self._norms) and any(each < _STRICT_RETURN_TOLERANCE * norm for each in distances)
-
-    def _get_recent_norm(self) -> float:
-        return max(itertools.islice(reversed(self._norms), _RECENT_STEP_COUNT), default=0.0)
-
-    def _add_sample(self, sample: Array) -> None:
-        number = max(self._samples) + 1
-        self._samples = {
-            index: each
-            for index, each in (self._samples | {number: sample}).items()
-            if index <= 1 or index % 2 ** ((number - index) // 8).bit_length() == 0
-        }
+    def record_step(self, *, is_step: bool) -> None:
+        """Record the change since `start`, and start the next step. A change of zero counts only if `is_step`."""
+        sample = self.read_sample()
+        norm = _measure_distance(sample, self.start.written)
+        if math.isfinite(norm) and (norm or is_step):
+            self._norms.append(norm)
+        self._add_hashes(sample)
+        self.start = StepStart(sample, sample)
 
     def _add_hashes(self, sample: Array) -> None:
         for name, value in self._compute_hashes(sample).items():
-            self._hashes[name].append(value)
+            self._segments[-1].hashes[name].append(value)
+
+    def _compute_checksum(self, name: str) -> int:
+        return zlib.crc32(np.ascontiguousarray(self._adapter.read_tensor(name)).data)
 
     def _compute_hashes(self, sample: Array) -> dict[str, int]:
         bounds = itertools.pairwise(itertools.accumulate(map(len, self._indexes.values()), initial=0))

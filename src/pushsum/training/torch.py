@@ -58,10 +58,10 @@ class TorchTrainer(BaseTrainer[torch.nn.Module]):
         super().close()
 
     def _watch_model(self) -> None:
-        self._load_hooks = LoadHooks(self._adapter, self._replacements, self._local_model.history)
+        self._load_hooks = LoadHooks(self._adapter, self._replacements, self._local_model)
 
     def _detect_replacement(self, *, is_step: bool) -> None:
-        self._load_hooks.detect_in_place_load(is_step=is_step)
+        self._load_hooks.end_pending_calls()
         if is_step:
             self._reported_step_count = self._adapter.optimizers.step_count
 

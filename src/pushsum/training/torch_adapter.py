@@ -83,6 +83,9 @@ class TorchAdapter(ModelAdapter):
     def reset_optimizer_state(self) -> None:
         self.optimizers.reset_state()
 
+    def has_active_optimizer(self) -> bool:
+        return self.optimizers.is_active()
+
     def sample_tensor(self, name: str, indexes: Array) -> Array:
         tensor = self._get_value(name)
         return read_sample(tensor, indexes) if isinstance(tensor, torch.Tensor) else np.zeros(indexes.size)

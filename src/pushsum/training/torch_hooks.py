@@ -4,34 +4,36 @@ The hooks are functions without state, so a module that has them can still be co
 """
 
 import contextlib
+import logging
 import threading
 import weakref
-from collections.abc import Mapping
 from typing import Any
 
 import torch
+from torch.nn.modules.module import register_module_forward_hook, register_module_forward_pre_hook
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from pushsum.errors import InvalidInputError
-from pushsum.training.replacement import ReplacementTracker, Snapshot
-from pushsum.training.step_history import StepHistory
+from pushsum.training.local_model import LocalModel
+from pushsum.training.replacement import ReplacementTracker
 from pushsum.training.torch_adapter import TorchAdapter
-from pushsum.training.torch_tensors import is_dense
+
+# `torch.distributed.checkpoint.load` overwrites tensors in place. It has no hook, but logs its start and its end here.
+_checkpoint_logger = logging.getLogger("c10d-NullHandler-dcp_logger")
 
 
 class LoadHooks:
     """Has an effect until `remove_hooks` is called or it is garbage-collected."""
 
-    def __init__(self, adapter: TorchAdapter, tracker: ReplacementTracker, history: StepHistory) -> None:
+    def __init__(self, adapter: TorchAdapter, tracker: ReplacementTracker, local_model: LocalModel) -> None:
         self._adapter = adapter
         self._tracker = tracker
-        self._history = history
-        # The module on which `load_state_dict` was called. The hooks of its submodules run inside its own.
-        self._loading_module: torch.nn.Module | None = None
-        # From the first `state_dict` call since the last step. Its tensors alias the module's, and a loader such as
-        # `torch.distributed.checkpoint.load` overwrites them in place.
-        self._export: Snapshot | None = None
+        self._flags = local_model.flags
+        # The source of the outermost open load: `_checkpoint_logger`, or the module of a `load_state_dict` call.
+        self._load_source: object = None
+        # The module of the outermost open forward pass.
+        self._forward_module: torch.nn.Module | None = None
         # The thread that last used the trainer. Another one may call `state_dict` at any time, as to save a checkpoint.
         self._thread_id = threading.get_ident()
         # These references keep the keys of `_hooks_by_module_id` unique.
@@ -43,68 +45,83 @@ class LoadHooks:
             _hooks_by_module_id[id(each)] = self
             self._handles.append(base._register_load_state_dict_pre_hook(each, _begin_load, with_module=True))
             self._handles.append(base.register_load_state_dict_post_hook(each, _end_load))
-            self._handles.append(base.register_state_dict_pre_hook(each, _record_export))
+        # The hook of one layer runs once for each `state_dict` call, also if that is on the module inside a wrapper.
+        layers = [each for each in self._modules if any(tensor.requires_grad for tensor in each.parameters(False))]
+        self._handles += [base.register_state_dict_pre_hook(each, _record_export) for each in layers[:1]]
+        # Global hooks, because `torch.jit.script` compiles those of a module.
+        forward_hooks = contextlib.ExitStack()
+        if self._flags.trained_names:
+            forward_hooks.enter_context(register_module_forward_pre_hook(_begin_forward))
+            forward_hooks.enter_context(register_module_forward_hook(_end_forward, always_call=True))
+        self._remove_forward_hooks = weakref.finalize(self, forward_hooks.close)
         _step_hook.add_listener(self)
 
     def remove_hooks(self) -> None:
         for handle in self._handles:
             handle.remove()
+        self._remove_forward_hooks()
         _step_hook.remove_listener(self)
 
-    def begin_load(self, module: torch.nn.Module, state: Mapping[str, object]) -> None:
-        if self._loading_module is None:
-            snapshot = self._pop_export()
-            if snapshot and not (_is_aliased(module, state) or self._is_replaced_since(snapshot)):
-                snapshot = None
-            self._tracker.begin_replacement(is_load=True, snapshot=snapshot)
-            self._loading_module = module
+    def begin_load(self, source: object) -> None:
+        if self._load_source is None:
+            self._tracker.begin_replacement(is_load=True)
+            self._load_source = source
 
-    def end_load(self, module: torch.nn.Module | None = None) -> None:
-        """Without `module`, end any load that an exception has left open."""
-        if self._loading_module is not None and (module is None or module is self._loading_module):
-            self._loading_module = None
+    def end_load(self, source: object = None) -> None:
+        """Without `source`, end any load that an exception has left open."""
+        if self._load_source is not None and (source is None or source is self._load_source):
+            self._load_source = None
             self._tracker.end_replacement()
+
+    def record_checkpoint_event(self, event: str) -> None:
+        if threading.get_ident() == self._thread_id and self._is_latest():
+            (self.begin_load if event == "start" else self.end_load)(_checkpoint_logger)
+
+    def begin_forward(self, module: torch.nn.Module) -> None:
+        if self._forward_module is None and threading.get_ident() == self._thread_id:
+            # Under `torch.func` transforms, the module's tensors cannot be read.
+            with contextlib.suppress(InvalidInputError, RuntimeError):
+                self._flags.record_values()
+                self._forward_module = module
+
+    def end_forward(self, module: torch.nn.Module) -> None:
+        if module is self._forward_module and threading.get_ident() == self._thread_id:
+            self._forward_module = None
+            self._flags.detect_initialization()
 
     def record_export(self) -> None:
-        if threading.get_ident() == self._thread_id and not (self._adapter.is_scanning or self._tracker.is_replacing):
+        if threading.get_ident() == self._thread_id and not self._adapter.is_scanning:
             # `state_dict` must work on a module that the trainer cannot read. The next update reports why.
             with contextlib.suppress(InvalidInputError, RuntimeError):
-                self._export = self._pop_export() or self._tracker.take_snapshot()
+                self._tracker.record_export()
 
-    def detect_in_place_load(self, *, is_step: bool = False) -> None:
-        """If the loop has an optimizer, report a large change since a `state_dict` call as a replacement.
-
-        If `is_step`, the change is the step that the loop reports.
-        """
+    def end_pending_calls(self) -> None:
+        """Call before a step or a save, in the thread that trains."""
         self._thread_id = threading.get_ident()
         self.end_load()
-        if (snapshot := self._pop_export()) and not is_step and self._is_replaced_since(snapshot):
-            self._tracker.begin_replacement(snapshot=snapshot)
-            self._tracker.end_replacement()
+        self._forward_module = None
+        if not self._flags.trained_names:
+            self._remove_forward_hooks()
 
     def prepare_step(self, optimizer: torch.optim.Optimizer) -> None:
         optimizers = self._adapter.optimizers
-        if _hooks_by_module_id.get(id(self._adapter.module)) is self and optimizers.is_optimizer(optimizer):
+        if self._is_latest() and optimizers.is_optimizer(optimizer):
             optimizers.prepare_step(optimizer)
-            self.detect_in_place_load()
+            self.end_pending_calls()
+            # A compiled forward pass, or a method other than `forward`, runs no hook.
+            self._flags.detect_initialization()
 
     def finish_step(self, optimizer: torch.optim.Optimizer) -> None:
-        # A closure may have called `state_dict` during the step.
-        if self._export and self._adapter.optimizers.is_optimizer(optimizer):
-            self._export = None
+        if self._is_latest() and self._adapter.optimizers.is_optimizer(optimizer):
+            self._tracker.undo_initialization()
+            self._flags.record_step()
 
-    def _is_replaced_since(self, snapshot: Snapshot) -> bool:
-        return bool(self._adapter.optimizers.step_count) and self._history.is_replaced_since(snapshot.start.written)
-
-    def _pop_export(self) -> Snapshot | None:
-        """Return the snapshot of the last export, unless a step or a write has followed it."""
-        snapshot, self._export = self._export, None
-        is_valid = snapshot and snapshot.start is self._history.start and not self._tracker.is_replacing
-        return snapshot if is_valid else None
+    def _is_latest(self) -> bool:
+        return _hooks_by_module_id.get(id(self._adapter.module)) is self
 
 
 class _StepHook:
-    """PyTorch's global optimizer step hooks. They are registered once, for as long as there are listeners."""
+    """PyTorch's global optimizer step hooks and a filter on `_checkpoint_logger`, while there are listeners."""
 
     def __init__(self) -> None:
         self._lock = threading.RLock()
@@ -119,12 +136,21 @@ class _StepHook:
                 register_optimizer_step_pre_hook(self._prepare_step),
                 register_optimizer_step_post_hook(self._finish_step),
             ]
+            _checkpoint_logger.addFilter(self._report_checkpoint_event)
 
     def remove_listener(self, hooks: LoadHooks) -> None:
         with self._lock:
             self._listeners = [each for each in self._listeners if each() not in (hooks, None)]
             while self._handles and not self._listeners:
                 self._handles.pop().remove()
+                _checkpoint_logger.removeFilter(self._report_checkpoint_event)
+
+    def _report_checkpoint_event(self, record: logging.LogRecord) -> bool:
+        match record.msg:
+            case {"func_name": "load", "event": str(event)}:
+                for hooks in self._list_listeners():
+                    hooks.record_checkpoint_event(event)
+        return True
 
     def _prepare_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
         for hooks in self._list_listeners():
@@ -144,15 +170,19 @@ _step_hook = _StepHook()
 _hooks_by_module_id: weakref.WeakValueDictionary[int, LoadHooks] = weakref.WeakValueDictionary()
 
 
-def _is_aliased(module: torch.nn.Module, state: Mapping[str, object]) -> bool:
-    """Return whether `state` shares the memory of every parameter of `module`, so that loading it changes nothing."""
-    addresses = {each.data_ptr() for each in state.values() if isinstance(each, torch.Tensor) and is_dense(each)}
-    return all(each.data_ptr() in addresses for each in module.parameters() if is_dense(each))
+def _begin_forward(module: torch.nn.Module, *_: object) -> None:
+    if not torch.compiler.is_compiling() and (hooks := _hooks_by_module_id.get(id(module))):
+        hooks.begin_forward(module)
 
 
-def _begin_load(module: torch.nn.Module, state: Mapping[str, object], *_: object) -> None:
+def _end_forward(module: torch.nn.Module, *_: object) -> None:
+    if not torch.compiler.is_compiling() and (hooks := _hooks_by_module_id.get(id(module))):
+        hooks.end_forward(module)
+
+
+def _begin_load(module: torch.nn.Module, *_: object) -> None:
     if hooks := _hooks_by_module_id.get(id(module)):
-        hooks.begin_load(module, state)
+        hooks.begin_load(module)
 
 
 def _end_load(module: torch.nn.Module, *_: object) -> None:

@@ -61,6 +61,10 @@ class ModuleOptimizers:
     def is_optimizer(self, optimizer: Optimizer) -> bool:
         return not self._parameters.isdisjoint(_list_parameters(optimizer))
 
+    def is_active(self) -> bool:
+        has_gradient = any(each.grad is not None for each in self._parameters)
+        return self.step_count > 0 or (has_gradient and any(map(self.is_optimizer, _find_optimizers())))
+
     def prepare_step(self, optimizer: Optimizer) -> None:
         """Move the optimizers' copies of the weights by the writes since the last step."""
         _stepped_optimizers.add(optimizer)

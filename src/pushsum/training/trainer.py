@@ -283,7 +283,10 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         check_timeout("timeout_s", timeout_s)
         monitor, waiter, deadline = self._monitor, self._waiter, self._waiter.read_clock() + timeout_s
         self._is_suspended = True
-        with waiter.limit_calls(deadline), contextlib.closing(self), self._prepare_save():
+        cleanup = contextlib.ExitStack()
+        cleanup.callback(self.close)
+        cleanup.callback(monitor.metrics.flush_values)
+        with waiter.limit_calls(deadline), cleanup, self._prepare_save():
             timeout_rounds = min(self.settings.mix_timeout_rounds, timeout_s / 2 / monitor.status.round_period_s)
             with contextlib.suppress(GenerationMismatchError):
                 self._saver.save_last_progress(timeout_rounds if monitor.status.connection_count else 0.0)
@@ -299,7 +302,9 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     def close(self) -> None:
         """Send the recorded metrics, and close the peer if `join` opened it. Unsaved progress is not submitted."""
         if not self._is_forked():
-            self._monitor.metrics.flush_values()
+            # `suspend` has sent them within its timeout.
+            if not self._is_suspended:
+                self._monitor.metrics.flush_values()
             if self._owns_peer:
                 self.peer.close()
 
