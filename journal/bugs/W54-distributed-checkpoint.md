@@ -11,4 +11,4 @@ the load from a `state_dict()` call lost training ([L41](L41-state-dict-in-swap.
 
 **Test.** `tests/training/test_replacement_accounting.py`.
 
-**Cost.** The logger is internal to PyTorch, and was checked in 2.13 only. `logging.disable` hides the load.
+**Cost.** The logger is internal to PyTorch, and was checked in 2.13 only. It stays enabled despite `logging.disable`.

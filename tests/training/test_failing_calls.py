@@ -3,6 +3,7 @@
 import gc
 import threading
 import weakref
+from dataclasses import replace
 from functools import partial
 
 import pytest
@@ -37,6 +38,21 @@ def test_a_request_of_a_crashed_trainer_is_not_saved_after_the_next_one_has_resu
         requests[0]()
     take_steps(trainer, model, 5 - trainer.step_count)
     assert peer.get_estimate().tensors["w"] == pytest.approx(5)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_two_trainers_submit_the_same_deferred_progress_once(peer, order):
+    offline_peer, model = FaultyPeer(peer, is_current=False, phase="fenced"), create_model()
+    settings = replace(UNPACED, mix_timeout_rounds=1e-6)
+    first = Trainer(offline_peer, model, settings)
+    take_steps(first, model, 3)
+    assert first.synchronize()
+    assert first.counters["deferred_updates"] == 1
+    second = Trainer(offline_peer, create_model(), settings)
+    offline_peer.status_overrides.clear()
+    for trainer in (first, first, second, second)[::order]:
+        trainer.synchronize()
+    assert peer.get_estimate().tensors["w"] == pytest.approx(3)
 
 
 def test_a_running_trainer_continues_after_another_has_attached(peer):

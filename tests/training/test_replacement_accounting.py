@@ -1,6 +1,7 @@
 """No part of a replacement is submitted, and it removes no step that it has not undone."""
 
 import copy
+import logging
 
 import numpy as np
 import pytest
@@ -238,3 +239,27 @@ def test_restoring_an_unrecorded_copy_keeps_the_fraction_of_the_steps_before_it(
     with trainer.replace_weights():
         module["w"].data.copy_(best_weights)
     assert_submits(trainer, 0.01)
+
+
+def test_a_small_swap_that_ends_before_the_next_optimizer_step_cancels(trainer, module):
+    optimizer = torch.optim.SGD(module.parameters(), lr=0.01)
+    module["w"].grad = -torch.ones(SIZE)
+    for _ in range(3):
+        with trainer.replace_weights():
+            shift_parameters(module, 0.02)
+        shift_parameters(module, -0.02)
+        optimizer.step()
+        trainer.step()
+    assert_submits(trainer, 0.03)
+
+
+def test_a_distributed_checkpoint_is_a_replacement_while_logging_is_disabled(trainer, module, checkpoint, tmp_path):
+    from torch.distributed import checkpoint as distributed_checkpoint
+
+    distributed_checkpoint.save(checkpoint, checkpoint_id=tmp_path / "checkpoint")
+    logging.disable()
+    try:
+        distributed_checkpoint.load(module.state_dict(), checkpoint_id=tmp_path / "checkpoint")
+    finally:
+        logging.disable(logging.NOTSET)
+    assert_submits(trainer, 0)

@@ -131,7 +131,9 @@ def test_an_optimizer_that_gc_freeze_hides_is_reset(join_trainer, module):
     assert not optimizer.state
 
 
-@pytest.mark.parametrize("name", ["optimizer.exp_avg_slow.w", "optimizer.b1"])
+@pytest.mark.parametrize(
+    "name", ["optimizer.exp_avg_slow.w", "optimizer.b1", "optimizer.slow.b1", "optimizer.slow.sum.w"]
+)
 def test_other_state_that_resembles_a_copy_does_not_move(join_trainer, name):
     trainer = join_trainer(model := {"w": np.array(1.0), name: np.array(0.9)}, trainer_class=pushsum.Trainer)
     trainer.peer.submit_update({"w": np.array(5.0)}, update_id="remote")

@@ -39,6 +39,8 @@ class Checkpoint:
     # The generation that the trainer was in, and its `DivergenceGuard.recent_steps`.
     generation: int = 0
     recent_steps: tuple[StepRecord, ...] = ()
+    # Identifies `deferral`, or without one the last deferral that was submitted or discarded.
+    deferral_id: str | None = None
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
@@ -59,6 +61,8 @@ def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
             f"user_state makes the checkpoint {size_bytes} bytes; the limit is {MAX_CHECKPOINT_SIZE_BYTES}"
         )
     header.update(weight=checkpoint.weight, generation=checkpoint.generation, recent_steps=checkpoint.recent_steps)
+    if checkpoint.deferral_id:
+        header["deferral_id"] = checkpoint.deferral_id
     if checkpoint.deferral is None:
         return _encode_header(header)
     sizes = {name: values.size for name, values in progress.items() if values.size}
@@ -81,6 +85,7 @@ def decode_checkpoint(data: bytes | None) -> Checkpoint:
                     header.get("weight"),
                     generation=header.get("generation", 0),
                     recent_steps=tuple(StepRecord(*each) for each in header.get("recent_steps", ())),
+                    deferral_id=header.get("deferral_id"),
                 )
                 if "deferral" not in header:
                     return checkpoint

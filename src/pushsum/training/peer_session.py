@@ -24,12 +24,16 @@ class PeerSession:
         if self.is_supported:
             self._start()
 
-    def run_write(self, write: Callable[..., T]) -> T:
-        """Return `write(session_number=...)`. If a restart or another trainer has ended the session, start another."""
+    def run_write(self, write: Callable[..., T], check_write: Callable[[], None] = lambda: None) -> T:
+        """Return `write(session_number=...)`. If a restart or another trainer has ended the session, start another.
+
+        `check_write` then runs before the retry, and may raise an error to prevent it.
+        """
         try:
             return self._waiter.run_call(partial(write, session_number=self._number))
         except UpdateConflictError:
             self._start()
+        check_write()
         return self._waiter.run_call(partial(write, session_number=self._number))
 
     def _start(self) -> None:

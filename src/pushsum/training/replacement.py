@@ -124,6 +124,13 @@ class ReplacementTracker:
             if not _list_changed_names(replacement.trained, replacement.replaced):
                 self._replacement = None
 
+    def cancel_reversed_replacement(self, *, allows_step: bool) -> None:
+        """Forget the first half of a swap whose second half has come outside any block. The two cancel."""
+        replacement = None if self._open_blocks else self._replacement
+        if replacement and self._history.has_returned_to(replacement.start.written, allows_step=allows_step):
+            self._history.set_start(replacement.start)
+            self._replacement = None
+
     def undo_initialization(self) -> None:
         """Restore the trained tensors that a layer has initialized again. Not for use between forward and backward."""
         if names := self._local_model.flags.restore_tensors():
@@ -270,13 +277,11 @@ class ReplacementTracker:
 
     def _remove_replacement(self, *, can_be_undone: bool = True) -> None:
         """Move the origin so that the finished replacement is not progress."""
+        if can_be_undone:
+            self.cancel_reversed_replacement(allows_step=True)
         if (replacement := self._replacement) is None:
             return
-        # The second half of a swap may come outside any block. The two halves then cancel in the progress.
-        is_undone = can_be_undone and self._history.has_returned_to(replacement.start.written)
-        if is_undone:
-            self._history.set_start(replacement.start)
-        if kept := {} if is_undone else self._compute_kept_progress(replacement):
+        if kept := self._compute_kept_progress(replacement):
             self._count_replacement()
             progress = self._local_model.compute_progress()
             names = _list_changed_names({name: replacement.replaced[name] for name in kept}, progress)

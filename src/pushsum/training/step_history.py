@@ -117,13 +117,12 @@ class StepHistory:
         segments = (each for each in reversed(self._segments) if all(is_restored(each, name) for name in names))
         return next((each.origin for each in segments), None)
 
-    def has_returned_to(self, sample: Array) -> bool:
-        """Return whether the change since the last write is an ordinary step from `sample`, and none from `start`."""
+    def has_returned_to(self, sample: Array, *, allows_step: bool) -> bool:
+        """Return whether the model has moved from the last write to `sample`, or if `allows_step` a step past it."""
         current = self.read_sample()
         norm, distance = _measure_distance(current, self.start.written), _measure_distance(current, sample)
-        if not (distance < _RETURN_TOLERANCE * norm and self._norms):
-            return False
-        return distance - _STRICT_RETURN_TOLERANCE * norm <= self._max_step_ratio * max(self._norms) < norm
+        limit = self._max_step_ratio * max(self._norms) if allows_step and self._norms else 0.0
+        return distance < _RETURN_TOLERANCE * norm and distance - _STRICT_RETURN_TOLERANCE * norm <= limit < norm
 
     def record_step(self, *, is_step: bool) -> None:
         """Record the change since `start`, and start the next step. A change of zero counts only if `is_step`."""

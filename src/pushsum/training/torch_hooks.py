@@ -108,6 +108,7 @@ class LoadHooks:
         if self._is_latest() and optimizers.is_optimizer(optimizer):
             optimizers.prepare_step(optimizer)
             self.end_pending_calls()
+            self._tracker.cancel_reversed_replacement(allows_step=False)
             # A compiled forward pass, or a method other than `forward`, runs no hook.
             self._flags.detect_initialization()
 
@@ -137,6 +138,8 @@ class _StepHook:
                 register_optimizer_step_post_hook(self._finish_step),
             ]
             _checkpoint_logger.addFilter(self._report_checkpoint_event)
+            # It overrides `logging.disable`. The logger prints nothing.
+            vars(_checkpoint_logger)["isEnabledFor"] = lambda _: True
 
     def remove_listener(self, hooks: LoadHooks) -> None:
         with self._lock:
@@ -144,6 +147,7 @@ class _StepHook:
             while self._handles and not self._listeners:
                 self._handles.pop().remove()
                 _checkpoint_logger.removeFilter(self._report_checkpoint_event)
+                vars(_checkpoint_logger).pop("isEnabledFor", None)
 
     def _report_checkpoint_event(self, record: logging.LogRecord) -> bool:
         match record.msg:

@@ -18,7 +18,7 @@ from pushsum.base.arrays import Tensors
 from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, PeerUnavailableError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
 from pushsum.results import Estimate, Receipt
-from pushsum.training.checkpoint import Checkpoint, Deferral, encode_checkpoint
+from pushsum.training.checkpoint import Checkpoint, Deferral, decode_checkpoint, encode_checkpoint
 from pushsum.training.completion import run_to_completion
 from pushsum.training.divergence import DivergenceGuard
 from pushsum.training.interruption import Waiter
@@ -42,6 +42,8 @@ class _Update:
     base: Estimate | None = None
     # None unless the update is a step.
     step_weight: float | None = None
+    # That of the deferred progress in the step, if any.
+    deferral_id: str | None = None
     update_id: str = field(default_factory=lambda: f"trainer-{secrets.token_hex(8)}")
 
 
@@ -75,6 +77,7 @@ class UpdateSaver:
         self._divergence_guard = DivergenceGuard(settings, checkpoint.recent_steps)
         # The trainer's `step_count` when its progress was last submitted or discarded.
         self._origin_step_count = checkpoint.step_count
+        self._deferral_id = checkpoint.deferral_id
         if checkpoint.generation != self.generation:
             self._reset_generation_state()
         if checkpoint.deferral and checkpoint.deferral.generation != self.generation:
@@ -168,6 +171,8 @@ class UpdateSaver:
         monitor = self._monitor
         if monitor.is_alone:
             return
+        if self._deferral is None:
+            self._deferral_id = secrets.token_hex(8)
         deferral = self._deferral or Deferral(self._base_round_index, generation=self.generation)
         previous_norm, self._deferred_norm = self._deferred_norm, self._local_model.measure_progress()
         new_count = max(self._interrupted_interval_count, self._deferred_norm != previous_norm)
@@ -232,7 +237,8 @@ class UpdateSaver:
         base = None if self._monitor.is_alone else Estimate({}, base_round_index, is_current=True)
         with self._undo_invalid_progress():
             delta = self._local_model.compute_step(scale)
-            update = _Update(delta, checkpoint, self.generation, base, self._build_checkpoint().weight)
+            deferral_id = self._deferral_id if self._deferral else None
+            update = _Update(delta, checkpoint, self.generation, base, self._build_checkpoint().weight, deferral_id)
             run_to_completion(lambda: self._take_step(update))
             return self._save_update(update)
 
@@ -286,6 +292,7 @@ class UpdateSaver:
     def _encode_checkpoint(self, deferred_progress: Tensors | None = None) -> bytes:
         recent_steps = tuple(self._divergence_guard.recent_steps)
         checkpoint = replace(self._build_checkpoint(), generation=self.generation, recent_steps=recent_steps)
+        checkpoint = replace(checkpoint, deferral_id=self._deferral_id)
         if deferred_progress:
             checkpoint = replace(checkpoint, deferral=self._deferral, deferred_progress=deferred_progress)
         return encode_checkpoint(checkpoint)
@@ -304,7 +311,8 @@ class UpdateSaver:
                     checkpoint=update.checkpoint,
                     step_weight=update.step_weight,
                     generation=update.generation,
-                )
+                ),
+                partial(self._check_deferral, update),
             )
         except BudgetError:
             self._monitor.refresh_state()
@@ -327,6 +335,13 @@ class UpdateSaver:
             self._monitor.unpublished.append(UnpublishedUpdate(update.delta, receipt, self._waiter.read_clock()))
         self._report_update(update.delta, receipt)
         return True
+
+    def _check_deferral(self, update: _Update) -> None:
+        """Raise StaleUpdateError if another trainer has already submitted the deferred progress in `update`."""
+        if update.deferral_id:
+            saved = decode_checkpoint(self._waiter.run_call(self._peer.get_checkpoint))
+            if saved.deferral_id == update.deferral_id and saved.deferral is None:
+                raise StaleUpdateError("another trainer on this peer has already submitted the deferred progress")
 
     def _load_estimate(self, *, keep_progress: bool) -> None:
         offset: Tensors = {}

@@ -12,6 +12,7 @@ from pushsum.base.arrays import Array
 from pushsum.training.roles import is_moment, split_name
 
 _COPY_KEY_PATTERN = re.compile(r"z|x0|p0|(.*_)?(master|slow|fp32|cached_params?)(_.*)?")
+_CONTAINER_KEY_PATTERN = re.compile(r"\d+|params|parameters|weights|model|value")
 _GRADIENT_KEY_PATTERN = re.compile(r"avg|moment|grad|ema|velocity")
 # The point from which an optimizer measures its accumulated steps, as in MADGRAD. It keeps its offset from the weights.
 _ORIGIN_KEYS = {"x0", "p0"}
@@ -23,7 +24,9 @@ def is_weight_copy(key: str, pairs: Iterable[tuple[Array, Array]]) -> bool:
     """Return whether the optimizer state `key` is a copy. `pairs` has its values and the weights, by parameter."""
     if is_moment(key):
         return False
-    if any(_COPY_KEY_PATTERN.fullmatch(part) and not _GRADIENT_KEY_PATTERN.search(part) for part in split_name(key)):
+    # Only the innermost name counts. An outer one may be the application's label for a whole optimizer.
+    parts = [part for part in split_name(key) if not _CONTAINER_KEY_PATTERN.fullmatch(part)]
+    if parts and _COPY_KEY_PATTERN.fullmatch(parts[-1]) and not _GRADIENT_KEY_PATTERN.search(parts[-1]):
         return True
     # A scalar, such as a decay rate, can be near a parameter by chance.
     squares = [(_sum_squares(copy - weights), _sum_squares(weights)) for copy, weights in pairs if copy.ndim]
