@@ -8,8 +8,7 @@ model. If the phones had a higher number, the seed took their older generation. 
 **Cause.** Peers compared only numbers.
 
 **Fix.** Digests tell two documents of one number apart, also if their models are equal. Signing times show that a lower
-number is the later decision. Such peers refuse each other and name the number to publish. Of two settings with one version,
-the later wins.
+number is the later decision. Such peers refuse each other and name the number to publish. Settings follow the same rule.
 
 Rejected: timestamps as numbers break programs that expect generation 1. Letting the later generation win under the same
 number leaves receipts and trainers unable to see the switch.

@@ -17,3 +17,4 @@ there is none.
 
 An independent check of the first fix found that an untied output layer also untied the shared input embedding of an
 encoder and its decoder, which lost its training. Those names stay tied.
+It also found that BERT's tied output bias had always been written under only one of its names.

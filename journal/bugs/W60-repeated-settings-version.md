@@ -7,11 +7,12 @@ current, three at 11 and three at 1.
 
 **Cause.** Inventories compared only numbers, and `enroll` signed any edit of `swarm.toml`.
 
-**Fix.** As for [W39](W39-repeated-generation-number.md), the later document wins. Only the first enrollment signs an edit.
+**Fix.** As for [W39](W39-repeated-generation-number.md), the peers refuse each other and name the remedy. Only the first enrollment signs an edit.
 
 **Test.** `tests/peer/test_restored_authority.py`, `tests/identity/test_enrollment.py`.
 
 **Cost.** None.
 
-An independent check found that settings which `configure` had refused now won through the next credentials. `configure`
-restores the previous signed file after a refusal.
+**Failed attempt.** At first the later of two settings won. An independent check showed that settings which a peer had refused
+then spread through the next credentials, and lifted the fleet's norm limit. `configure` now also restores the previous signed
+file after a refusal.

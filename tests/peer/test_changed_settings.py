@@ -11,7 +11,7 @@ from pushsum.settings import SwarmSettings
 from tests.peer.support import create_model, wait_until
 from tests.peer.test_signed_settings import sign_text
 
-BUDGET = Budget(duration_s=3600, network_bytes=30e6)
+BUDGET = Budget(duration_s=3600, network_bytes=12e6)
 COSTLY_SETTINGS = "round_period_s = 0.05\nshare_encoding = 'float32'\ngroup_size = 96"
 
 
@@ -26,10 +26,8 @@ def test_a_refused_opening_keeps_the_running_budget(open_peer, tmp_path, network
 
 def test_a_budget_follows_the_signed_settings(swarm, open_peer):
     with open_peer("phone", budget=BUDGET) as phone:
-        tracker = phone._driver._budget
-        assert tracker.schedule._accounts["network_bytes"].releasable_bytes > 20e6
         phone.install_settings(sign_text(swarm, COSTLY_SETTINGS))
-        assert tracker.schedule._accounts["network_bytes"].releasable_bytes == 15e6
+        wait_until(lambda: phone.get_status().is_budget_spent)
     with pytest.raises(InvalidInputError, match="too small"):
         open_peer("phone", budget=BUDGET)
 

@@ -87,14 +87,15 @@ def test_a_later_document_with_a_lower_number_is_an_error(swarm, open_peer, copy
         peer.install_settings(sign_rate(backup, 1))
 
 
-def test_the_later_of_two_settings_with_one_version_reaches_all(swarm, open_peer, copy_authority):
+def test_two_settings_with_one_version_are_reported(swarm, open_peer, copy_authority):
     seed, phone, backup = open_peer(), open_peer("phone"), copy_authority()
     with phone:
         phone.install_settings(sign_rate(swarm.directory, 1))
     wait_for_next_signing_time()
     seed.install_settings(sign_rate(backup, 2))
     phone = open_peer("phone", seeds=[seed.address])
-    wait_until(lambda: phone.get_settings().app == seed.get_settings().app == {"rate": 2})
+    wait_until(lambda: "--number 3" in (seed.get_status().last_refusal or ""))
+    assert [peer.get_settings().app["rate"] for peer in (phone, seed)] == [1, 2]
 
 
 @pytest.mark.parametrize(

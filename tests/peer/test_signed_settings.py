@@ -79,7 +79,7 @@ def test_two_different_versions_with_one_number_are_reported_and_a_higher_one_he
     with open_peer("second", credentials=second_path, value=3) as second:
         second.install_settings(sign_settings(copy_directory))
     second = open_peer("second", credentials=second_path, seeds=[first.address])
-    wait_until(lambda: "version 2 has another round_period_s" in (first.get_status().last_refusal or ""))
+    wait_until(lambda: "`pushsum configure` with --number 3" in (first.get_status().last_refusal or ""))
     first.install_settings(sign_settings(swarm.directory, number=3))
     wait_for_average([first, second], 2)
 

@@ -67,3 +67,17 @@ def test_an_untied_output_layer_leaves_the_embeddings_of_an_encoder_and_decoder_
     template = create_tensors(*names, "lm_head.weight")
     actual = fill_template(create_tensors(names[0], value=3), template, UNTIED)
     np.testing.assert_equal(actual, template | create_tensors(*names, value=3))
+
+
+def test_a_tied_output_bias_is_written_under_both_names():
+    names = "cls.predictions.bias", "cls.predictions.decoder.bias"
+    model, template = create_tensors(names[0], value=3), create_tensors(*names)
+    np.testing.assert_equal(fill_template(model, template, TIED), create_tensors(*names, value=3))
+    with pytest.raises(InvalidInputError, match="does not record whether"):
+        fill_template(model, template, Ties())
+
+
+def test_an_unrelated_configuration_records_no_tie(tmp_path):
+    write_safetensors(tmp_path / "a.safetensors", create_tensors("w"))
+    (tmp_path / "config.json").write_text("// another program's")
+    assert read_ties(tmp_path).tie_word_embeddings is None

@@ -61,7 +61,7 @@ class SignedDocument:
     data: bytes = field(compare=False)
     # In seconds since the epoch. A swarm directory from a backup repeats numbers, but not times.
     signed_at: int = field(default=0, compare=False)
-    # A 64-bit hash of the signed part of `data`.
+    # A 64-bit hash of the signed part of `data` or, for settings, of their number and content.
     digest: int = field(default=0, compare=False)
 
 
@@ -81,7 +81,7 @@ def parse_document(kind: DocumentKind, data: bytes) -> SignedDocument:
         extensions = {
             parts[0]: parts[-1] for parts in map(_split_elements, _split_elements(_split_elements(wrapper)[0]))
         }
-        signed_at, digest = _parse_time(this_update), int.from_bytes(hashlib.sha256(body).digest()[:8])
+        signed_at, digest = _parse_time(this_update), _compute_digest(body)
         if kind is DocumentKind.REVOCATION_LIST:
             (number,) = map(int.from_bytes, _split_elements(extensions[_CRL_NUMBER_OID_DER]))
             serial_numbers = [_split_elements(entry)[0] for entry in _split_elements(b"".join(entries))]
@@ -91,9 +91,15 @@ def parse_document(kind: DocumentKind, data: bytes) -> SignedDocument:
         signed_kind, number = DOCUMENT_ID.unpack_from(value := extensions[_CONTENT_OID_DER])
         if signed_kind != kind:
             raise ValueError(f"it is a {DocumentKind(signed_kind).label}")
+        # Signing equal settings again changes nothing, while each signature of a generation is a new rollback.
+        digest = _compute_digest(value) if kind is DocumentKind.SETTINGS else digest
         return SignedDocument(kind, number, value[DOCUMENT_ID.size :], frozenset(), data, signed_at, digest)
     except (ValueError, LookupError, struct.error) as error:
         raise CredentialsError(f"the data is not a {kind.label} from `{kind.command}`: {error!r}") from error
+
+
+def _compute_digest(data: bytes) -> int:
+    return int.from_bytes(hashlib.sha256(data).digest()[:8])
 
 
 def _parse_time(data: bytes) -> int:

@@ -86,11 +86,9 @@ class DocumentStore:
         if not self._is_new(document := parse_document(kind, data)):
             return
         self.verify_document(document)
-        if (newest := self.newest.get(kind)) is not None and kind is not DocumentKind.REVOCATION_LIST:
-            # Receipts and estimates name a generation by its number, so one cannot replace another of that number.
-            is_same_number = document.number == newest.number
-            if kind is DocumentKind.GENERATION if is_same_number else _is_signed_later(newest, document):
-                raise _create_conflict_error(document, newest)
+        newest = None if kind is DocumentKind.REVOCATION_LIST else self.newest.get(kind)
+        if newest is not None and (document.number == newest.number or _is_signed_later(newest, document)):
+            raise _create_conflict_error(document, newest)
         self._add_document(document)
         self.save_documents()
 
@@ -168,9 +166,11 @@ class DocumentStore:
         return document.kind.file_name if is_newest else _OTHER_LIST_PATTERN.replace("*", f"{document.digest:016x}")
 
     def _is_new(self, document: SignedDocument) -> bool:
-        """Return whether `document` changes those in use, or is another generation with the newest one's number."""
+        """Return whether `document` changes those in use, or is a different one with the newest one's number."""
         if document.kind is DocumentKind.GENERATION and document.number == self.get_number(document.kind):
             return all(each.digest != document.digest for each in self._documents)
+        if document.kind is DocumentKind.SETTINGS and document.number == self.get_number(document.kind):
+            return document != self.newest.get(document.kind)
         return any(each is document for each in _select_documents([*self._documents, document]))
 
     def _add_document(self, document: SignedDocument) -> None:

@@ -111,7 +111,9 @@ class _Account:
         self._read_spent_bytes = read_spent_bytes
         self._burst_bytes = costs.burst * scale
         self._margin_bytes = costs.margin * scale
-        reserve_bytes = min(costs.reserve * scale, _MAX_RESERVE_FRACTION * self._limit_bytes)
+        # New settings or a larger model can put a running budget below its minimum.
+        max_reserve_bytes = _MAX_RESERVE_FRACTION * max(limit_bytes, costs.minimum * scale)
+        reserve_bytes = min(costs.reserve * scale, max_reserve_bytes)
         self._max_overdraft_bytes = self._burst_bytes + reserve_bytes
         self.releasable_bytes = self._limit_bytes - reserve_bytes
         self._initial_bytes = min(self.releasable_bytes, opening_bytes + self._burst_bytes)

@@ -3,6 +3,7 @@
 A checkpoint also has the tensors that are not averaged, keeps 16-bit dtypes, and may name a tensor differently.
 """
 
+import contextlib
 import json
 import re
 from collections import defaultdict
@@ -31,6 +32,8 @@ _TIEABLE_PATTERN = re.compile(r"embed|\b(wte|shared|lm_head|proj_out|vocab_proje
 _UNTIED_PATTERN = re.compile(r"position|pos_?embed|type_embed|patch_embed")
 # An encoder and its decoder share their input embedding even if the output layer is untied.
 _SHARED_INPUT_PATTERN = re.compile(r"\b(shared|(en|de)coder\.embed_tokens)\.weight$")
+# BERT and its relatives hold the output layer's bias under two names.
+_OUTPUT_BIAS_PATTERN = re.compile(r"(.*\b(?:predictions|lm_head))(?:\.decoder)?\.bias")
 _SHARD_PATTERN = re.compile(r"(.*)-\d{5}-of-(\d{5})\.safetensors")
 _CONFIG_FILE_NAME = "config.json"
 _MAX_JSON_SIZE_BYTES = 64 * 2**20
@@ -61,7 +64,10 @@ def read_checkpoint(path: Path) -> Tensors:
 def read_ties(path: Path) -> Ties:
     """Return the ties of the checkpoint that `read_checkpoint(path)` reads."""
     config_path = (path if path.is_dir() else path.parent) / _CONFIG_FILE_NAME
-    config = _read_json_object(config_path) if config_path.exists() else {}
+    config = {}
+    # The file may be missing, or another program's.
+    with contextlib.suppress(InvalidInputError):
+        config = _read_json_object(config_path)
     # Before version 5, Transformers omits the key if it has the default value, which is true.
     version = config.get("transformers_version", "4.0" if "model_type" in config else None)
     default = str(version).startswith("4.") or None
@@ -118,7 +124,7 @@ def fill_template(model: Tensors, template: Tensors, ties: Ties) -> Tensors:
             f"the template ties {format_names(tied_names)} to a tensor that the swarm averages apart"
         )
     other_names = template.keys() - names.values()
-    for name in filter(_is_tieable, names.values()):
+    for name in names.values():
         values |= dict.fromkeys(_find_aliases(template, name, other_names, ties), values[name])
     schema = TensorSchema.from_tensors({name: template[name] for name in values})
     return template | schema.unflatten(schema.flatten(values))
@@ -166,9 +172,13 @@ def _read_json_object(path: Path) -> dict[str, Any]:
 def _find_aliases(template: Tensors, name: str, other_names: Collection[str], ties: Ties) -> list[str]:
     """Return those of `other_names` under which `template` stores the tied weight `name` again."""
     # `save_model` stores a tied weight once, so if it has recorded a tie of `name`, equal tensors are separate ones.
-    if name in ties.kept_names.values() or template[name].ndim != 2:
+    if name in ties.kept_names.values():
         return []
-    aliases = [each for each in filter(_is_tieable, other_names) if np.array_equal(template[each], template[name])]
+    if (head := _OUTPUT_BIAS_PATTERN.fullmatch(name)) is not None:
+        candidates = [each for each in (f"{head[1]}.bias", f"{head[1]}.decoder.bias") if each in other_names]
+    else:
+        candidates = list(filter(_is_tieable, other_names)) if _is_tieable(name) and template[name].ndim == 2 else []
+    aliases = [each for each in candidates if np.array_equal(template[each], template[name])]
     if ties.tie_word_embeddings is False:
         aliases = [
             each for each in aliases if _SHARED_INPUT_PATTERN.search(each) and _SHARED_INPUT_PATTERN.search(name)
