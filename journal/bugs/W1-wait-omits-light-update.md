@@ -7,6 +7,7 @@
 **Cause.** While updates kept coming, uploads and publishes were rounded at 1.2 times the RMS of all that was sent together, and gossip stopped at 0.3 of the change. Each counted as whole.
 
 **Fix.** Uploads and publishes always take the step of `agreement_tolerance`, and gossip goes on to it. A sparse change is published even if its RMS is within the tolerance.
+In a round with updates, gossip rounds at 1/64 of the distance instead of half. With four groups, its noise had made the values of a light update read 0.67 to 2.03 times their target; they now read 0.97 to 1.01, for 2.3 times the gossip bytes.
 Three other things were sized for coarse rounding:
 
 - The limits for a round's uploads and relaying are four times as large. Signed settings cannot be rewritten, so their former defaults stand for the new ones. `coarse_step_ratio` tells such settings from new ones, whose default makes a peer of 0.3 round finely too.

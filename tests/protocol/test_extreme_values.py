@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from tests.protocol.support import FixedWorkload, create_swarm, restart_peer
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restart_peer, sum_counter
 
 
 @pytest.mark.parametrize("mixing", ["groups", "pairs"])
@@ -19,6 +19,22 @@ def test_a_large_update_and_its_negation_leave_no_error(mixing, size):
     assert swarm.devices["b"].get_estimate().tensors["w"] == pytest.approx(model, abs=5e-3)
 
 
+@pytest.mark.parametrize("settings", [{}, {"group_size": 4}, {"mixing": "pairs"}])
+def test_large_integers_converge_to_the_rounded_mean_and_then_cost_nothing(settings):
+    model = {"counter": np.array(2 * 10**9), "table": np.random.default_rng(0).integers(0, 2 * 10**9, (60, 60))}
+    change = {"counter": np.array(10), "table": np.zeros((60, 60), np.int64)}
+    change["table"][0], change["table"][-1, -1] = 10**6, 1
+    swarm = create_swarm("abcdef", workload=FixedWorkload(model), **settings)
+    swarm.submit_update("a", {name: 6 * values for name, values in change.items()})
+    swarm.run_rounds(50)
+    for device in swarm.devices.values():
+        for name, values in device.get_estimate().tensors.items():
+            np.testing.assert_array_equal(values, model[name] + change[name])
+    sent_bytes = sum_counter(swarm, "payload_bytes_sent")
+    swarm.run_rounds(5)
+    assert sum_counter(swarm, "payload_bytes_sent") == sent_bytes
+
+
 @pytest.mark.parametrize("mixing", ["groups", "pairs"])
 @pytest.mark.parametrize("dtype", ["float16", "float32", "float64"])
 def test_a_generation_keeps_its_negative_zeros(mixing, dtype):
@@ -30,3 +46,13 @@ def test_a_generation_keeps_its_negative_zeros(mixing, dtype):
     wait_for_convergence(swarm)
     for device in swarm.devices.values():
         assert all(each.tobytes() == model[name].tobytes() for name, each in device.get_estimate().tensors.items())
+
+
+@pytest.mark.xfail(reason="L22", strict=True)
+def test_the_join_of_far_heavier_peers_keeps_the_mass_of_light_ones():
+    swarm = create_swarm("", workload=FixedWorkload({"w": np.zeros(8)}), stripe_count=1)
+    for name, value, weight in [("a", 1e17, 1e-9), ("b", 1e17, 1e-9), ("c", 0.0, 1e8), ("d", 0.0, 1e8)]:
+        add_peer(swarm, name, value, weight=weight)
+        swarm.run_rounds(4)
+    swarm.run_rounds(20)
+    assert swarm.devices["a"].get_estimate().tensors["w"] == pytest.approx(1, rel=1e-3)

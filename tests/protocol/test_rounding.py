@@ -63,6 +63,20 @@ def test_a_light_peer_has_its_whole_update_once_that_is_published(settings, as_s
     assert not receipts
 
 
+def test_the_noise_of_gossip_between_many_groups_does_not_hide_a_light_update():
+    swarm, model, rng = create_weighted_swarm([30.0] * 19 + [1.0], group_size=4, upload_mode="plain", stripe_count=1)
+    for indexes in np.arange(30).reshape(3, 10):
+        for index in range(19):
+            swarm.submit_update(f"p{index}", draw_dense_update(rng))
+        receipt = swarm.submit_update("p19", build_sparse_update(indexes))
+        wait_until(
+            swarm, lambda receipt=receipt: swarm.devices["p19"].node.core.is_serving_update(receipt.update_index)
+        )
+        change = (read_values(swarm, "p19") - model)[indexes]
+        assert change == pytest.approx(change.mean(), rel=0.04)
+        assert change.mean() > 0.5 / 571
+
+
 @MODES
 def test_a_sparse_update_of_a_heavy_peer_is_not_magnified(settings):
     swarm, model, rng = create_weighted_swarm([1.0] * 8 + [1000.0], **settings)

@@ -26,6 +26,11 @@ _SIGN_OFFSET_COUNT = 1 << 12
 
 def compute_sketch(values: Array, bounds: Bounds, seed: int) -> Float32Array:
     """Return the sketch of `values`. For one `seed` it is linear, so sketches can be subtracted and averaged."""
+    return compute_precise_sketch(values, bounds, seed).astype(np.float32)
+
+
+def compute_precise_sketch(values: Array, bounds: Bounds, seed: int) -> Float64Array:
+    """Return `compute_sketch` before its rounding to float32, which hides differences between large integers."""
     bucket_counts, bucket_starts, _ = _plan_buckets(bounds)
     sketch = np.zeros(sum(bucket_counts))
     for (start, end), bucket_count, first in zip(pairwise(bounds), bucket_counts, bucket_starts.tolist(), strict=True):
@@ -43,7 +48,7 @@ def compute_sketch(values: Array, bounds: Bounds, seed: int) -> Float32Array:
             buckets[:column_count] += np.einsum("ij,ij->j", values[start : start + size].reshape(signs.shape), signs)
             start += size
     # fmin and fmax also replace the NaN of a float64 overflow.
-    clipped: Float32Array = np.fmax(np.fmin(sketch, FLOAT32_MAX), -FLOAT32_MAX).astype(np.float32)
+    clipped: Float64Array = np.fmax(np.fmin(sketch, FLOAT32_MAX), -FLOAT32_MAX)
     return clipped
 
 
@@ -63,6 +68,17 @@ def estimate_rms(sketch: Array, bounds: Bounds) -> Float64Array:
     magnitudes = np.minimum(np.abs(sketch, dtype=np.float64), 1e150)
     rms: Float64Array = np.sqrt(np.add.reduceat(magnitudes * magnitudes, bucket_starts) / sizes)
     return rms
+
+
+def estimate_distances(values: Array, bounds: Bounds, seed: int, other: Array, precise: Array | None) -> Float64Array:
+    """Return each segment's RMS distance from the vector with the sketch `other`, or raise ProtocolError.
+
+    `precise` is that vector's `compute_precise_sketch`, if it is known.
+    """
+    other = other if precise is None else precise
+    check_sketch(other, bounds)
+    own = compute_precise_sketch(values, bounds, seed).astype(np.float32 if precise is None else np.float64)
+    return estimate_rms(own.astype(np.float64) - other, bounds)
 
 
 def count_buckets(bounds: Bounds) -> list[int]:

@@ -41,11 +41,18 @@ class PairCodec:
     def compute_sketch(self, seed: int) -> Float32Array:
         return sketch.compute_sketch(self._state.holding.estimate, self._state.schema.bounds, seed)
 
-    def estimate_distances(self, partner_sketch: Float32Array, seed: int) -> Float64Array:
-        """Return the distances from the estimate with `partner_sketch` for `seed`, or raise ProtocolError."""
-        bounds = self._state.schema.bounds
-        sketch.check_sketch(partner_sketch, bounds)
-        return sketch.estimate_rms(self.compute_sketch(seed).astype(np.float64) - partner_sketch, bounds)
+    def compute_precise_sketch(self, seed: int) -> Float64Array | None:
+        """Return `PairOffer.precise_sketch`."""
+        if not self._precision.is_wide_integer.any():
+            return None
+        return sketch.compute_precise_sketch(self._state.holding.estimate, self._state.schema.bounds, seed)
+
+    def estimate_distances(
+        self, partner_sketch: Float32Array, seed: int, precise_sketch: Float64Array | None = None
+    ) -> Float64Array:
+        """Return the distances from the estimate with those sketches for `seed`, or raise ProtocolError."""
+        estimate, bounds = self._state.holding.estimate, self._state.schema.bounds
+        return sketch.estimate_distances(estimate, bounds, seed, partner_sketch, precise_sketch)
 
     def check_distances(self, distances: Float64Array) -> None:
         """Raise ProtocolError unless `distances` has one valid value for each tensor."""

@@ -449,7 +449,13 @@ class PairwiseMixer:
         self._weight_search.release_mass_if_due()
         self._update_estimate()
         seed = self._rng.getrandbits(32)
-        offer = PairOffer(self._summarize(), seed, self._codec.compute_sketch(seed), self._clock.swarm_time)
+        offer = PairOffer(
+            self._summarize(),
+            seed,
+            self._codec.compute_sketch(seed),
+            self._clock.swarm_time,
+            precise_sketch=self._codec.compute_precise_sketch(seed),
+        )
         self._connections.send_request(connection, offer, _OFFER_KEY)
 
     def _handle_offer(self, connection: Connection, offer: PairOffer) -> None:
@@ -465,7 +471,7 @@ class PairwiseMixer:
             self._connections.send(connection, reply)
             return
         self._update_estimate()
-        distances = self._codec.estimate_distances(offer.sketch, offer.sketch_seed)
+        distances = self._codec.estimate_distances(offer.sketch, offer.sketch_seed, offer.precise_sketch)
         self._connections.send(connection, replace(reply, distances=distances))
         self._exchange_shares(connection.contact, offer.summary, distances)
 

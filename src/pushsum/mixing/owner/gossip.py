@@ -84,6 +84,10 @@ class Gossip(MixingComponent):
         """Whether any group has received an update for the next publish."""
         return self._clock.swarm_time < self._busy_until
 
+    @property
+    def _step_ratio(self) -> float:
+        return tuning.UPDATE_GOSSIP_STEP_RATIO if self.is_busy else tuning.GOSSIP_STEP_RATIO
+
     def lacks_partners(self, count: int) -> bool:
         return any(len(owned.partners) < count for owned in self._owned.values())
 
@@ -304,18 +308,20 @@ class Gossip(MixingComponent):
         clock, exchange_id = self._clock, self._rng.getrandbits(32) + 1
         thresholds = self._precision.compute_tolerances(stripe)
         summary = self._late_mass.summarize_mean(stripe.index)
+        precise_sketch = sketch.compute_precise_sketch(self._compute_mean(stripe), stripe.bounds, exchange_id)
         offer = GossipOffer(
             stripe.index,
             exchange_id,
             self._group.configuration.group_id,
             max(self._group.configuration.members, key=lambda each: each.weight).contact.peer_id,
             summary,
-            sketch.compute_sketch(self._compute_mean(stripe), stripe.bounds, exchange_id),
+            precise_sketch.astype(np.float32),
             thresholds,
             _EMPTY if owned.started_count else self._swarm_size.build_table(self._group.configuration),
             self._busy_until,
             clock.swarm_time,
             None if owned.started_count else self._step_census.build_table(self._group.configuration),
+            precise_sketch=precise_sketch if self._precision.is_wide_integer[stripe.tensor_range].any() else None,
         )
         owned.exchange = _Exchange(connection.contact, clock.now, exchange_id, summary=summary)
         owned.started_count, owned.offered_at = owned.started_count + 1, clock.now
@@ -325,15 +331,15 @@ class Gossip(MixingComponent):
 
     def _send_mean(self, connection: Connection, offer: GossipOffer, owned: _OwnedStripe) -> None:
         stripe = self._state.stripes[offer.stripe_index]
-        sketch.check_sketch(offer.sketch, stripe.bounds)
         check_segment_values("thresholds", offer.thresholds, stripe)
         mean = self._compute_mean(stripe)
-        own_sketch = sketch.compute_sketch(mean, stripe.bounds, offer.exchange_id)
-        distances = sketch.estimate_rms(own_sketch.astype(np.float64) - offer.sketch, stripe.bounds)
+        distances = sketch.estimate_distances(
+            mean, stripe.bounds, offer.exchange_id, offer.sketch, offer.precise_sketch
+        )
         summaries = self._late_mass.summarize_mean(stripe.index), offer.summary
         # While updates arrive, a peer of release 0.3 offers thresholds far above the tolerance.
         distances[distances <= np.minimum(offer.thresholds, self._precision.compute_tolerances(stripe))] = 0
-        is_exact = self._precision.find_exact_segments(stripe)
+        is_exact = self._precision.find_exact_segments(stripe) | self._precision.is_wide_integer[stripe.tensor_range]
         exact = Selection.from_mask(stripe, (distances > 0) & is_exact)
         coded, data = Selection.from_mask(stripe, (distances > 0) & ~is_exact), b""
         if self._record_distances(owned, distances):
@@ -341,7 +347,7 @@ class Gossip(MixingComponent):
             exchange.summary, exchange.partner_summary = summaries
             self._late_mass.start_exchange(stripe.index)
             if coded.indexes:
-                steps = tuning.GOSSIP_STEP_RATIO * distances[coded.indexes]
+                steps = self._step_ratio * distances[coded.indexes]
                 exchange.rounded = (
                     lattice.quantize(coded.gather(mean), coded.bounds, steps, offer.exchange_id),
                     coded.bounds,
@@ -381,7 +387,7 @@ class Gossip(MixingComponent):
         own, other = self._late_mass.summarize_mean(index), partner.message.summary
         # The responder takes the share to average the two groups as the offer described them.
         is_as_offered = offered and own.weight == offered.weight > 0 and own.late_weight <= offered.late_weight
-        if offered and is_as_offered and (data := partner.encode_difference(own_mean)):
+        if offered and is_as_offered and (data := partner.encode_difference(own_mean, self._step_ratio)):
             correction = Correction(own.weight, own.late_weight) * (other.weight / (own.weight + other.weight))
             share = MassShare(ShareKind.GOSSIP, CodedBlock(index, correction.weight, data), correction)
             self._transfers.commit(connection.contact, share, Location.SUM)

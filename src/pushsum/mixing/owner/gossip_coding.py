@@ -5,7 +5,6 @@ from itertools import accumulate
 
 import numpy as np
 
-from pushsum.base import tuning
 from pushsum.base.arrays import Array, Bounds, Buffer, Float64Array
 from pushsum.codec import lattice
 from pushsum.codec.vectors import MAX_MAGNITUDE, STEP_EXACT, STEP_OMITTED, check_magnitude, encode_rounded
@@ -65,14 +64,14 @@ class PartnerMean:
         if self._decoding is not None:
             lattice.apply_refinement(self._decoding, data, self._rounded.bounds)
 
-    def encode_difference(self, own_mean: Float64Array) -> bytes:
-        """Return `own_mean` less the partner's, coded. `own_mean` is overwritten."""
+    def encode_difference(self, own_mean: Float64Array, step_ratio: float) -> bytes:
+        """Return `own_mean` less the partner's, rounded at `step_ratio` times its RMS. `own_mean` is overwritten."""
         self._exact.subtract_from(own_mean, self.message.exact_values)
         if self._decoding is not None:
             self._rounded.subtract_from(own_mean, self._decoding.points)
         steps = np.full(len(self.message.distances), STEP_OMITTED)
         magnitudes = compute_rms(own_mean, self._stripe.bounds).clip(min=_MIN_DISTANCE)
-        steps[self._rounded.indexes] = tuning.GOSSIP_STEP_RATIO * magnitudes[self._rounded.indexes]
+        steps[self._rounded.indexes] = step_ratio * magnitudes[self._rounded.indexes]
         steps[self._exact.indexes] = STEP_EXACT
         return encode_rounded(own_mean, self._stripe.bounds, steps)
 

@@ -41,6 +41,8 @@ class GossipOffer(Timed):
     busy_until: SwarmTime
     swarm_time: SwarmTime
     step_census: Float64Array | None = None
+    # `sketch` in float64, if it covers integers of over 16 bits.
+    precise_sketch: Float64Array | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,6 +105,8 @@ class PairOffer(Timed):
     # Of the sender's whole estimate.
     sketch: Float32Array
     swarm_time: SwarmTime
+    # `sketch` in float64, if it covers integers of over 16 bits.
+    precise_sketch: Float64Array | None = None
 
 
 @dataclass(frozen=True, slots=True)
