@@ -3,6 +3,7 @@
 import math
 
 from pushsum.ledger import records
+from pushsum.results import Receipt
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.history import History, PromiseViolationError
 from pushsum.testing.simulator.node import Node
@@ -39,7 +40,8 @@ class EstimateChecker:
         self._max_age_s = compute_max_age_s(settings)
         self._heard_at = -math.inf
         self._has_stale_weight = False
-        self._published_update_ids: set[str] = set()
+        # The digests of the last estimate that was checked for published updates, and their receipts.
+        self._checked: tuple[list[int], list[Receipt]] = [], []
 
     def record_arrival(self, message: messages.Message) -> None:
         """Note a message when it reaches the host, which may be long before a paused peer reads it."""
@@ -59,7 +61,6 @@ class EstimateChecker:
         is_silent = silence_s > self._max_age_s
         self._has_stale_weight |= is_silent and silence_s < math.inf and state.clock.mixed_at is not None
         self._has_stale_weight &= not is_current and state.holding.weight > 0
-        self._oracle.record_estimate(self._history, state.holding.estimate)
         if is_current:
             self._oracle.check_markers(self._history.name, state.holding.estimate)
             self._oracle.check_stability(self._history.name, state.holding.estimate)
@@ -74,11 +75,15 @@ class EstimateChecker:
             self._report("stale update", f"accepted an update whose base was read {age_s:.4g} s ago")
 
     def _check_publications(self, node: Node) -> None:
-        """Check each update once, when `has_mixed` becomes true. A later group's estimate may not have it yet."""
-        for update_id, receipt in self._history.current.receipts.items():
-            if update_id not in self._published_update_ids and node.core.is_serving_update(receipt.update_index):
-                self._published_update_ids.add(update_id)
-                self._oracle.check_publication(self._history, receipt)
+        """Check every update for which a wait would return now."""
+        core, receipts = node.core, self._history.current.receipts.values()
+        if published := [each for each in receipts if core.is_serving_update(each.update_index)]:
+            previous, self._checked = (
+                self._checked,
+                (list(map(core.state.holding.get_digest, core.state.stripes)), published),
+            )
+            if self._checked != previous:
+                self._oracle.check_publications(self._history, published, core.state.holding.estimate)
 
     def _check_limit_is_visible(self, node: Node, promise: str, details: str) -> None:
         status = node.core.get_status(node.now)

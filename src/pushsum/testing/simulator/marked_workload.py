@@ -44,5 +44,15 @@ class MarkedWorkload(Workload):
         return tensors | {name: np.zeros(_MARKER_SIZE, dtype) for name in _MARKER_NAMES}
 
 
+class RoundedMarkedWorkload(MarkedWorkload):
+    """Each tensor of markers continues with the values of a tensor in `sizes`, and is rounded and masked with them."""
+
+    def _draw_tensors(self, dtype: str) -> Tensors:
+        tensors = super()._draw_tensors(dtype)
+        values = tensors[next(iter(self._sizes))]
+        return tensors | {name: np.append(tensors[name], values) for name in _MARKER_NAMES}
+
+
 def find_marker_indexes(schema: TensorSchema) -> Array:
-    return np.flatnonzero(np.concatenate([np.full(spec.size, spec.name in _MARKER_NAMES) for spec in schema.specs]))
+    masks = [np.arange(spec.size) < _MARKER_SIZE * (spec.name in _MARKER_NAMES) for spec in schema.specs]
+    return np.flatnonzero(np.concatenate(masks))

@@ -60,6 +60,7 @@ class Swarm:
         self.oracle = Oracle(scheduler, self.schema.size, marker_indexes, has_disks=has_disks)
         self.hosts: dict[str, NodeConfig] = {}
         self.devices: dict[str, Device] = {}
+        self.oracle.list_running = lambda: [each.history for each in self.devices.values() if each.node]
         # Called for a device that has stopped and can be started again.
         self.on_stop: Callable[[Device], None] = lambda device: None
         # The content and the pieces of the last generation.

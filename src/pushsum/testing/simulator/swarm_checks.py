@@ -8,6 +8,7 @@ import numpy as np
 
 from pushsum.base.arrays import Array
 from pushsum.ledger.audit import build_ledger_report, compute_audit
+from pushsum.ledger.shares import Outbox
 from pushsum.results import AuditReport
 from pushsum.testing.simulator.device import Device
 from pushsum.testing.simulator.history import (
@@ -84,21 +85,12 @@ def wait_for_convergence(
 def wait_for_publication(swarm: Swarm) -> None:
     """Run the healed `swarm` until all updates of its current peers are published, for `MAX_CONVERGENCE_ROUNDS`.
 
-    Check nothing if updates may rightly stay unpublished: a disk was lost or copied, or a share is withheld.
+    An update may stay unpublished if it is written off or waits for a lost disk, or while a share is withheld.
     """
-    oracle, devices = swarm.oracle, list(swarm.devices.values())
-    has_lost_disk = any(not each.is_live and each.current.peer_id not in oracle.left_ids for each in oracle.histories)
-    if has_lost_disk or oracle.copy_count:
-        return
+    devices = list(swarm.devices.values())
 
     def list_unpublished() -> list[str]:
-        return [
-            device.history.name
-            for device in devices
-            if (status := device.get_status())
-            and status.is_current
-            and (status.in_doubt_update_count or status.mixed_update_index < status.update_count)
-        ]
+        return [device.history.name for device in devices if _has_overdue_update(swarm, device)]
 
     for _ in range(MAX_CONVERGENCE_ROUNDS):
         if not list_unpublished():
@@ -106,6 +98,24 @@ def wait_for_publication(swarm: Swarm) -> None:
         swarm.run_rounds(1)
     if not list_withheld_shares(swarm, devices, may_wait=False):
         require(not (names := list_unpublished()), "publication progress", f"{names} have unpublished updates")
+
+
+def _has_overdue_update(swarm: Swarm, device: Device) -> bool:
+    """Return whether `device` is current, and has an unpublished update that no lost or copied disk explains."""
+    oracle, status, state = swarm.oracle, device.get_status(), device.state
+    if status is None or state is None or not status.is_current:
+        return False
+    holder_ids = {doubt.holder_id for saved in state.publications.values() for doubt in saved.doubts}
+    if not holder_ids and all(end < status.update_count for _, end in state.written_off_updates):
+        return status.mixed_update_index < status.update_count
+    has_lost_disk = any(not each.is_live and each.current.peer_id not in oracle.left_ids for each in oracle.histories)
+    if has_lost_disk or oracle.copy_count:
+        # A live holder must answer, unless it has passed the sum on in a share that was never acknowledged.
+        states = filter(None, (each.state for each in swarm.devices.values()))
+        holder_ids &= {
+            each.ledger.peer_id for each in states if not any(map(Outbox.count_open_shares, each.outboxes.values()))
+        }
+    return bool(holder_ids) or status.settled_update_index < status.update_count
 
 
 def start_stability_check(swarm: Swarm) -> bool:
