@@ -1,8 +1,26 @@
 """After a fault, an update counts as published only while the estimate has it."""
 
-from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from tests.protocol.support import create_swarm, find_non_owner, restart_peer, submit_update, wait_until
-from tests.protocol.test_publication import is_published
+from dataclasses import replace
+
+import pytest
+
+from pushsum.mixing.owner import publish
+from pushsum.testing.simulator.history import PromiseViolationError
+from pushsum.testing.simulator.marked_workload import RoundedMarkedWorkload
+from pushsum.testing.simulator.swarm_checks import wait_for_convergence, wait_for_publication
+from pushsum.wire.messages import OwnerReport
+from tests.protocol.support import (
+    add_peer,
+    create_swarm,
+    find_non_owner,
+    get_protocol,
+    list_owners,
+    restart_peer,
+    submit_update,
+    wait_until,
+)
+from tests.protocol.test_publication import is_published, stop_owner_before_publish
+from tests.simulation.publication_search import run_mass_restart
 
 
 def test_an_update_that_was_pending_on_a_restored_disk_is_never_published():
@@ -23,3 +41,94 @@ def test_an_update_that_was_pending_on_a_restored_disk_is_never_published():
     assert device.get_status().rollback_count == 1
     assert device.get_estimate().tensors["z_markers"][0] == 0
     assert [is_published(device, each) for each in (earlier, pending, later)] == [True, False, True]
+
+
+@pytest.mark.parametrize("group_size", [4, 48])
+def test_peers_that_restart_together_serve_each_published_update(group_size):
+    run_mass_restart(0, group_size=group_size)
+
+
+@pytest.mark.parametrize("cause", ["restart", "rebase", "heavy_join"])
+def test_an_earlier_update_counts_again_only_after_a_complete_publish(cause):
+    swarm = create_swarm("abcde")
+    member = swarm.devices[find_non_owner(swarm)]
+    receipt = submit_update(swarm, member.name, 5.0)
+    wait_for_convergence(swarm)
+
+    def mark_incomplete(sender, receiver, message):
+        if not isinstance(message, OwnerReport):
+            return message
+        return replace(message, stripes=tuple(replace(each, is_complete=False) for each in message.stripes))
+
+    if cause == "restart":
+        restart_peer(swarm, member.name)
+    elif cause == "heavy_join":
+        add_peer(swarm, "heavy", weight=10.0)
+    else:
+        swarm.network.set_partition([member.name])
+        swarm.run_rounds(3)
+        submit_update(swarm, min(swarm.devices.keys() - {member.name}), 5.0)
+        swarm.run_rounds(4)
+        swarm.network.heal()
+    swarm.network.intercept = mark_incomplete
+    swarm.run_rounds(10)
+    status = member.get_status()
+    assert (status.is_current, status.mixed_update_index, status.settled_update_index) == (True, 0, 1)
+    assert not is_published(member, receipt)
+    swarm.network.intercept = None
+    wait_until(swarm, lambda: is_published(member, receipt), max_rounds=2)
+
+
+def test_a_doubt_lasts_while_other_members_have_their_parts_of_the_sum_pending(monkeypatch):
+    swarm, member, receipt, owner = stop_owner_before_publish("plain")
+    swarm.run_rounds(4)
+    with monkeypatch.context() as patch:
+        for name in swarm.devices.keys() - {member.name, owner.name}:
+            patch.setattr(get_protocol(swarm, name).mixer.uploader, "advance", list)
+        owner.start()
+        assert not swarm.run_rounds(8, lambda: is_published(member, receipt))
+        assert member.get_status().mixed_update_index == 0
+    wait_until(swarm, lambda: is_published(member, receipt))
+    assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
+
+
+def test_the_only_peer_keeps_its_update_published_across_a_restart():
+    swarm = create_swarm("a")
+    receipt = submit_update(swarm, "a", 1.0)
+    wait_for_convergence(swarm)
+    swarm.devices["a"].stop()
+    swarm.devices["a"].start()
+    wait_until(swarm, lambda: is_published(swarm.devices["a"], receipt))
+
+
+@pytest.mark.xfail(reason="W2", strict=True)
+def test_an_update_that_was_lost_in_the_sum_of_a_restored_owner_is_not_published():
+    swarm = create_swarm("abc", stripe_count=1)
+    (name,) = list_owners(swarm)
+    receipt = submit_update(swarm, name, 3.0)
+    wait_until(swarm, lambda: swarm.devices[name].state.find_unsent_updates() is None)
+    backup = swarm.take_backup(name)
+    submit_update(swarm, name, 0.0)
+    swarm.run_rounds(0.3)
+    device = swarm.restore_backup(backup, name)
+    device.start()
+    wait_for_convergence(swarm)
+    assert is_published(device, receipt) == (device.get_estimate().tensors["a_markers"][0] > 0)
+
+
+def stream_rounded_markers(upload_mode):
+    workload = RoundedMarkedWorkload({"w": 1100}, "float64", 4, seed=0)
+    swarm = create_swarm("abcde", workload=workload, upload_mode=upload_mode, min_aggregation_count=3)
+    for _ in range(8):
+        for name in swarm.devices:
+            swarm.submit_update(name)
+        swarm.run_rounds(1)
+    wait_for_publication(swarm)
+
+
+@pytest.mark.parametrize("upload_mode", ["masked", "plain"])
+def test_the_oracle_detects_a_coarse_publish_of_rounded_markers(upload_mode, monkeypatch):
+    stream_rounded_markers(upload_mode)
+    monkeypatch.setattr(publish, "limit_steps", lambda steps, magnitudes: steps.clip(min=1.2 * magnitudes))
+    with pytest.raises(PromiseViolationError, match="published update"):
+        stream_rounded_markers(upload_mode)

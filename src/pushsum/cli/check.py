@@ -33,7 +33,7 @@ report_option = click.option(
 @report_option
 @json_option
 def command(summary_paths: tuple[Path, ...], report_path: Path | None) -> None:
-    """Check the summary.json.gz files that `pushsum run` wrote, one per machine, against every promise."""
+    """Check the summary.json.gz files that `pushsum run` wrote, one per machine, as that command does."""
     report_check_result([read_summary(path) for path in summary_paths], report_path)
 
 

@@ -32,7 +32,7 @@ COMMAND_SUMMARIES = {
     "suspend": "Hand over a peer's mass and stop it until its next start.",
     "leave": "Hand over everything and remove a peer permanently.",
     "audit": "Check the weight ledger, over the network or on data directories.",
-    "run": "Run a fault scenario on real processes and check every promise.",
+    "run": "Run a fault scenario on real processes and check its outcome.",
     "check": "Check the summaries of a scenario that ran on several machines.",
     "simulate": "Run the protocol in the deterministic fault simulator.",
     "bench": "Measure rounds, bytes, disk writes, CPU and memory.",

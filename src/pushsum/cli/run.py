@@ -64,7 +64,7 @@ def command(
     abandon: bool,
     report_path: Path | None,
 ) -> None:
-    """Run a fault scenario on real processes and check every promise.
+    """Run a fault scenario on real processes and check the promises that clients can observe.
 
     The exit code is 1 if a promise was broken. With several machines, run it on each, and pass the summaries to
     `pushsum check`.

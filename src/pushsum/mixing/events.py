@@ -26,6 +26,8 @@ class Reported:
     included_number: float | None
     # False if the owner has withheld the publish.
     is_published: bool
+    # `StripeStatus.is_complete`.
+    is_complete: bool = False
 
 
 @dataclass(frozen=True, slots=True)

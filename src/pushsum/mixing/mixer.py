@@ -257,8 +257,7 @@ class GroupMixer(Component):
             self.pending_weight.record_mass(self._state.joined_weight)
 
     def is_update_published(self, update_index: int) -> bool:
-        # A rebase on an owner that missed a publish makes published updates pending mass again.
-        return self.publication.is_published(update_index) and self.uploader.is_rebase_published
+        return self.publication.is_published(update_index)
 
     def drain(self, *, has_unsettled_updates: bool) -> str | None:
         if not self._drain.is_leaving:
@@ -502,7 +501,7 @@ class GroupMixer(Component):
             if not has_provisional_updates(self._state):
                 drop_provisional_weight(self._writer)
         self.pending_weight.reconfigure(change)
-        self.publication.record_owner_changes(moved_stripes)
+        self.publication.reconfigure(change)
         if moved_stripes:
             self.sum_release.record_owner_change()
         self._connections.handle_configuration(new, own_id)
@@ -527,6 +526,7 @@ class GroupMixer(Component):
                     self._record_report(event)
                 case Rebased(index, was_stale):
                     self.publisher.record_rebase(index)
+                    self.publication.record_rebase(index)
                     self.uploader.record_rebase(index, was_stale)
                 case Released(index, former_owner_id):
                     owner_id, number = self.configuration.owner_ids[index], self.uploader.find_last_number(index)
@@ -548,6 +548,12 @@ class GroupMixer(Component):
         self.uploader.record_report(report.stripe_index, report.swarm_size, included_number)
         if included_number is not None:
             self.publication.record_report(report.stripe_index, included_number, is_published=report.is_published)
+            if (
+                report.is_published
+                and report.is_complete
+                and not self.uploader.has_unpublished_rebase(report.stripe_index)
+            ):
+                self.publication.record_complete_publish(report.stripe_index, included_number)
             self._unreported_stripes.discard(report.stripe_index)
         if not self._unreported_stripes:
             self._unreported_stripes = set(range(self._state.stripe_count))

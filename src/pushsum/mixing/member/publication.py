@@ -7,6 +7,9 @@ An update is published once each of its stripes is:
                                v
                            in doubt -- the former owner has passed its sum on, and a publish follows --> published
 
+The publish that ends a doubt must be complete (`StripeStatus.is_complete`), since the sum may have gone to other
+members and groups. Likewise, a rebase or a restart suspends what was published until the next complete publish.
+
 An update is settled once nothing that this peer or its group can do now would publish more of it: each stripe is
 published or in doubt. Trainers and handovers wait only for that.
 """
@@ -25,6 +28,7 @@ from pushsum.ledger.records import PublicationNoted
 from pushsum.ledger.shares import Contact
 from pushsum.ledger.state import Doubt, StripePublication, SumForward, UpdateRange
 from pushsum.mixing.context import MixingComponent, MixingContext
+from pushsum.mixing.group_view import GroupChange
 
 # The share number of a masked upload until it is summed. From then on it is 0, since every later report includes it.
 UNSUMMED = math.inf
@@ -64,6 +68,8 @@ class PublicationTracker(MixingComponent):
         self._stripes = [_StripeProgress() for _ in self._state.stripes]
         # For each stripe, by peer id, the incarnation that received the last upload. Not saved.
         self._receivers: list[dict[int, int]] = [{} for _ in self._stripes]
+        # For each stripe, the updates up to this index may be missing from the estimate until a complete publish.
+        self._unconfirmed_counts = [self._get_saved(index).sent_count for index in range(len(self._stripes))]
         self.record_owner_changes(range(len(self._stripes)))
 
     @property
@@ -81,7 +87,7 @@ class PublicationTracker(MixingComponent):
         ranges = (*self._state.list_updates_in_doubt(), *self._state.written_off_updates)
         for start, end in sorted(ranges, reverse=True):
             update_index = start if start < update_index <= end else update_index
-        return update_index
+        return update_index if update_index > max(self._unconfirmed_counts) else 0
 
     def list_open_doubts(self) -> dict[int, dict[int, list[Doubt]]]:
         """Return the doubts that their holders have not released, by the holder's id and the stripe index."""
@@ -115,6 +121,10 @@ class PublicationTracker(MixingComponent):
         if saved.published_count >= saved.sent_count:
             saved = replace(saved, sent_at=self._earliest_swarm_time)
         self._save(index, replace(self._assign_owner(saved, owner_id), sent_count=self._state.receipts.count))
+
+    def record_rebase(self, index: int) -> None:
+        """Note that the stripe's estimate has been replaced by one that may lack the updates uploaded so far."""
+        self._unconfirmed_counts[index] = self._get_saved(index).sent_count
 
     def record_withholding(self, index: int) -> None:
         """Note that the stripe's pending mass has become a share to this peer itself."""
@@ -188,7 +198,12 @@ class PublicationTracker(MixingComponent):
             if is_published:
                 progress.uploads.popleft()
                 saved = replace(saved, published_count=upload.update_count, sent_at=upload.sent_at)
-        for peer_id, release in list(progress.releases.items()) if is_published else ():
+        self._save(index, saved)
+
+    def record_complete_publish(self, index: int, included_number: float) -> None:
+        """Note a complete publish with the shares up to `included_number`, and with the difference of every rebase."""
+        progress, saved, self._unconfirmed_counts[index] = self._stripes[index], self._get_saved(index), 0
+        for peer_id, release in list(progress.releases.items()):
             is_included = release.number is not None and release.number <= included_number
             if is_included and release.swarm_round < self._clock.swarm_round:
                 del progress.releases[peer_id]
@@ -208,8 +223,16 @@ class PublicationTracker(MixingComponent):
         update_count = self._state.receipts.count
         for index, progress in enumerate(self._stripes):
             saved = _remove_doubts(self._get_saved(index), progress.releases)
-            self._stripes[index] = _StripeProgress(update_count, update_count)
+            self._stripes[index], self._unconfirmed_counts[index] = _StripeProgress(update_count, update_count), 0
             self._save(index, replace(saved, published_count=update_count, sent_count=update_count))
+
+    def reconfigure(self, change: GroupChange) -> None:
+        """Note the new owners. If most of the weight has left or is new, the mean changes as much as by a rebase."""
+        old, new = change.old, change.new
+        self.record_owner_changes(change.moved_stripes)
+        kept_weight = sum(each.weight for each in old.members if each.contact.peer_id in new.by_peer_id)
+        for index in range(len(self._stripes)) if 2 * kept_weight < max(old.weight, new.weight) else ():
+            self.record_rebase(index)
 
     def record_owner_changes(self, indexes: Iterable[int]) -> None:
         """Put in doubt what the previous owners of those stripes have not published, released sums included."""

@@ -171,7 +171,9 @@ class Replica(MixingComponent):
                 self._unsynced.pop(index, None)
                 if not is_equal:
                     events.append(Rebased(index, was_stale=self._clock.is_stale))
-                events.append(Reported(index, report.swarm_size, included_number, not status.is_withheld))
+                events.append(
+                    Reported(index, report.swarm_size, included_number, not status.is_withheld, status.is_complete)
+                )
                 if status.mixed_at is not None:
                     self.record_mix([index], status.mixed_at)
             elif previous is not _Sync.DISTANT:

@@ -66,6 +66,8 @@ class StripeStatus:
     # The coded estimate, if the receiver asked for it.
     data: bytes | None = None
     is_withheld: bool = False
+    # False if the last publish may lack a member's correction, or what other groups hold.
+    is_complete: bool = True
 
 
 @dataclass(frozen=True, slots=True)
