@@ -151,6 +151,21 @@ def test_a_new_peer_adopts_from_a_seed_whose_partners_have_suspended_or_departed
 
 
 @for_each_mixing
+@pytest.mark.parametrize(("absent_names", "can_adopt"), [("c", True), ("cde", False)])
+def test_a_seed_whose_last_partner_has_suspended_serves_its_estimate_if_it_has_most_weight(
+    mixing, absent_names, can_adopt
+):
+    swarm = create_swarm("ab" + absent_names, mixing=mixing)
+    swarm.network.set_partition(list(absent_names))
+    swarm.run_rounds(10)
+    complete_handover(swarm, "b", is_permanent=False)
+    swarm.run_rounds(40)
+    device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
+    swarm.run_rounds(20)
+    assert device.state.is_joining != can_adopt
+
+
+@for_each_mixing
 def test_a_new_public_peer_adopts_the_newest_estimate_of_stale_phones_that_cannot_mix_without_it(mixing):
     swarm = create_swarm("a", mixing=mixing)
     for name in "xyz":

@@ -28,6 +28,8 @@ class Adoption(Component):
         self._refusals: dict[Connection, tuple[float, float]] = {}
         self._copy_count = 0
         self._values: Array | None = None
+        # Whether the last partner announced its departure while this estimate was recent.
+        self._has_last_partner_departed = False
         # The swarm time at which the adopted estimate last mixed.
         self.adopted_mixed_at: float | None = None
 
@@ -40,7 +42,12 @@ class Adoption(Component):
         values, self._values = self._values, None
         return values
 
+    def record_departure(self) -> None:
+        """Call after closing the connection of a partner that has suspended or left."""
+        self._has_last_partner_departed = self._clock.is_recent(self._clock.mixed_at) and not self._has_partner()
+
     def start_round(self) -> None:
+        self._has_last_partner_departed = self._has_last_partner_departed and not self._has_partner()
         self._copy_count = 0
 
     def discard_values(self) -> None:
@@ -86,17 +93,25 @@ class Adoption(Component):
         """Return whether a new peer may adopt this estimate although it is not current.
 
         That is so if it is within the staleness limit, or if no other peer can have a newer one: this peer holds the
-        weight of all that it knows, or it has run for `departure_timeout_s` without seeing any of them.
+        weight of all that it knows, or it has run for `departure_timeout_s` without seeing any of them. It is also so
+        if its last partner has suspended or left, and it holds over half of that weight.
         """
         clock, ledger = self._clock, self._state.ledger
         others = {key: each for key, each in ledger.observations.items() if each.joined_weight}
         joins = ledger.joins | {key: each.joined_weight for key, each in others.items()}
-        has_all_weight = self._state.holding.weight >= sum((joins | {ledger.peer_id: ledger.joined_weight}).values())
-        seen_at = max(self._started_at, clock.mixed_at or 0.0, *(each.seen_at for each in others.values()))
-        is_last = clock.local_time - seen_at > departure_timeout_s and not any(
-            each.contact.peer_id in others for each in self._connections
+        weight, known_weight = (
+            self._state.holding.weight,
+            sum((joins | {ledger.peer_id: ledger.joined_weight}).values()),
         )
-        return (clock.is_recent(clock.mixed_at) and clock.mixed_round > 0) or has_all_weight or is_last
+        has_enough_weight = weight >= known_weight or (self._has_last_partner_departed and 2 * weight > known_weight)
+        seen_at = max(self._started_at, clock.mixed_at or 0.0, *(each.seen_at for each in others.values()))
+        is_last = clock.local_time - seen_at > departure_timeout_s and not self._has_partner()
+        return (clock.is_recent(clock.mixed_at) and clock.mixed_round > 0) or has_enough_weight or is_last
+
+    def _has_partner(self) -> bool:
+        """Return whether a peer that has joined with weight is connected."""
+        observations = (self._state.ledger.observations.get(each.contact.peer_id) for each in self._connections)
+        return any(each and each.joined_weight for each in observations)
 
     def handle_newer_request(self, connection: Connection, _: NewerEstimateRequest) -> None:
         clock = self._clock

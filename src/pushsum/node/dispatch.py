@@ -195,6 +195,7 @@ class Dispatcher:
         # It reads none of the requests that the closing has lost.
         protocol.handle_overlay_events()
         protocol.senders.remove_sender(contact.peer_id)
+        protocol.adoption.record_departure()
 
     def _handle_shuffle(self, connection: Connection, shuffle: messages.Shuffle) -> None:
         protocol = self._protocol
