@@ -286,3 +286,11 @@ def test_the_disk_limit_covers_the_writes_of_earlier_runs(open_peer, monkeypatch
     with pytest.raises(StorageError, match="earlier runs"):
         peer.submit_update(create_tensors(2), update_id="refused", checkpoint=checkpoint)
     assert open_peer("phone", model=None).get_status().update_count == 1
+
+
+@pytest.mark.parametrize(("can_rebase", "expected"), [(False, Throttle.NONE), (True, Throttle.HAND_OVER)])
+def test_the_disk_reserve_of_a_peer_that_rebases_covers_one_rebase(can_rebase, expected):
+    schema = TensorSchema.from_tensors({"w": np.zeros(1_000_000, np.float32)})
+    budget, settings = Budget(duration_s=1, disk_bytes=100e6), SwarmSettings(group_size=4)
+    schedule = BudgetSchedule(budget, schema, settings, lambda: 0, lambda: 70_000_000, 0.0, can_rebase=can_rebase)
+    assert schedule.update_throttle(1.0) is expected

@@ -49,6 +49,7 @@ class BatchEncoder:
         frames = [(connection_id, encodings[id(message)]) for connection_id, message in output.sends]
         if self._budget:
             self._budget.save_usage(sum(len(part) for _, parts in frames for part in parts))
-            self._budget.update_schedule(self.core.state.schema, self.core.settings)
+            state = self.core.state
+            self._budget.update_schedule(state.schema, self.core.settings, can_rebase=bool(state.rebases.is_enabled))
         stall_s = (self._slowdown - 1) * (time.thread_time() - start_cpu_s) if self._slowdown > 1 else 0.0
         return EncodedBatch(output, frames, stall_s)

@@ -73,22 +73,29 @@ class BudgetTracker:
         self._read_sent_bytes = read_sent_bytes
         if self._is_new:
             self._saved = self._saved._replace(opening_written_bytes=self._count_written_bytes())
-        self._create_schedule(schema, settings)
+        self._create_schedule(schema, settings, can_rebase=False)
 
-    def update_schedule(self, schema: TensorSchema, settings: SwarmSettings) -> None:
-        """Size the bursts and the reserve for `schema` and `settings`, if either has been replaced."""
-        if schema is not self._schema or settings is not self._settings:
-            self._create_schedule(schema, settings)
+    def update_schedule(self, schema: TensorSchema, settings: SwarmSettings, *, can_rebase: bool) -> None:
+        """Size the bursts and the reserve for the arguments, if any has changed."""
+        if schema is not self._schema or settings is not self._settings or can_rebase != self._can_rebase:
+            self._create_schedule(schema, settings, can_rebase=can_rebase)
 
     def record_refused_opening(self) -> None:
         """Make `close` restore the budget that this one would have replaced."""
         self._is_opening_refused = True
 
-    def _create_schedule(self, schema: TensorSchema, settings: SwarmSettings) -> None:
-        self._schema, self._settings = schema, settings
+    def _create_schedule(self, schema: TensorSchema, settings: SwarmSettings, *, can_rebase: bool) -> None:
+        self._schema, self._settings, self._can_rebase = schema, settings, can_rebase
         now = self._start_time + self._saved.elapsed_s
         self.schedule = BudgetSchedule(
-            self._budget, schema, settings, self._count_sent_bytes, self._count_written_bytes, now, self._saved
+            self._budget,
+            schema,
+            settings,
+            self._count_sent_bytes,
+            self._count_written_bytes,
+            now,
+            self._saved,
+            can_rebase,
         )
         self._store.snapshot_limit_bytes = self.schedule.releasable_disk_bytes - self._resumed.written_bytes
 

@@ -46,12 +46,14 @@ class _Costs:
     # What one more batch may need. With less than this left, the peer disconnects even if it holds weight.
     margin: float
     minimum: float
+    # Added to the reserve of a peer that rebases, which it must do before it can hand over after a long sleep.
+    rebase: float = 0
 
 
 _COSTS = {
     "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8),
     # The minimum also covers opening and one snapshot, without which the log would grow from run to run.
-    "disk_bytes": _Costs(burst=16, reserve=16, margin=4, minimum=36),
+    "disk_bytes": _Costs(burst=16, reserve=16, margin=4, minimum=36, rebase=16),
 }
 
 
@@ -153,10 +155,12 @@ class BudgetSchedule:
         read_written_bytes: Callable[[], int],
         now: float,
         usage: BudgetUsage | None = None,
+        can_rebase: bool = False,
     ) -> None:
         scale, usage = _compute_cost_scale(schema, settings), usage or BudgetUsage(budget.duration_s)
+        costs = {name: replace(each, reserve=each.reserve + can_rebase * each.rebase) for name, each in _COSTS.items()}
         self._accounts = {
-            name: _Account(limit_bytes, _COSTS[name], scale, read_spent_bytes, opening_bytes)
+            name: _Account(limit_bytes, costs[name], scale, read_spent_bytes, opening_bytes)
             for name, read_spent_bytes, opening_bytes in (
                 ("network_bytes", read_sent_bytes, 0),
                 ("disk_bytes", read_written_bytes, usage.opening_written_bytes),
