@@ -4,10 +4,12 @@ import dataclasses
 
 import pytest
 
-from pushsum.ledger.state import SavedClock
+from pushsum.ledger.records import PublicationNoted
+from pushsum.ledger.shares import Contact
+from pushsum.ledger.state import Doubt, HeaviestPeer, SavedClock, StripePublication, SumForward
 from pushsum.overlay.clock import Clock
 from pushsum.settings import SwarmSettings
-from tests.protocol.support import assert_converges_to, create_swarm, submit_update
+from tests.protocol.support import assert_converges_to, create_swarm, get_protocol, submit_update
 
 
 @pytest.mark.parametrize("period_s", [1.0, 50.0])
@@ -34,3 +36,49 @@ def test_peers_that_change_one_by_one_end_in_the_same_round(period_s):
     indexes = [device.get_status().swarm_round_index for device in swarm.devices.values()]
     max_round_count = (swarm.scheduler.now - start_time) / min(period_s, swarm.period_s) + 1
     assert initial_index < min(indexes) <= max(indexes) <= min(min(indexes) + 1, initial_index + max_round_count)
+
+
+@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+def test_a_peer_that_slept_through_a_longer_period_does_not_move_the_swarm_round(mixing):
+    swarm = create_swarm("abc", mixing=mixing)
+    swarm.run_rounds(20)
+    swarm.devices["c"].node.is_paused = True
+    settings = dataclasses.replace(swarm.config.settings, round_period_s=10 * swarm.period_s)
+    for name in "ab":
+        swarm.devices[name].call(lambda core, now: core.apply_settings(settings, 2, now))
+    swarm.run_rounds(150)
+    initial_index = swarm.devices["a"].get_status().swarm_round_index
+    swarm.devices["c"].node.resume()
+    swarm.run_rounds(5)
+    swarm.devices["c"].call(lambda core, now: core.apply_settings(settings, 2, now))
+    submit_update(swarm, "c", 3.0)
+    swarm.run_rounds(100)
+    for device in swarm.devices.values():
+        assert device.get_status().swarm_round_index - initial_index in (10, 11)
+    assert_converges_to(swarm, 2.0)
+
+
+def test_a_new_peer_that_brings_a_longer_period_does_not_set_the_swarm_round_back():
+    clock = Clock(SavedClock(9005.0, 3005.0), SwarmSettings(), 0.0, 0.0)
+    clock.now = 1000.0
+    clock.observe_other_period(0.0, 50.0)
+    clock.apply_settings(SwarmSettings(50.0))
+    assert clock.swarm_round == 1000
+
+
+@pytest.mark.parametrize("scale", [0.25, 4.0])
+def test_saved_swarm_times_keep_their_rounds(scale):
+    swarm = create_swarm("ab", mixing="pairs")
+    swarm.run_rounds(10)
+    contact, device = Contact(1, 1, None, None), swarm.devices["a"]
+
+    def build_publication(unit_s):
+        doubt, forward = Doubt(1, 0, 1, 2 * unit_s, True), SumForward(contact, 3 * unit_s, 4 * unit_s)
+        return StripePublication(sent_at=unit_s, doubts=(doubt,), forwards=(forward,))
+
+    get_protocol(swarm, "a").writer.write(PublicationNoted(0, build_publication(10.0)))
+    device.state.heaviest_peer = HeaviestPeer(5.0, 50.0)
+    settings = dataclasses.replace(swarm.config.settings, round_period_s=scale * swarm.period_s)
+    device.call(lambda core, now: core.apply_settings(settings, 2, now))
+    assert device.state.publications[0] == build_publication(10.0 * scale)
+    assert device.state.heaviest_peer == HeaviestPeer(5.0, 50.0 * scale)

@@ -2,13 +2,14 @@
 
     | window: peers record | mixing: each peer pushes half of its mass to a neighbor, 36 times | finished
 
-Nothing is saved or acknowledged. A fault can lose mass, which the markers reveal, and the next window starts afresh.
+Nothing is saved, and only a handover is acknowledged. A fault can lose mass, which the markers reveal.
 Groups play no part, so metrics also cover the peers that fail to mix the model. See journal/fleet-metrics.md.
 """
 
 import math
 
 from pushsum.errors import ProtocolError
+from pushsum.fleet.metrics_handover import ReceiverSearch
 from pushsum.fleet.metrics_history import MetricsHistory, list_metrics_neighbors
 from pushsum.fleet.metrics_recorder import MetricRecorder, is_valid_name
 from pushsum.fleet.metrics_results import FleetMetrics, MetricValue
@@ -24,7 +25,17 @@ from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.wire.messages import MESSAGE_SERIALIZER
-from pushsum.wire.messages.metrics import MetricNames, MetricShare, MetricsMessage, MetricsReply, MetricsRequest
+from pushsum.wire.messages.metrics import (
+    MetricHandover,
+    MetricHandoverMessage,
+    MetricHandoverReply,
+    MetricNames,
+    MetricShare,
+    MetricsMessage,
+    MetricsReply,
+    MetricsRequest,
+)
+from pushsum.wire.versions import Feature
 
 # A shorter window would cost over 2 kB a round.
 MIN_WINDOW_ROUNDS = 6
@@ -43,12 +54,19 @@ class MetricsAggregator(Component):
     def __init__(self, context: PeerContext, membership: Membership, window_s: float) -> None:
         super().__init__(context)
         self._membership = membership
-        self.window_s = window_s
+        self._period_s = self._clock.period_s
+        self._window_rounds = self._count_window_rounds(window_s)
+        # The swarm round in which `_window_rounds` last changed.
+        self._resized_round = 0
         self._contributor_bit = 1 << (self._state.ledger.peer_id % CONTRIBUTOR_BIT_COUNT)
         self.recorder = MetricRecorder()
         self._history = MetricsHistory(context)
-        # By `end_round_index`.
-        self._masses: dict[int, WindowMass] = {}
+        # By `end_round_index` and `round_count`. Peers that resize the window at different times cover other rounds.
+        self._masses: dict[tuple[int, int], WindowMass] = {}
+        # Set while the peer is stopping.
+        self._search: ReceiverSearch | None = None
+        # The receiver and the content of an unanswered `MetricHandover`.
+        self._offer: tuple[Connection, list[WindowMass]] | None = None
         self._names: dict[int, str] = {}
         # The start of the present recording is a monotonic time, so that it moves with a jump of the swarm time.
         self._opened_at = self._clock.now
@@ -61,13 +79,26 @@ class MetricsAggregator(Component):
         """Record that the peer has sent `byte_count` bytes since it started."""
         self._byte_count = byte_count
 
+    def apply_settings(self, window_s: float) -> None:
+        """Use `window_s` and the clock's round period. The open window keeps its start, and gets a new end."""
+        clock = self._clock
+        self._opened_at = clock.now - (clock.now - self._opened_at) * clock.period_s / self._period_s
+        self._period_s = clock.period_s
+        # A longer round period can set the swarm round back.
+        self._closed_round = min(self._closed_round, clock.swarm_round)
+        if (window_rounds := self._count_window_rounds(window_s)) != self._window_rounds:
+            for mass in self._masses.values():
+                if not mass.is_stale(clock.swarm_round, self._window_rounds):
+                    mass.sent_round = clock.swarm_round
+            self._window_rounds, self._resized_round = window_rounds, clock.swarm_round
+
     def advance(self, *, is_current: bool) -> None:
         """Close, mix and finish the windows that are due. A window that closes records `is_current`."""
         clock, mixing_rounds = self._clock, MIXING_WINDOW_COUNT * self._window_rounds
-        if clock.is_due(clock.get_time(self._get_open_end_round())):
+        if clock.is_due(clock.get_time(self._get_open_rounds().stop)):
             self._close_window(is_current)
         for mass in list(self._masses.values()):
-            if clock.is_due(clock.get_time(mass.end_round_index + mixing_rounds)):
+            if clock.is_due(clock.get_time(self._get_mixing_start_round(mass) + mixing_rounds)):
                 self._finish_window(mass)
         interval_s = self._duration_s / _SHARES_PER_WINDOW
         # New settings may have shortened the interval.
@@ -77,20 +108,41 @@ class MetricsAggregator(Component):
             clock.schedule(self._push_at + interval_s / 2)
             self._push_share()
 
-    def hand_over(self) -> None:
-        """Give all mass, and what was recorded in the open window, to the neighbor that was heard last."""
-        self._add_mass(self._take_recorded_mass())
-        if neighbors := list_metrics_neighbors(self._connections):
-            connection = max(neighbors, key=lambda each: each.heard_at)
-            self._send_message(connection, encode_share(list(self._masses.values())))
-            self._send_names(connection)
-        self._masses.clear()
+    def hand_over(self, *, may_wait: bool = True) -> bool:
+        """Give all mass, and what was recorded in the open window, to another peer. Return False while waiting.
+
+        Recorded values wait for an acknowledgment if `may_wait`. The loss of other mass shows in the markers.
+        """
+        search = self._search = self._search or ReceiverSearch(self._context, self._membership)
+        if (recorded := self._take_recorded_mass()).values:
+            self._add_mass(recorded)
+        if self._offer is not None and self._connections.get(self._offer[0].connection_id) is None:
+            # A receiver replies before it closes the connection, unless it has crashed or has not read the offer.
+            self._settle_offer(self._offer[0], is_accepted=False)
+        has_values = self._offer is not None or bool(self._list_held_hashes())
+        may_wait = may_wait and has_values and not self._clock.is_due(search.deadline)
+        if self._offer is not None or not self._masses:
+            return not may_wait
+        if (connection := search.choose_receiver(may_dial=may_wait)) is None:
+            return not (may_wait and search.is_dialing)
+        masses, self._masses = list(self._masses.values()), {}
+        if may_wait and Feature.METRIC_HANDOVER in connection.features:
+            self._offer = connection, masses
+            self._send_message(connection, MetricHandover(encode_share(masses), tuple(self._names.values())))
+            return False
+        self._send_message(connection, encode_share(masses))
+        self._send_names(connection)
+        return True
+
+    def cancel_handover(self) -> None:
+        """Accept the metrics of stopping peers again."""
+        self._search = self._offer = None
 
     def poll_metrics(self, window_count: int) -> FleetMetrics | None:
         """Return the last `window_count` finished windows, or None while the peer is catching up."""
         return self._history.get_metrics(window_count) if self._history.catch_up(self._duration_s) else None
 
-    def handle_message(self, connection: Connection, message: MetricsMessage) -> None:
+    def handle_message(self, connection: Connection, message: MetricsMessage | MetricHandoverMessage) -> None:
         if isinstance(message, MetricsRequest):
             # Only a client's request starts a catch-up, which would otherwise spread to every peer.
             is_ready = connection.remote is not None or self._history.catch_up(self._duration_s)
@@ -103,29 +155,51 @@ class MetricsAggregator(Component):
                 self._add_mass(mass, is_received=True)
             if self._list_held_hashes() - self._names.keys():
                 self._send_message(connection, MetricNames((), is_reply=False))
+        elif isinstance(message, MetricHandover):
+            if self._search is None:
+                for mass in decode_share(message.share):
+                    self._add_mass(mass, is_received=True)
+                self._add_names(message.names)
+            self._send_message(connection, MetricHandoverReply(is_accepted=self._search is None))
+        elif isinstance(message, MetricHandoverReply):
+            self._settle_offer(connection, is_accepted=message.is_accepted)
         elif not message.is_reply:
             self._send_names(connection)
-        elif all(map(is_valid_name, message.names)):
-            self._names |= {hash_name(name): name for name in message.names}
-            self._prune_names()
         else:
-            raise ProtocolError("a metric's name is empty, too long or not printable")
+            self._add_names(message.names)
 
-    @property
-    def _window_rounds(self) -> int:
-        return max(MIN_WINDOW_ROUNDS, round(min(self.window_s / self._clock.period_s, _MAX_WINDOW_ROUNDS)))
+    def _settle_offer(self, connection: Connection, *, is_accepted: bool) -> None:
+        if self._offer is not None and self._offer[0] is connection:
+            (_, masses), self._offer = self._offer, None
+            for mass in () if is_accepted else masses:
+                self._add_mass(mass)
+
+    def _add_names(self, names: tuple[str, ...]) -> None:
+        if not all(map(is_valid_name, names)):
+            raise ProtocolError("a metric's name is empty, too long or not printable")
+        self._names |= {hash_name(name): name for name in names}
+        self._prune_names()
+
+    def _count_window_rounds(self, window_s: float) -> int:
+        return max(MIN_WINDOW_ROUNDS, round(min(window_s / self._clock.period_s, _MAX_WINDOW_ROUNDS)))
 
     @property
     def _duration_s(self) -> float:
         return self._window_rounds * self._clock.period_s
 
-    def _get_open_end_round(self) -> int:
+    def _get_open_rounds(self) -> range:
         clock, window_rounds = self._clock, self._window_rounds
         opened_round = max(self._closed_round, (clock.swarm_time - (clock.now - self._opened_at)) / clock.period_s)
-        return (math.floor(opened_round / window_rounds) + 1) * window_rounds
+        start_round = max(self._closed_round, math.floor(opened_round / window_rounds) * window_rounds)
+        return range(start_round, (max(start_round, self._resized_round) // window_rounds + 1) * window_rounds)
+
+    def _get_mixing_start_round(self, mass: WindowMass) -> int:
+        """A resize changes the interval between shares, so the windows that are mixing start their schedule again."""
+        return max(mass.end_round_index, self._resized_round)
 
     def _take_recorded_mass(self) -> WindowMass:
-        mass = WindowMass(self._get_open_end_round(), self._window_rounds)
+        rounds = self._get_open_rounds()
+        mass = WindowMass(rounds.stop, len(rounds))
         mass.is_large_fleet = self._history.max_peer_count >= MIN_LARGE_FLEET_PEER_COUNT
         for name, value in self.recorder.take_values().items():
             key = hash_name(name)
@@ -136,7 +210,7 @@ class MetricsAggregator(Component):
     def _close_window(self, is_current: bool) -> None:
         clock, mass, byte_count = self._clock, self._take_recorded_mass(), self._byte_count
         # A peer that slept through the end of the window was not live, and its mass would have no time to mix.
-        if clock.swarm_round < mass.end_round_index + mass.round_count / 2:
+        if clock.swarm_round < mass.end_round_index + self._window_rounds / 2:
             mass.is_current = MetricValue(float(is_current), 1.0)
             mass.bytes_sent_per_round = MetricValue((byte_count - self._opening_byte_count) / mass.round_count, 1.0)
             mass.is_split = MetricValue(float(self._connections.incompatible.get_recent_version() is not None), 1.0)
@@ -148,34 +222,36 @@ class MetricsAggregator(Component):
         return self._rng.getrandbits(32)
 
     def _add_mass(self, mass: WindowMass, *, is_received: bool = False) -> None:
-        age_windows = (self._clock.swarm_round - mass.end_round_index) / self._window_rounds
-        has_room = mass.end_round_index in self._masses or len(self._masses) < _MAX_HELD_WINDOW_COUNT
+        age_windows = (self._clock.swarm_round - self._get_mixing_start_round(mass)) / self._window_rounds
+        key = mass.end_round_index, mass.round_count
+        has_room = key in self._masses or len(self._masses) < _MAX_HELD_WINDOW_COUNT
         if has_room and abs(age_windows) < MIXING_WINDOW_COUNT:
             empty_mass = WindowMass(mass.end_round_index, mass.round_count, sent_round=self._clock.swarm_round)
-            held = self._masses.setdefault(mass.end_round_index, empty_mass)
+            held = self._masses.setdefault(key, empty_mass)
             if is_received:
                 held.add_share(mass, self._clock.swarm_round)
             else:
                 held.add_mass(mass)
 
     def _finish_window(self, mass: WindowMass) -> None:
+        start_round, window_rounds = self._get_mixing_start_round(mass), self._window_rounds
         # Markers cannot reveal the peers that this one never heard of, because it was asleep or cut off.
-        has_received = mass.received_round >= mass.end_round_index + self._window_rounds
-        has_mixed = (has_received and not mass.is_stale(self._clock.swarm_round)) or self._membership.is_alone
-        is_settled = (
-            mass.moved_round < mass.end_round_index + (MIXING_WINDOW_COUNT - _SETTLED_WINDOWS) * self._window_rounds
-        )
+        has_received = mass.received_round >= start_round + window_rounds
+        has_mixed = (
+            has_received and not mass.is_stale(self._clock.swarm_round, window_rounds)
+        ) or self._membership.is_alone
+        is_settled = mass.moved_round < start_round + (MIXING_WINDOW_COUNT - _SETTLED_WINDOWS) * window_rounds
         window = mass.estimate_window(self._names) if has_mixed and is_settled else None
         # A result for far fewer peers than are connected is this peer's own mass, returned by new neighbors.
         if window is not None and 2 * window.peer_count > len(list_metrics_neighbors(self._connections)):
             self._history.add_windows((window,))
-        del self._masses[mass.end_round_index]
+        del self._masses[mass.end_round_index, mass.round_count]
         self._prune_names()
 
     def _push_share(self) -> None:
         swarm_round = self._clock.swarm_round
-        end_rounds = sorted(each for each in self._masses if each <= swarm_round)[-MIXING_WINDOW_COUNT:]
-        masses = [self._masses[each] for each in end_rounds if not self._masses[each].is_stale(swarm_round)]
+        closed = (mass for (end_round, _), mass in sorted(self._masses.items()) if end_round <= swarm_round)
+        masses = [mass for mass in closed if not mass.is_stale(swarm_round, self._window_rounds)]
         if not masses or (connection := self._choose_receiver()) is None:
             return
         for mass in masses:
@@ -195,7 +271,8 @@ class MetricsAggregator(Component):
         )
 
     def _list_held_hashes(self) -> set[int]:
-        return {key for mass in self._masses.values() for key in mass.values}
+        offered = self._offer[1] if self._offer else ()
+        return {key for mass in (*self._masses.values(), *offered) for key in mass.values}
 
     def _prune_names(self) -> None:
         held_hashes = self._list_held_hashes()
@@ -204,7 +281,7 @@ class MetricsAggregator(Component):
     def _send_names(self, connection: Connection) -> None:
         self._send_message(connection, MetricNames(tuple(self._names.values()), is_reply=True))
 
-    def _send_message(self, connection: Connection, message: MetricShare | MetricNames) -> None:
+    def _send_message(self, connection: Connection, message: MetricShare | MetricNames | MetricHandoverMessage) -> None:
         size_bytes = sum(map(len, MESSAGE_SERIALIZER.encode(message)))
         self._counters["metrics_bytes_sent"] += size_bytes + _MESSAGE_OVERHEAD_BYTES
         self._connections.send(connection, message, resets_idle_time=False)

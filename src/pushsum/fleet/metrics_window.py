@@ -133,9 +133,9 @@ class WindowMass:
         self.values = {key: self.values[key] for key in sorted(self.values)[:MAX_NAME_COUNT]}
         self.contributor_bitmaps = {key: self.contributor_bitmaps[key] for key in self.values}
 
-    def is_stale(self, swarm_round: int) -> bool:
-        """Return whether no share was sent in the window before `swarm_round`, so that it may be too late to mix."""
-        return swarm_round - max(self.sent_round, self.end_round_index) > self.round_count
+    def is_stale(self, swarm_round: int, window_rounds: int) -> bool:
+        """Return whether no share was sent in the `window_rounds` before `swarm_round`, which is too late to mix."""
+        return swarm_round - max(self.sent_round, self.end_round_index) > window_rounds
 
     def add_share(self, share: "WindowMass", swarm_round: int) -> None:
         previous_count = self._estimate_peer_count()

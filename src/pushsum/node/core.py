@@ -127,6 +127,7 @@ class PeerCore:
         """Use signed settings. If their values differ, the peer reconnects and looks for a group again."""
         if self.phase not in FINAL_PHASES:
             self._set_time(now).apply_settings(settings, version)
+            self._started_round = min(self._started_round, self._clock.swarm_round)
 
     def announce_generation(self, generation: Generation, now: float, pieces: tuple[Buffer, ...] = ()) -> None:
         """Switch to a signed generation, unless a later one is known. Without `pieces`, its model is downloaded."""
@@ -302,8 +303,9 @@ class PeerCore:
     def record_metric(self, name: str, value: float, example_count: float) -> None:
         self._protocol.metrics.recorder.record_value(name, value, example_count)
 
-    def hand_over_metrics(self, now: float) -> None:
-        self._set_time(now).metrics.hand_over()
+    def hand_over_metrics(self, now: float) -> bool:
+        """Pass on the fleet metrics before a stop. Call it after each batch of events, until it returns True."""
+        return self._set_time(now).metrics.hand_over()
 
     def poll_fleet_metrics(self, window_count: int, now: float) -> FleetMetrics | None:
         """Return None while the peer fetches windows from its neighbors, which takes a bounded time."""

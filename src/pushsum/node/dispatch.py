@@ -48,6 +48,7 @@ class Dispatcher:
             messages.DepartureNotice: self._handle_departure_notice,
             messages.Shuffle: self._handle_shuffle,
             messages.JoinRecord: protocol.joins.handle_record,
+            messages.JoinCopies: protocol.joins.handle_copies,
             messages.Delivery: self._handle_delivery,
             messages.ForwardedDelivery: self._handle_forwarded,
             messages.Acknowledgment: self._handle_acknowledgment,
@@ -74,7 +75,7 @@ class Dispatcher:
             messages.PieceInventory: protocol.models.handle_inventory,
             messages.PieceRequest: protocol.models.handle_request,
             messages.PieceReply: protocol.models.handle_reply,
-            **dict.fromkeys(get_args(MetricsMessage), protocol.metrics.handle_message),
+            **dict.fromkeys(get_args(MetricsMessage | messages.MetricHandoverMessage), protocol.metrics.handle_message),
         }
 
     def handle_message(self, connection: Connection, message: messages.Message) -> None:
@@ -165,6 +166,8 @@ class Dispatcher:
             if connection.can_mix:
                 protocol.clock.observe(hello.swarm_time)
                 protocol.distances.handle_connected(connection)
+            elif hello.settings_version > protocol.settings_version:
+                protocol.clock.observe_other_period(hello.swarm_time, hello.round_period_s)
             protocol.traversal.targets.record_connection(connection)
             protocol.reachability.handle_hello(connection, hello)
             protocol.membership.add_partner(connection)

@@ -36,6 +36,10 @@ class Clock:
         self._saved_swarm_offset = self._swarm_offset
         # Jumps of the swarm time count as downtime until then. The first partner may have been off as well.
         self._catch_up_until = -math.inf if saved.wall_time is None else math.inf
+        # The latest swarm round that a partner has reported, and the value of `now` at which this clock had it.
+        self._confirmed = saved.swarm_time / self.period_s, now
+        # The round period of a partner with later settings, and its swarm time minus `now`.
+        self._other_period: tuple[float, float] | None = None
         self.apply_settings(settings)
         if saved.wall_time is not None:
             downtime_s = wall_time - saved.wall_time
@@ -81,12 +85,15 @@ class Clock:
     def apply_settings(self, settings: SwarmSettings) -> None:
         """Use the round period of `settings`, and rescale the swarm time so that both round counters continue."""
         period_s = settings.round_period_s
-        jump_s = self.swarm_time * (period_s / self.period_s - 1)
+        jump_s = self.swarm_time * (period_s / self.period_s - 1) - self._count_excess_rounds(period_s) * period_s
         self._swarm_offset += jump_s
         self._saved_swarm_offset += jump_s
         # The swarm may have had a shorter period since the last mix. A longer one must not set `round_index` back.
         changed_at = self.mixed_at if self.mixed_at is not None and period_s < self.period_s else self.local_time
         self._round_offset += changed_at * (1 / self.period_s - 1 / period_s)
+        if period_s != self.period_s:
+            self._confirmed, self._other_period = (self.swarm_time / period_s, self.now), None
+            self.mixed_round = min(self.mixed_round, self.swarm_time / period_s)
         self.period_s = period_s
         self.retry_s = min(tuning.RETRY_ROUNDS * period_s, tuning.MAX_RETRY_S)
         self.staleness_limit_s = settings.staleness_limit_rounds * period_s
@@ -107,9 +114,15 @@ class Clock:
     def observe(self, partner_swarm_time: float) -> None:
         jump_s = max(0.0, partner_swarm_time - self.swarm_time)
         self._swarm_offset += jump_s
+        if (partner_round := partner_swarm_time / self.period_s) > self._confirmed[0]:
+            self._confirmed = partner_round, self.get_time(partner_round)
         if self.now <= self._catch_up_until:
             self._catch_up_until = min(self._catch_up_until, self.now + tuning.FENCE_ROUNDS * self.period_s)
             self._count_downtime(self._swarm_offset - self._saved_swarm_offset)
+
+    def observe_other_period(self, partner_swarm_time: float, period_s: float) -> None:
+        """Record the swarm time of a partner whose later settings have the round period `period_s`."""
+        self._other_period = period_s, partner_swarm_time - self.now
 
     def record_mix(self, local_time: float, mixed_round: float | None = None) -> None:
         """Record that the estimate last mixed at `local_time`. A copied estimate keeps its `mixed_round`."""
@@ -157,6 +170,17 @@ class Clock:
             self._round_offset,
             self.mixed_round,
         )
+
+    def _count_excess_rounds(self, period_s: float) -> float:
+        """Return the rounds that this peer has counted without a partner, after the swarm changed to `period_s`."""
+        if period_s <= self.period_s or self._other_period is None or self._other_period[0] != period_s:
+            return 0.0
+        partner_round, (confirmed_round, confirmed_at) = (self.now + self._other_period[1]) / period_s, self._confirmed
+        # A new or restarted partner has yet to learn the swarm time.
+        if partner_round < confirmed_round - 1:
+            return 0.0
+        min_round = confirmed_round + (self.now - confirmed_at) / period_s
+        return max(0.0, self.swarm_time / self.period_s - max(partner_round, min_round))
 
     def _count_downtime(self, downtime_s: float) -> None:
         limit_s = max(_MAX_COUNTED_DOWNTIME_S, 2 * self.staleness_limit_s)

@@ -47,6 +47,8 @@ _UNRESTRICTED_MESSAGES = (
     | messages.PieceRequest
     | messages.PieceReply
     | MetricsMessage
+    | messages.MetricHandoverMessage
+    | messages.JoinCopies
 )
 _logger = logging.getLogger(__name__)
 

@@ -24,6 +24,7 @@ from pushsum.errors import (
     StaleUpdateError,
     UpdateConflictError,
 )
+from pushsum.fleet.metrics_handover import HANDOVER_TIMEOUT_S
 from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.identity.credentials import Identity, load_credentials
@@ -52,7 +53,6 @@ from pushsum.wire.messages import get_max_message_size
 
 T = TypeVar("T")
 _FIRST_CONTACT_TIMEOUT_S = 2.0
-_METRICS_TIMEOUT_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -293,7 +293,8 @@ class PeerDriver:
         """Hand the fleet metrics over, and stop. Transfers are cut, which the protocol treats like a crash."""
         try:
             with contextlib.suppress(PushsumError, TimeoutError):
-                await asyncio.wait_for(self._batches.submit_call(PeerCore.hand_over_metrics), _METRICS_TIMEOUT_S)
+                handover = self._batches.submit_call(lambda core, now: core.hand_over_metrics(now) or PENDING)
+                await asyncio.wait_for(handover, HANDOVER_TIMEOUT_S)
         finally:
             await self._batches.close()
 

@@ -15,6 +15,8 @@ class Feature(enum.IntFlag):
 
     # Shares of fleet metrics. A receiver that ignored them would lose their mass.
     FLEET_METRICS = 1
+    # `MetricHandover`, for the same reason.
+    METRIC_HANDOVER = 2
 
 
 SUPPORTED_FEATURES = ~Feature(0)

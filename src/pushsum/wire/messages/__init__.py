@@ -14,6 +14,7 @@ from pushsum.wire.messages.connection import (
     Addresses,
     DepartureNotice,
     Hello,
+    JoinCopies,
     Keepalive,
     KeepaliveReply,
     LineageAnnouncement,
@@ -45,7 +46,7 @@ from pushsum.wire.messages.group import (
     StripeStatus,
     SyncRequest,
 )
-from pushsum.wire.messages.metrics import MetricsMessage
+from pushsum.wire.messages.metrics import MetricHandoverMessage, MetricsMessage
 from pushsum.wire.messages.queries import (
     AuditReply,
     AuditRequest,
@@ -146,6 +147,8 @@ Message = (
     | NewerEstimateReply
     | IdleRequest
     | IdleReply
+    | MetricHandoverMessage
+    | JoinCopies
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 

@@ -80,6 +80,13 @@ class DepartureNotice(Sequenced):
 
 
 @dataclass(frozen=True, slots=True)
+class JoinCopies:
+    """Joined weights by peer id. The sender is suspending, and the audit needs them to explain its former weight."""
+
+    joins: dict[Annotated[int, Range(0, 2**64 - 1)], Annotated[int, Range(0, MAX_UNITS)]]
+
+
+@dataclass(frozen=True, slots=True)
 class LineageAnnouncement:
     """A peer has restarted with this lineage, or this lineage is evidence against a copy of that peer."""
 

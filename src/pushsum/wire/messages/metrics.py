@@ -33,4 +33,20 @@ class MetricsReply:
     report: Buffer
 
 
+@dataclass(frozen=True, slots=True)
+class MetricHandover:
+    """All the metrics of a peer that is stopping."""
+
+    share: MetricShare
+    names: tuple[str, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class MetricHandoverReply:
+    # False if the receiver is stopping too, and has added nothing.
+    is_accepted: bool
+
+
 MetricsMessage = MetricShare | MetricNames | MetricsRequest | MetricsReply
+# Separate from `MetricsMessage`, whose members have consecutive tags.
+MetricHandoverMessage = MetricHandover | MetricHandoverReply

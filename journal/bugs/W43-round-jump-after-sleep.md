@@ -1,0 +1,16 @@
+# W43: a peer that slept while the round was lengthened moved the swarm ahead
+
+**Found by.** A language model's independent check of the operator's tools.
+
+**Symptom.** `swarm_round_index` jumped by 140 on every peer, and a recent base was refused.
+
+**Cause.** The sleeper counted its absence in the old, short rounds, and swarm time jumps to the latest. Separately, the
+saved swarm times of doubts, forwarded sums and the heaviest peer kept the old unit.
+
+**Fix.** A peer that learns of a longer period drops the rounds that it counted with no partner, down to the time in the
+`Hello` of the peer with the new settings. The record `RoundPeriodChanged` converts the saved times. Peers that went on
+mixing with each other in the old period have really had those rounds, and still move the counter.
+
+**Test.** `tests/protocol/test_round_period.py`.
+
+**Cost.** The sleeper's own `swarm_round_index` goes back. One more kind of record.

@@ -1,0 +1,28 @@
+"""Peers that stop at the same time do not lose their metrics to each other."""
+
+import pytest
+
+from tests.fleet.test_metrics_aggregation import create_fleet, read_windows, record_metric, run_until_round
+from tests.protocol.support import list_owners
+
+
+@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+@pytest.mark.parametrize("method", ["close", "suspend"])
+def test_peers_that_stop_together_keep_all_recorded_values(mixing, method):
+    swarm = create_fleet("abcdefghi", mixing=mixing)
+    names = sorted(swarm.devices, key=lambda name: name in list_owners(swarm))
+    stopping = names[3:]
+    for name in names:
+        record_metric(swarm, name, "loss", 11 if name in stopping else 1, 100)
+    while stopping:
+        for name in list(stopping):
+            if method == "suspend":
+                swarm.devices[name].hand_over(60, is_permanent=False)
+                stopping.remove(name)
+            elif swarm.devices[name].call(lambda core, now: core.hand_over_metrics(now)):
+                swarm.devices[name].stop(is_power_lost=False)
+                stopping.remove(name)
+        swarm.scheduler.run_for(0.01)
+    run_until_round(swarm, 18.1)
+    loss = read_windows(swarm, names[0])[6].metrics["loss"]
+    assert (loss.mean, loss.example_count) == pytest.approx((69 / 9, 900), rel=0.01)

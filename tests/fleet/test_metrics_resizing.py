@@ -1,0 +1,38 @@
+"""Each window has the values of its `round_count` rounds, also when new settings change the length of a window."""
+
+import dataclasses
+import itertools
+
+import pytest
+
+from tests.fleet.test_metrics_aggregation import create_fleet, read_windows, record_metric, run_until_round
+
+
+@pytest.mark.parametrize(
+    ("window_s", "changes"),
+    [
+        (60.0, {"metrics_window_s": 200.0}),
+        (200.0, {"metrics_window_s": 60.0}),
+        (60.0, {"round_period_s": 3.0}),
+        (200.0, {"round_period_s": 40.0}),
+        (60.0, {"round_period_s": 2.0, "metrics_window_s": 12.0}),
+    ],
+)
+def test_windows_cover_every_round_once_across_new_settings(window_s, changes):
+    swarm = create_fleet("abcd", metrics_window_s=window_s)
+    settings = swarm.config.settings
+    run_until_round(swarm, 3.5)
+    for swarm_round in range(3, 105):
+        if swarm_round == 33:
+            settings = dataclasses.replace(settings, **changes)
+            for device in swarm.devices.values():
+                device.call(lambda core, now, settings=settings: core.apply_settings(settings, 1, now))
+        for name in swarm.devices:
+            record_metric(swarm, name, "round", swarm_round, 1)
+        swarm.scheduler.run_for(settings.round_period_s)
+    windows = list(read_windows(swarm, "b").values())
+    assert windows[0].end_round_index <= 20 < 60 <= windows[-1].end_round_index
+    for previous, window in itertools.pairwise(windows):
+        start, end, value = previous.end_round_index, window.end_round_index, window.metrics["round"]
+        assert window.round_count == end - start
+        assert (value.mean, value.example_count) == pytest.approx(((start + end - 1) / 2, 4 * (end - start)), rel=0.01)
