@@ -7,6 +7,11 @@ from typing import Literal, TypeVar
 from pushsum.errors import InvalidInputError
 
 T = TypeVar("T")
+# Above the rounding error of a float32 estimate and of a sketch.
+MIN_AGREEMENT_TOLERANCE = 2.0**-21
+_MIN_SIGNED_VALUES = {"round_period_s": 1e-3, "agreement_tolerance": MIN_AGREEMENT_TOLERANCE}
+# Products of settings up to this value, with each other or with a parameter count, cannot overflow.
+_MAX_FACTOR = 1e9
 # With this `coarse_step_ratio`, peers of release 0.3 round plain uploads and publishes as finely as later ones.
 _FINE_STEP_RATIO = 0.0001
 # The defaults up to release 0.3, which were sized for coarse rounding.
@@ -85,7 +90,16 @@ class SwarmSettings:
         is_former_default = (
             self.coarse_step_ratio > _FINE_STEP_RATIO and getattr(self, name) == _COARSE_BYTE_LIMITS[name]
         )
-        return float(getattr(SwarmSettings() if is_former_default else self, name))
+        return float(min(getattr(SwarmSettings() if is_former_default else self, name), _MAX_FACTOR))
+
+    def check_signable(self) -> None:
+        """Raise InvalidInputError for a value that peers cannot honor. Settings that are already signed skip this."""
+        for name, minimum in _MIN_SIGNED_VALUES.items():
+            if (value := getattr(self, name)) < minimum:
+                raise InvalidInputError(f"{name} must be at least {minimum:.2g}, got {value!r}")
+        for name in ("round_period_s", "staleness_limit_rounds"):
+            if (value := getattr(self, name)) > _MAX_FACTOR:
+                raise InvalidInputError(f"{name} must be at most {_MAX_FACTOR:g}, got {value!r:.40}")
 
     def __post_init__(self) -> None:
         for setting in fields(self):

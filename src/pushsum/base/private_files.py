@@ -7,6 +7,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -20,7 +21,7 @@ _UNSUPPORTED_ERRNOS = (errno.ENOTSUP, errno.EOPNOTSUPP, errno.ENOTTY, errno.EINV
 def write_private_file(path: Path, buffers: Iterable[Buffer], *, overwrite: bool = False) -> None:
     """Write `path` with mode 0600. After a crash it has all of the new content, or else its old content, if any."""
     try:
-        with _open_temporary_file(path.parent) as file:
+        with _open_temporary_file(path.parent, _get_temporary_prefix(path)) as file:
             file.writelines(buffers)
             file.flush()
             sync_descriptor(file.fileno())
@@ -31,6 +32,16 @@ def write_private_file(path: Path, buffers: Iterable[Buffer], *, overwrite: bool
         sync_path(path.parent)
     except OSError as error:
         raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
+
+
+def remove_abandoned_writes(path: Path) -> None:
+    """Delete the temporary files that killed calls of `write_private_file(path)` have left."""
+    for temporary_path in path.parent.glob(f"{_get_temporary_prefix(path)}{'[0-9a-f]' * 16}.tmp"):
+        with contextlib.suppress(OSError), open(temporary_path, "r+b") as file:
+            # A running writer locks its file before the first byte.
+            if file.read(1):
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                temporary_path.unlink()
 
 
 def read_small_file(path: str | os.PathLike[str], max_size_bytes: int) -> bytes:
@@ -88,11 +99,18 @@ def sync_descriptor(descriptor: int, *, is_data_only: bool = False) -> None:
         os.fsync(descriptor)
 
 
+def _get_temporary_prefix(path: Path) -> str:
+    return f".{zlib.crc32(os.fsencode(path.name)):08x}-"
+
+
 @contextlib.contextmanager
-def _open_temporary_file(directory: Path) -> Iterator[BinaryIO]:
-    path = directory / f".{os.urandom(8).hex()}.tmp"
+def _open_temporary_file(directory: Path, prefix: str = ".") -> Iterator[BinaryIO]:
+    path = directory / f"{prefix}{os.urandom(8).hex()}.tmp"
     with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         try:
+            # On a file system without locks, `remove_abandoned_writes` deletes nothing.
+            with contextlib.suppress(OSError):
+                fcntl.flock(file, fcntl.LOCK_EX)
             yield file
         finally:
             path.unlink(missing_ok=True)

@@ -4,7 +4,6 @@ from pathlib import Path
 
 import click
 
-from pushsum.base.threads import map_in_threads
 from pushsum.cli.options import PATH_TYPE, check_seed_options, credentials_option, seeds_option
 from pushsum.cli.output import convert_to_json, json_option, print_result
 from pushsum.identity.credentials import load_credentials
@@ -12,7 +11,7 @@ from pushsum.ledger.audit import compute_audit
 from pushsum.network.audit_client import audit_swarm
 from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S
 from pushsum.peer.config import check_timeout
-from pushsum.peer.holdings import check_distinct_directories, count_replay_threads, read_ledger_report
+from pushsum.peer.holdings import read_swarm_reports
 
 # 1 is any other error and 2 is a usage error.
 MISMATCH_EXIT_CODE = 3
@@ -36,10 +35,9 @@ def command(
         raise click.UsageError("pass --seed with --credentials, or data directories, or both")
     check_seed_options(credentials_path, seeds)
     check_timeout("--timeout-s", timeout_s)
-    check_distinct_directories(data_directories)
-    stopped_reports = map_in_threads(read_ledger_report, data_directories, count_replay_threads(data_directories))
-    if credentials_path:
-        credentials = load_credentials(credentials_path)
+    credentials = load_credentials(credentials_path) if credentials_path else None
+    stopped_reports = read_swarm_reports(data_directories, credentials.swarm_id if credentials else None)
+    if credentials:
         report = audit_swarm(credentials, seeds, stopped_reports=stopped_reports, timeout_s=timeout_s)
     else:
         report = compute_audit(stopped_reports)

@@ -7,6 +7,7 @@ import click
 import pushsum
 from pushsum.cli.options import PATH_TYPE, check_peer_source, credentials_option, seeds_option
 from pushsum.cli.output import json_option, print_result
+from pushsum.cli.public_files import check_holds_no_key
 from pushsum.errors import InvalidInputError
 from pushsum.peer.api_formats import build_estimate_metadata
 from pushsum.peer.client import Client
@@ -52,6 +53,7 @@ def command(
     check_peer_source(socket_paths, credentials_path, seeds)
     if output_path.exists() and not overwrite:
         raise InvalidInputError(f"{output_path} already exists; pass --overwrite to replace it")
+    check_holds_no_key(output_path)
     metadata = _DEFAULT_METADATA | (_read_metadata(metadata_from) if metadata_from else {})
     template = (read_checkpoint(template_path), read_ties(template_path)) if template_path else None
     if credentials_path:

@@ -100,6 +100,7 @@ class Enrollment:
 
 def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
     """Create an authority and `swarm.toml` in `swarm_directory`, and return the swarm id."""
+    settings.check_signable()
     directory = Path(swarm_directory)
     for name in (AUTHORITY_FILE_NAME, SETTINGS_FILE_NAME, *(kind.file_name for kind in DocumentKind)):
         if os.path.lexists(directory / name):
@@ -247,26 +248,28 @@ class Authority:
 
     def sign_settings(self, number: int | None = None) -> SignedDocument:
         """Return the signed `swarm.toml`. Without `number`, it is a new version only if its values have changed."""
-        content = self._read_settings_file()
+        settings = self._read_settings_file()
+        content = encode_settings(settings)
         previous = self._find_document(DocumentKind.SETTINGS)
         if number is None and previous is not None and previous.content == content:
             return previous
+        settings.swarm.check_signable()
         return self._issue_document(DocumentKind.SETTINGS, number, content)
 
     def sign_generation(self, content: bytes, number: int | None = None) -> SignedDocument:
         """Return a new generation, also for the model of the previous one, which rolls back to it again."""
         return self._issue_document(DocumentKind.GENERATION, number, content)
 
-    def _read_settings_file(self) -> bytes:
+    def _read_settings_file(self) -> SignedSettings:
         path = self._directory / SETTINGS_FILE_NAME
-        return encode_settings(parse_settings_file(read_toml(path), path))
+        return parse_settings_file(read_toml(path), path)
 
     def _select_settings(self) -> SignedDocument:
         """Return the settings for new credentials. Once devices exist, an edit may be a draft and is not signed."""
         signed = self._find_document(DocumentKind.SETTINGS)
         if signed is None or not any((self._directory / _DEVICES_DIRECTORY_NAME).iterdir()):
             return self.sign_settings()
-        if decode_settings(replace(signed, content=self._read_settings_file())) != decode_settings(signed):
+        if replace(self._read_settings_file(), version=signed.number) != decode_settings(signed):
             _logger.warning(
                 "%s was edited; the credentials get settings version %d until `pushsum configure` signs the edit",
                 self._directory / SETTINGS_FILE_NAME,

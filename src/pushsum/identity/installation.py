@@ -39,6 +39,8 @@ def install_certificate(
         create_private_directory(path.parent)
         with create_temporary_copy(data, path.parent) as pem_path:
             credentials = verify_credentials(content, pem_path, path)
+        for document in filter(None, (content.revocation_list, content.signed_settings)):
+            credentials.verify_document(document, path.parent)
     except (ssl.SSLError, ValueError) as error:
         raise CredentialsError(
             f"the certificate file is damaged or is not for the key in {key_path}: {error}"

@@ -55,6 +55,21 @@ def read_ledger_report(data_directory: DirectoryPath) -> LedgerReport:
     return build_ledger_report(read_state(LocalDirectory(data_directory)))
 
 
+def read_swarm_reports(directories: Sequence[DirectoryPath], swarm_id: str | None) -> list[LedgerReport]:
+    """Return the reports of `directories`, or raise unless all belong to `swarm_id`, by default that of the first."""
+
+    def read_report(directory: DirectoryPath) -> tuple[str, LedgerReport]:
+        state = read_state(LocalDirectory(directory))
+        return state.swarm_id, build_ledger_report(state)
+
+    check_distinct_directories(directories)
+    results = map_in_threads(read_report, directories, count_replay_threads(directories))
+    for directory, (own_swarm_id, _) in zip(directories, results, strict=True):
+        if own_swarm_id != (swarm_id := swarm_id or own_swarm_id):
+            raise InvalidInputError(f"data directory {directory} belongs to swarm {own_swarm_id}, not {swarm_id}")
+    return [report for _, report in results]
+
+
 def check_distinct_directories(directories: Iterable[DirectoryPath]) -> None:
     """Raise InvalidInputError if two of `directories` are the same, since a total would count it twice."""
     real_paths = set()

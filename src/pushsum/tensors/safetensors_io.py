@@ -19,7 +19,7 @@ from typing import Any
 import numpy as np
 
 from pushsum.base.arrays import Array, Buffer, Tensors
-from pushsum.base.private_files import write_private_file
+from pushsum.base.private_files import remove_abandoned_writes, write_private_file
 from pushsum.errors import InvalidInputError
 from pushsum.tensors.schema import (
     DTYPE_CODES,
@@ -102,6 +102,7 @@ def write_safetensors(
     path: str | os.PathLike[str], tensors: Mapping[str, Array], metadata: Mapping[str, str] | None = None
 ) -> None:
     """Create or replace the file at `path` atomically. It is owner-only, since a model reflects private data."""
+    remove_abandoned_writes(Path(path))
     write_private_file(Path(path), encode_safetensors(tensors, metadata), overwrite=True)
 
 
