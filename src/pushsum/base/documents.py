@@ -18,6 +18,8 @@ from pushsum.errors import CredentialsError
 
 # About 14,000 revoked devices with one certificate each.
 MAX_DOCUMENT_SIZE_BYTES = 2**20
+# The revocation lists with entries that the newest one lacks: full ones, and those of another swarm directory.
+OTHER_LIST_PATTERN = "revocations-*.crl"
 # Exact in JSON and as a Prometheus gauge.
 MAX_DOCUMENT_NUMBER = 2**53
 # A random identifier under the arc that Microsoft provides for unregistered ones, and its DER encoding.

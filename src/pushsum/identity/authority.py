@@ -8,6 +8,7 @@ names the device of each certified public key, so that a revoked key cannot retu
 
 import contextlib
 import fcntl
+import functools
 import hashlib
 import logging
 import os
@@ -27,6 +28,7 @@ from pushsum.base.documents import (
     DOCUMENT_ID,
     MAX_DOCUMENT_NUMBER,
     MAX_DOCUMENT_SIZE_BYTES,
+    OTHER_LIST_PATTERN,
     DocumentKind,
     SignedDocument,
     compute_name_serial_number,
@@ -61,6 +63,8 @@ MAX_VALIDITY_DAYS = 3650
 CLOCK_TOLERANCE = timedelta(days=7)
 _DEVICES_DIRECTORY_NAME = "devices"
 _KEYS_DIRECTORY_NAME = "keys"
+# An entry takes at most 35 bytes.
+_MAX_REVOCATION_ENTRY_COUNT = (MAX_DOCUMENT_SIZE_BYTES - 1024) // 35
 # RFC 5280's value for "no expiry". The swarm id is a hash of the authority's certificate, so it cannot be renewed.
 _NO_EXPIRY = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
 _AUTHORITY_KEY_USAGE = x509.KeyUsage(
@@ -239,11 +243,26 @@ class Authority:
 
         The names are listed too, since a swarm directory from a backup lacks the certificates that were issued later.
         """
-        serial_numbers = self.revocation_list.serial_numbers.union(
-            *map(self._read_serial_numbers, names), map(compute_name_serial_number, names)
-        )
-        if serial_numbers != self.revocation_list.serial_numbers:
-            self.revocation_list = self._issue_document(DocumentKind.REVOCATION_LIST, None, b"", serial_numbers)
+        previous, kind = self.revocation_list, DocumentKind.REVOCATION_LIST
+        entries = set(map(compute_name_serial_number, names)).union(*map(self._read_serial_numbers, names))
+        if entries <= previous.serial_numbers:
+            return previous
+        if len(entries) > _MAX_REVOCATION_ENTRY_COUNT:
+            raise InvalidInputError(
+                f"these devices have {len(entries)} names and certificates, and one revocation list holds "
+                f"{_MAX_REVOCATION_ENTRY_COUNT}; revoke them in several commands, and give each list to a peer"
+            )
+        if len(entries | previous.serial_numbers) <= _MAX_REVOCATION_ENTRY_COUNT:
+            entries |= previous.serial_numbers
+        else:
+            path = self._directory / OTHER_LIST_PATTERN.replace("*", str(previous.number))
+            write_private_file(path, [previous.data], overwrite=True)
+            _logger.warning(
+                "the revocation list is full and continues in a new one, so peers need %s too; "
+                "peers of release 0.3 keep only the newest list, and admit the devices of the full one again",
+                path,
+            )
+        self.revocation_list = self._issue_document(kind, None, b"", entries)
         return self.revocation_list
 
     def sign_settings(self, number: int | None = None) -> SignedDocument:
@@ -281,8 +300,9 @@ class Authority:
         point = public_key.public_bytes(serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint)
         return self._directory / _KEYS_DIRECTORY_NAME / hashlib.sha256(point).hexdigest()
 
-    def _read_document(self, kind: DocumentKind) -> SignedDocument:
-        return parse_document(kind, read_small_file(self._directory / kind.file_name, MAX_DOCUMENT_SIZE_BYTES))
+    def _read_document(self, kind: DocumentKind, file_name: str | None = None) -> SignedDocument:
+        path = self._directory / (file_name or kind.file_name)
+        return parse_document(kind, read_small_file(path, MAX_DOCUMENT_SIZE_BYTES))
 
     def _find_document(self, kind: DocumentKind) -> SignedDocument | None:
         return self._read_document(kind) if os.path.lexists(self._directory / kind.file_name) else None
@@ -303,8 +323,15 @@ class Authority:
         write_private_file(self._directory / kind.file_name, [document.data], overwrite=True)
         return document
 
+    @functools.cached_property
+    def _full_lists(self) -> list[SignedDocument]:
+        paths = self._directory.glob(OTHER_LIST_PATTERN)
+        return [self._read_document(DocumentKind.REVOCATION_LIST, path.name) for path in paths]
+
     def _check_renewable(self, name: str) -> None:
-        if self._read_serial_numbers(name) & self.revocation_list.serial_numbers:
+        if any(
+            self._read_serial_numbers(name) & each.serial_numbers for each in (self.revocation_list, *self._full_lists)
+        ):
             raise CredentialsError(f"device {name!r} is revoked; enroll it under a new name")
 
     def _get_record_path(self, name: str) -> Path:

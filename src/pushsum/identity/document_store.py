@@ -8,6 +8,7 @@ from pathlib import Path
 
 from pushsum.base.documents import (
     MAX_DOCUMENT_SIZE_BYTES,
+    OTHER_LIST_PATTERN,
     DocumentKind,
     SignedDocument,
     compute_name_serial_number,
@@ -19,8 +20,6 @@ from pushsum.fleet.signed_settings import SignedSettings, decode_settings
 from pushsum.identity.credentials import Credentials, Identity, check_validity_period
 from pushsum.ledger.generations import decode_generation
 
-# The revocation lists with entries that the newest one lacks. A swarm directory from a backup signs such lists.
-_OTHER_LIST_PATTERN = "revocations-*.crl"
 # A signing time that is further ahead of this peer's clock is wrong, and says nothing about the order of documents.
 _MAX_CLOCK_SKEW_S = 3600
 
@@ -46,7 +45,7 @@ class DocumentStore:
                 if document.number:
                     self.verify_document(document)
             kinds = {directory / kind.file_name: kind for kind in DocumentKind}
-            kinds |= dict.fromkeys(directory.glob(_OTHER_LIST_PATTERN), DocumentKind.REVOCATION_LIST)
+            kinds |= dict.fromkeys(directory.glob(OTHER_LIST_PATTERN), DocumentKind.REVOCATION_LIST)
             self._saved = {
                 path.name: self.load_document(kind, path) for path, kind in kinds.items() if os.path.lexists(path)
             }
@@ -163,7 +162,7 @@ class DocumentStore:
 
     def _get_file_name(self, document: SignedDocument) -> str:
         is_newest = document is self.newest[document.kind]
-        return document.kind.file_name if is_newest else _OTHER_LIST_PATTERN.replace("*", f"{document.digest:016x}")
+        return document.kind.file_name if is_newest else OTHER_LIST_PATTERN.replace("*", f"{document.digest:016x}")
 
     def _is_new(self, document: SignedDocument) -> bool:
         """Return whether `document` changes those in use, or is a different one with the newest one's number."""

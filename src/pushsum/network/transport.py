@@ -127,6 +127,10 @@ class Transport:
         if from_punch_port:
             self._release_punch_port([address])
         connection = self._add_connection(connection_id, is_client=True)
+        if reason := self._link.documents.describe_revocation(self._link.identity):
+            # Both ends would send the whole revocation list in every handshake.
+            connection.abort(reason)
+            return
         try:
             connection.dial(address, self._punch_port.reserve_port() if from_punch_port else 0, own_hosts)
         except OSError as error:
@@ -251,7 +255,7 @@ class Transport:
             _logger.debug("cannot accept a connection: %s", error)
             self._pause_accepting(listener)
             return
-        if self.is_refusing:
+        if self.is_refusing or self._link.documents.find_revocation_list(self._link.identity):
             tcp_socket.close()
             return
         try:

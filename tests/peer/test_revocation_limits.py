@@ -1,0 +1,39 @@
+"""A revoked peer causes no traffic, and a full revocation list blocks no revocation."""
+
+import pytest
+
+from pushsum import CredentialsError
+from pushsum.identity import authority
+from tests.peer.support import wait_until
+from tests.peer.test_revocation import revoke_device
+
+
+def wait_for_rounds(peer, round_count):
+    round_index = peer.get_status().round_index
+    wait_until(lambda: peer.get_status().round_index >= round_index + round_count)
+
+
+def test_a_peer_that_knows_of_its_revocation_starts_no_handshake(swarm, open_peer):
+    seed = open_peer()
+    stolen = open_peer("stolen", seeds=[seed.address], listen=None)
+    seed.install_revocation_list(revoke_device(swarm, "stolen"))
+    wait_until(lambda: stolen.get_status().credentials_error)
+    handshake_count = stolen.get_status().counters["handshakes"]
+    wait_for_rounds(stolen, 40)
+    # One dial may have been under way.
+    assert stolen.get_status().counters["handshakes"] <= handshake_count + 1
+
+
+def test_a_full_list_continues_in_a_new_one(swarm, open_peer, tmp_path):
+    seed = open_peer()
+    for name in ("first", "second"):
+        open_peer(name).close()
+    for index, name in enumerate(("first", "second"), 2):
+        with open(swarm.directory / "devices" / name, "a") as file:
+            file.writelines(f"{(index << 125) + offset:x}\n" for offset in range(16_000))
+        seed.install_revocation_list(revoke_device(swarm, name))
+    for name in ("first", "second"):
+        peer = open_peer(name, seeds=[seed.address])
+        wait_until(lambda peer=peer: peer.get_status().credentials_error)
+        with authority.open_authority(swarm.directory) as signer, pytest.raises(CredentialsError, match="is revoked"):
+            signer.renew_devices({name: tmp_path / "renewed"})
