@@ -5,6 +5,7 @@ import math
 import threading
 import time
 from collections.abc import Iterable
+from concurrent.futures import CancelledError
 
 import psutil
 
@@ -42,14 +43,20 @@ class RunContext:
         # concurrent one, which made inspections a hundred times slower.
         self.disk_lock = threading.RLock()
         self.stop_event = threading.Event()
+        # The scenario time at which the clock stands still, while a resumed run restarts its peers.
+        self.frozen_time_s: float | None = None
+        # Set before the runner kills its own peers. What its other threads then observe is no part of the history.
+        self.is_closed = False
         self._writer = writer
         self._lock = threading.Lock()
         self._cpu_ms_by_pid: dict[int, int] = {}
 
     def get_time_s(self) -> float:
-        return time.time() - self.start_unix_time
+        return time.time() - self.start_unix_time if self.frozen_time_s is None else self.frozen_time_s
 
     def append_records(self, *records: history.Record) -> None:
+        if self.is_closed:
+            raise CancelledError("the run has ended or was interrupted")
         with self._lock:
             for record in records:
                 self.book.add_record(record)

@@ -102,7 +102,7 @@ def run_scenario(
         connectivity = Connectivity(indexes, {index for index in indexes if options[index].get("dial_only")})
         context = RunContext(scenario, workload, projection, cluster, writer, connectivity, nat_lab)
         run = _Run(context, {index: session_class(index, context, options[index]) for index in indexes}, machine)
-        if not run.replay_history(history_path):
+        if not run.replay_history(history_path, events):
             if abandon:
                 run.performer.abandon_run()
             else:
@@ -144,12 +144,14 @@ class _Run:
         self._sessions = sessions
         self._machine = machine
         self._performed_indexes: set[int | None] = set()
+        # From the history of an interrupted run.
+        self._ready_time_s = self._last_time_s = 0.0
 
     def run_to_completion(self, events: Sequence[Event], on_progress: ProgressCallback | None) -> None:
         context, sessions = self._context, self._sessions.values()
         with ThreadPoolExecutor(len(sessions) + 2) as executor:
             try:
-                self._start_peers()
+                self._start_peers(events)
                 futures = [executor.submit(session.run_client) for session in sessions]
                 futures.append(
                     executor.submit(monitor_cluster, context, sessions, self._machine.count == 1, on_progress)
@@ -163,20 +165,22 @@ class _Run:
                     future.result()
                 self.performer.finish_run()
             finally:
+                context.is_closed = True
                 # Killing the peers first unblocks any thread that waits for one.
                 context.stop_event.set()
                 context.cluster.close()
 
-    def replay_history(self, path: Path) -> bool:
+    def replay_history(self, path: Path, events: Sequence[Event]) -> bool:
         """Restore the state of an interrupted run, and return whether it had finished."""
         copied_indexes: set[int] = set()
         for record in history.read_history(path):
             self._context.book.add_record(record)
+            self._last_time_s = max(self._last_time_s, getattr(record, "time_s", 0.0))
             match record:
                 case history.DiskCopied():
                     copied_indexes.add(record.disk.peer)
                 case history.ClockStarted():
-                    self._context.start_unix_time = record.unix_time
+                    self._context.start_unix_time, self._ready_time_s = record.unix_time, record.ready_time_s
                 case history.Joined():
                     self._sessions[record.peer].set_state("running")
                 case history.UpdateSent():
@@ -186,6 +190,8 @@ class _Run:
                     self._sessions[record.disk.peer].set_state("absent")
                 case history.ActionPerformed():
                     self._performed_indexes.add(record.event_index)
+                    if record.action in ("partition", "heal") and record.event_index is not None:
+                        self._context.connectivity.isolated_indexes = frozenset(events[record.event_index].peers)
                     copied_indexes -= record.states.keys()
                     for index, state in record.states.items():
                         self._sessions[index].set_state(state)
@@ -199,16 +205,22 @@ class _Run:
             )
         return False
 
-    def _start_peers(self) -> None:
+    def _start_peers(self, events: Sequence[Event]) -> None:
         """Join the initial peers, or restart those that an interruption killed, and wait for second 0."""
         context, sessions = self._context, list(self._sessions.values())
         is_clock_running = context.get_time_s() > -float("inf")
+        # Several machines share the wall clock, so only a single one can leave the interruption out of scenario time.
+        if is_clock_running and self._machine.count == 1:
+            context.frozen_time_s = min(self._last_time_s, context.get_time_s())
+        context.cluster.partition(context.connectivity.isolated_indexes)
         interrupted = [session for session in sessions if session.state in ("running", "paused")]
         for session in interrupted:
             session.set_state("stopped")
         restarts = [Event(0.0, "restart", (session.index,)) for session in interrupted]
         map_in_threads(lambda event: self.performer.perform_event(None, event), restarts, THREAD_COUNT)
-        if not is_clock_running:
+        if is_clock_running:
+            self._resume_clock(events)
+        else:
             joining = [s for s in sessions if s.state == "absent" and s.index < context.scenario.peer_count]
             _logger.info("starting %d peers", len(joining))
             for batch in (joining[:1], joining[1:]):
@@ -221,6 +233,18 @@ class _Run:
                 _logger.warning("warning: this machine %s", warning)
         _logger.info("peers are running at %.1f s", context.get_time_s())
         self._sleep_until(0.0)
+
+    def _resume_clock(self, events: Sequence[Event]) -> None:
+        """Give the restarted peers `convergence_rounds` before the next `expect_convergence`, then run the clock."""
+        context, scenario = self._context, self._context.scenario
+        pending = (event for index, event in enumerate(events) if index not in self._performed_indexes)
+        if check := next((event for event in pending if event.action == "expect_convergence"), None):
+            convergence_s = scenario.checks.convergence_rounds * scenario.settings.round_period_s
+            time.sleep(max(0.0, convergence_s - max(0.0, check.time_s - context.get_time_s())))
+        if context.frozen_time_s is not None:
+            context.start_unix_time, context.frozen_time_s = time.time() - context.frozen_time_s, None
+            record = history.ClockStarted(unix_time=context.start_unix_time, ready_time_s=self._ready_time_s)
+            context.append_records(record)
 
     def _perform_events(self, events: Sequence[Event]) -> None:
         """Start each local event at its time, or once the previous event on its peers has ended."""
