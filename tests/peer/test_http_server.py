@@ -130,6 +130,21 @@ def test_concurrent_bodies_share_one_limit_and_do_not_block_small_ones(server, i
         assert {int(content) for _, _, content in server.run(upload_bodies())} == {len(body)}
 
 
+def test_a_stalled_chunked_upload_does_not_block_other_large_bodies(server):
+    body = bytes(MAX_BODY_SIZE_BYTES // 4)
+    parts = [format_head("POST /echo", "Transfer-Encoding: chunked"), b"%x\r\n" % len(body), body]
+
+    async def upload_bodies():
+        with connect_unix_socket(server.path, 0) as stalled:
+            await asyncio.get_running_loop().sock_sendall(stalled, b"".join(parts))
+            async with asyncio.timeout(TIMEOUT_S / 2):
+                chunked = await server.send_request(*parts, b"\r\n0\r\n\r\n")
+                sized = await server.send_request(format_head("POST /echo", f"Content-Length: {len(body)}"), body)
+        return chunked[0], sized[0]
+
+    assert server.run(upload_bodies()) == (200, 200)
+
+
 def test_fuzzed_requests_get_an_answer_or_a_client_error(server):
     def send_bytes(data):
         status, _, _ = server.run(server.send_request(data))

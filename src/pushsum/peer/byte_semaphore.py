@@ -12,10 +12,13 @@ class ByteSemaphore:
         self._free_bytes = size_bytes
         self._released = asyncio.Event()
 
+    def can_reserve(self, size_bytes: int) -> bool:
+        return size_bytes <= self._free_bytes
+
     @contextlib.asynccontextmanager
     async def reserve_bytes(self, size_bytes: int) -> AsyncIterator[None]:
         """Wait until `size_bytes`, which must be at most the initial size, are free, and hold them in the context."""
-        while size_bytes > self._free_bytes:
+        while not self.can_reserve(size_bytes):
             self._released.clear()
             await self._released.wait()
         self._free_bytes -= size_bytes

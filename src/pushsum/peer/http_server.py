@@ -96,7 +96,7 @@ async def serve_http(listener: socket.socket, routes: Routes) -> AsyncIterator[N
 
 
 async def _accept_connections(listener: socket.socket, routes: Routes, tasks: set[asyncio.Task[None]]) -> None:
-    # All large request bodies with the same limit together take no more memory than that limit.
+    # All large request bodies with the same limit together take at most that limit, plus half of it for chunked ones.
     get_body_semaphore = functools.cache(ByteSemaphore)
     headroom = Headroom.LOCAL_API if listener.family == socket.AF_UNIX else Headroom.INBOUND
     while True:
@@ -194,15 +194,21 @@ class _HttpConnection:
     async def _read_body(
         self, resources: contextlib.AsyncExitStack, route: Route, max_size_bytes: int, is_chunked: bool
     ) -> Buffer:
-        body = bytearray()
+        body, reserved_bytes = bytearray(), _SMALL_BODY_SIZE_BYTES
+        chunk_semaphore = self._get_body_semaphore(max_size_bytes // 2) if is_chunked else None
         while isinstance(event := await self._read_event(), h11.Data):
             size_bytes = len(body) + len(event.data)
             _check_body_size(size_bytes, route)
-            if len(body) <= _SMALL_BODY_SIZE_BYTES < size_bytes:
+            # A body of unknown size reserves only what has arrived, so that a stalled one does not block the others.
+            while size_bytes > reserved_bytes and chunk_semaphore and chunk_semaphore.can_reserve(_READ_SIZE_BYTES):
+                await resources.enter_async_context(chunk_semaphore.reserve_bytes(_READ_SIZE_BYTES))
+                reserved_bytes += _READ_SIZE_BYTES
+            if size_bytes > reserved_bytes:
                 # The whole size at once: partial reservations could all wait for each other.
                 semaphore = self._get_body_semaphore(route.get_max_body_size())
                 _check_body_size(max_size_bytes, route)
                 await resources.enter_async_context(semaphore.reserve_bytes(max_size_bytes))
+                reserved_bytes = route.get_max_body_size()
                 if not is_chunked:
                     return await self._read_remaining_body(body + event.data, max_size_bytes)
             body += event.data
