@@ -12,13 +12,13 @@ from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, Signed
 from pushsum.codec.vectors import encode_bit_exact
 from pushsum.errors import CredentialsError, InvalidInputError
 from pushsum.serialization import DecodeError, Serializer
-from pushsum.tensors.schema import MAX_PARAMETER_COUNT, TensorSchema
+from pushsum.tensors.schema import MAX_PARAMETER_COUNT, MAX_SCHEMA_SIZE_BYTES, TensorSchema
 from pushsum.tensors.stripes import choose_stripe_count, split_stripes
 
 MAX_GENERATION_FILE_SIZE_BYTES = 8 * MAX_PARAMETER_COUNT + 8 * MAX_DOCUMENT_SIZE_BYTES
 _FILE_MAGIC = b"pushsumG"
 _CONTENT_SERIALIZER: Serializer[tuple[TensorSchema, tuple[str, ...]]] = Serializer(
-    tuple[TensorSchema, tuple[str, ...]], MAX_DOCUMENT_SIZE_BYTES
+    tuple[TensorSchema, tuple[str, ...]], MAX_SCHEMA_SIZE_BYTES
 )
 _FILE_SERIALIZER: Serializer[tuple[Buffer, tuple[Buffer, ...]]] = Serializer(
     tuple[Buffer, tuple[Buffer, ...]], MAX_DOCUMENT_SIZE_BYTES

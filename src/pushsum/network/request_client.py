@@ -16,10 +16,12 @@ from pushsum.network.transport import Transport
 from pushsum.serialization import DecodeError
 from pushsum.settings import SwarmSettings
 from pushsum.wire.messages import (
+    EXPORT_SERIALIZER,
     MAX_SCALAR_MESSAGE_SIZE_BYTES,
     MESSAGE_SERIALIZER,
     DocumentDelivery,
     DocumentInventory,
+    ExportRequest,
     Message,
     Progress,
 )
@@ -58,12 +60,13 @@ class RequestClient:
         numbers = map(self._documents.get_number, (DocumentKind.REVOCATION_LIST, DocumentKind.SETTINGS))
         self._send_message(connection_id, DocumentInventory(tuple(numbers)))
         self._send_message(connection_id, request)
+        serializer = EXPORT_SERIALIZER if isinstance(request, ExportRequest) else MESSAGE_SERIALIZER
         try:
             while not isinstance(event := await asyncio.wait_for(events.get(), self._timeout_s), Disconnected):
                 if isinstance(event, FrameProgressed):
                     self._send_message(connection_id, Progress())
                 elif isinstance(event, FrameReceived):
-                    message = MESSAGE_SERIALIZER.decode(event.frame)
+                    message = serializer.decode(event.frame)
                     if isinstance(message, reply_type):
                         return message
                     if isinstance(message, DocumentDelivery):

@@ -31,7 +31,8 @@ from pushsum.tensors.schema import (
     resolve_dtype,
 )
 
-MAX_HEADER_SIZE_BYTES = 8 * 2**20
+# Room for `MAX_TENSOR_COUNT` of the longest names, at 4 bytes a character.
+MAX_HEADER_SIZE_BYTES = 24 * 2**20
 # Each JSON value costs up to about 200 bytes once parsed, although it may take only 3 in the header.
 _MAX_HEADER_VALUE_COUNT = 40 * MAX_TENSOR_COUNT
 # Copying a smaller tensor costs less than writing it separately.
@@ -59,7 +60,8 @@ def encode_safetensors(tensors: Mapping[str, Array], metadata: Mapping[str, str]
         header[name] = {"dtype": DTYPE_CODES[dtype_name], "shape": array.shape, "data_offsets": (offset, end)}
         buffers.append(np.ascontiguousarray(array, resolve_dtype(dtype_name)).reshape(-1).view(np.uint8).data)
         offset = end
-    encoded_header = json.dumps(header, separators=(",", ":")).encode()
+    # The error handler writes a lone surrogate as its JSON escape.
+    encoded_header = json.dumps(header, separators=(",", ":"), ensure_ascii=False).encode(errors="backslashreplace")
     encoded_header += b" " * (-len(encoded_header) % 8)
     return [_HEADER_LENGTH.pack(len(encoded_header)) + encoded_header, *_join_small_buffers(buffers)]
 

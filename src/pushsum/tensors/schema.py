@@ -23,6 +23,8 @@ MAX_MAGNITUDE = 1e30
 MAX_PARAMETER_COUNT = 1_000_000_000
 MAX_TENSOR_COUNT = 10_000
 MAX_NAME_LENGTH = 512
+# As JSON, in which an escaped character takes up to 12 bytes.
+MAX_SCHEMA_SIZE_BYTES = MAX_TENSOR_COUNT * (12 * MAX_NAME_LENGTH + 256)
 # safetensors keeps its metadata under this key, so no tensor could be served under it.
 METADATA_KEY = "__metadata__"
 

@@ -8,7 +8,7 @@ Every request is answered at once, in the batch that reads it.
 # mypy: implicit-reexport
 
 from pushsum.serialization import Serializer
-from pushsum.tensors.schema import TensorSchema
+from pushsum.tensors.schema import MAX_SCHEMA_SIZE_BYTES, TensorSchema
 from pushsum.wire.messages.base import Sequenced, Timed
 from pushsum.wire.messages.connection import (
     Addresses,
@@ -151,6 +151,8 @@ Message = (
     | JoinCopies
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
+# For a client that has asked for an `ExportReply`, which has a schema.
+EXPORT_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_SCHEMA_SIZE_BYTES, unknown_member=UnknownMessage())
 
 
 def get_max_message_size(schema: TensorSchema) -> int:

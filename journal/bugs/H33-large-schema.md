@@ -1,0 +1,16 @@
+# H33: a schema within the limits could not be published, exported or read
+
+**Found by.** A language model's independent check of the operator's tools.
+
+**Symptom.** With 10,000 names of 110 characters, `publish` and `export --seed` failed.
+
+**Cause.** The limits on decoded headers, 1 MiB and 8 MiB, were below the size of the largest schema, and safetensors
+headers escaped non-ASCII names.
+
+**Fix.** A generation and a requested export may decode to the largest schema. Safetensors headers are UTF-8, with up to
+24 MiB. A signed document still has 1 MiB, so `publish` refuses names that do not compress to that, such as 10,000
+random ones of 200 characters.
+
+**Test.** `tests/peer/test_large_schema.py`.
+
+**Cost.** Peers of release 0.3 cannot decode such a generation.
