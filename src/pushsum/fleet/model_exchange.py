@@ -6,6 +6,7 @@
 
 A peer passes each piece on as soon as it has saved it, and keeps the pieces of its generation for peers that return
 late. It goes on mixing in its old generation until it has every piece, so a model that nobody holds stops nothing.
+While no partner has the newest model, a peer that is further behind downloads the signed one that a partner is in.
 """
 
 import logging
@@ -43,6 +44,8 @@ class ModelExchange(Component):
         super().__init__(context)
         self._membership = membership
         self._partners: defaultdict[Connection, _Partner] = defaultdict(_Partner)
+        # By number, the signed generations that this run has learned of.
+        self._generations: dict[int, Generation] = {}
         self._inventory_at = self._active_at = self._clock.now
 
     @property
@@ -60,9 +63,10 @@ class ModelExchange(Component):
     def announce_generation(self, generation: Generation, pieces: tuple[Buffer, ...] = ()) -> None:
         """Start to download `generation`, if it is the newest. `pieces` are those of a verified generation file."""
         state = self._state
+        if generation.number > state.generation_number:
+            self._generations[generation.number] = generation
         if (newest := state.get_newest_generation()) is None or generation.number > newest.number:
-            self._writer.write(records.GenerationAnnounced(generation))
-            self._active_at = self._clock.now
+            self._start_download(generation)
         if state.download is not None and state.download.generation == generation:
             for index, data in enumerate(pieces):
                 self._save_piece(state.download, index, data)
@@ -74,10 +78,19 @@ class ModelExchange(Component):
         if download is None or download.piece_mask.bit_count() < download.generation.piece_count:
             return False
         self._switch_generation(download.generation)
+        self._generations = {key: each for key, each in self._generations.items() if key > download.generation.number}
+        if self._generations:
+            self._start_download(self._generations[max(self._generations)])
         return True
 
     def advance(self) -> None:
         if (download := self._state.download) is None:
+            return
+        available = self._generations.get(self.partner_generation_number)
+        is_stalled = self._clock.is_due(self._active_at + tuning.PIECE_SEARCH_ROUNDS * self._clock.period_s)
+        number = download.generation.number
+        if available and (available.number > number or (available.number < number and is_stalled)):
+            self._start_download(available)
             return
         self._request_pieces(download)
         if download.piece_mask and self._clock.is_due(self._inventory_at):
@@ -85,7 +98,7 @@ class ModelExchange(Component):
             for connection in self._connections:
                 if download.piece_mask & ~self._get_piece_mask(connection, download.generation):
                     self._send_inventory(connection, download)
-        if self._clock.is_due(self._active_at + tuning.PIECE_SEARCH_ROUNDS * self._clock.period_s):
+        if is_stalled:
             self._active_at = self._clock.now
             self._membership.sample(1, may_retry=False)
 
@@ -127,6 +140,11 @@ class ModelExchange(Component):
             self._save_piece(download, reply.piece_index, reply.data)
             partner.sent_inventory = None
             self._send_inventory(connection, download)
+
+    def _start_download(self, generation: Generation) -> None:
+        self._writer.write(records.GenerationAnnounced(generation))
+        self._active_at = self._clock.now
+        self._clock.schedule(self._clock.now)
 
     def _get_piece_mask(self, connection: Connection, generation: Generation) -> int:
         """Return the pieces of `generation` that the other end is known to have."""

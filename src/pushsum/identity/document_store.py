@@ -1,5 +1,7 @@
 """A peer's signed documents: those in its credentials, and newer ones, each in a file of its data directory."""
 
+import contextlib
+import fnmatch
 import logging
 import os
 import time
@@ -20,6 +22,9 @@ from pushsum.fleet.signed_settings import SignedSettings, decode_settings
 from pushsum.identity.credentials import Credentials, Identity, check_validity_period
 from pushsum.ledger.generations import decode_generation
 
+_EARLIER_GENERATION_PATTERN = "generation-*.signed"
+# If the newest generation's model is lost, a peer that is behind needs the document of the one that the swarm is in.
+_KEPT_GENERATION_COUNT = 4
 # A signing time that is further ahead of this peer's clock is wrong, and says nothing about the order of documents.
 _MAX_CLOCK_SKEW_S = 3600
 
@@ -27,7 +32,7 @@ _logger = logging.getLogger(__name__)
 
 
 class DocumentStore:
-    """The newest verified document of each kind, and every other revocation list that revokes a further device.
+    """The newest verified document of each kind, recent generations, and each list that revokes a further device.
 
     Without a `directory`, as in a client, nothing is saved.
     A saved document that cannot be verified is an error, since ignoring it could admit revoked devices.
@@ -46,6 +51,7 @@ class DocumentStore:
                     self.verify_document(document)
             kinds = {directory / kind.file_name: kind for kind in DocumentKind}
             kinds |= dict.fromkeys(directory.glob(OTHER_LIST_PATTERN), DocumentKind.REVOCATION_LIST)
+            kinds |= dict.fromkeys(directory.glob(_EARLIER_GENERATION_PATTERN), DocumentKind.GENERATION)
             self._saved = {
                 path.name: self.load_document(kind, path) for path, kind in kinds.items() if os.path.lexists(path)
             }
@@ -86,7 +92,9 @@ class DocumentStore:
             return
         self.verify_document(document)
         newest = None if kind is DocumentKind.REVOCATION_LIST else self.newest.get(kind)
-        if newest is not None and (document.number == newest.number or _is_signed_later(newest, document)):
+        if newest is not None and (
+            document.number == newest.number or (document.number > newest.number and _is_signed_later(newest, document))
+        ):
             raise _create_conflict_error(document, newest)
         self._add_document(document)
         self.save_documents()
@@ -101,6 +109,10 @@ class DocumentStore:
             if (saved := self._saved.get(file_name)) is None or saved.digest != document.digest:
                 _save_document(self._directory / file_name, document)
                 self._saved[file_name] = document
+        for file_name in fnmatch.filter(self._saved.keys() - documents.keys(), _EARLIER_GENERATION_PATTERN):
+            with contextlib.suppress(OSError):
+                (self._directory / file_name).unlink()
+            del self._saved[file_name]
 
     def check_settings_version(self) -> None:
         """Raise CredentialsError if the settings are older than those that the certificate was issued with."""
@@ -162,7 +174,8 @@ class DocumentStore:
 
     def _get_file_name(self, document: SignedDocument) -> str:
         is_newest = document is self.newest[document.kind]
-        return document.kind.file_name if is_newest else OTHER_LIST_PATTERN.replace("*", f"{document.digest:016x}")
+        pattern = _EARLIER_GENERATION_PATTERN if document.kind is DocumentKind.GENERATION else OTHER_LIST_PATTERN
+        return document.kind.file_name if is_newest else pattern.replace("*", f"{document.digest:016x}")
 
     def _is_new(self, document: SignedDocument) -> bool:
         """Return whether `document` changes those in use, or is a different one with the newest one's number."""
@@ -186,7 +199,12 @@ def _select_documents(documents: Iterable[SignedDocument]) -> list[SignedDocumen
     """Return, newest first, those of `documents` that no newer one replaces."""
     selected: list[SignedDocument] = []
     for document in sorted(documents, key=lambda each: (each.kind, -each.number, -each.signed_at, each.digest)):
-        if not any(each.kind is document.kind and each.serial_numbers >= document.serial_numbers for each in selected):
+        newer = [each for each in selected if each.kind is document.kind]
+        if document.kind is DocumentKind.GENERATION:
+            is_replaced = len(newer) == _KEPT_GENERATION_COUNT or any(each.number == document.number for each in newer)
+        else:
+            is_replaced = any(each.serial_numbers >= document.serial_numbers for each in newer)
+        if not is_replaced:
             selected.append(document)
     return selected
 
