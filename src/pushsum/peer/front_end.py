@@ -20,6 +20,9 @@ T = TypeVar("T")
 class FrontEnd(PeerInterface):
     """The base class of `Peer` and `Client`, which differ in how they execute an operation."""
 
+    # Of the last estimate that this object has returned. An update that names no generation is taken to be based on it.
+    _read_generation: int | None = None
+
     def __enter__(self) -> Self:
         return self
 
@@ -47,6 +50,8 @@ class FrontEnd(PeerInterface):
             # A `base` with no tensors and the default generation states only a round.
             if generation is None and (base.tensors or base.generation):
                 generation = base.generation
+        if generation is None:
+            generation = self._read_generation
         return self._call_operation(
             operations.SUBMIT_UPDATE,
             delta=delta,
@@ -110,7 +115,10 @@ class FrontEnd(PeerInterface):
         return self._call_operation(operations.INSTALL_SETTINGS, data=data)
 
     def install_generation(self, data: bytes, *, allow_schema_change: bool = False) -> int:
-        return self._call_operation(operations.INSTALL_GENERATION, data=data, allow_schema_change=allow_schema_change)
+        number = self._call_operation(operations.INSTALL_GENERATION, data=data, allow_schema_change=allow_schema_change)
+        # The caller has the new model.
+        self._read_generation = None
+        return number
 
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
         self._call_operation(operations.SUSPEND, timeout_s=timeout_s)
@@ -120,7 +128,10 @@ class FrontEnd(PeerInterface):
 
     def _call_operation(self, operation: Operation[T], **arguments: object) -> T:
         operation.check_types(arguments)
-        return self._execute_operation(operation, operation.convert_arguments(arguments))
+        result = self._execute_operation(operation, operation.convert_arguments(arguments))
+        if isinstance(result, Estimate):
+            self._read_generation = result.generation
+        return result
 
     @abstractmethod
     def _execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:

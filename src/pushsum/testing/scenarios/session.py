@@ -187,7 +187,10 @@ class PeerSession:
             if not is_retry:
                 self._schedule_update()
             number = self._sent_count - is_retry
-            self._submit_update(self._context.workload.create_update(self.index, number), f"{self.index}-{number}")
+            delta = self._context.workload.create_update(self.index, number)
+            # A generated update depends on no estimate, so it is valid in any generation.
+            generation = self.client.get_status().generation if self._scenario.has_publish else None
+            self._submit_update(delta, f"{self.index}-{number}", generation=generation)
 
     def _submit_update(self, delta: Tensors, update_id: str, **options: Any) -> Receipt:
         if update_id != self._last_update_id:
