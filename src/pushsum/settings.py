@@ -33,7 +33,7 @@ class SwarmSettings:
         40, "K: older shares are limited and older update bases refused. Keep it above several slow-peer periods."
     )
     departure_timeout_s: float = _declare(
-        3600.0, "Seconds of silence after which an audit counts a peer as departed. It never moves weight."
+        3600.0, "Seconds of silence after which an audit's departed weight is not provisional. It moves no weight."
     )
     # A limit keeps one faulty trainer from ruining the model for all peers. It is off because a safe value depends on
     # the model and the optimizer, and one that is too low refuses good updates. Set it once the norm of a normal update
@@ -56,7 +56,7 @@ class SwarmSettings:
     mixing: str = _declare(
         "auto", "Mix in groups, as auto does too, or by push-sum with random peers.", ("auto", "pairs", "groups")
     )
-    group_size: int = _declare(48, "Most members of a group. Larger groups send fewer bytes over more connections.")
+    group_size: int = _declare(48, "Size above which a group splits. Larger ones send fewer bytes.")
     relay_bytes_per_parameter: float = _declare(
         64.0, "Mean bytes per parameter that a peer may relay each round, for peers that cannot connect directly."
     )

@@ -15,7 +15,7 @@ swarm_directory_argument = click.argument("swarm_directory", type=PATH_TYPE)
 device_names_argument = click.argument("names", nargs=-1, required=True, metavar="NAME...")
 socket_argument = click.argument("socket_path", metavar="SOCKET", type=PATH_TYPE)
 seeds_option = click.option(
-    "--seed", "seeds", multiple=True, metavar="HOST:PORT", help="Any peer of the swarm. May be repeated."
+    "--seed", "seeds", multiple=True, metavar="HOST:PORT", help="A public peer of the swarm. May be repeated."
 )
 credentials_option = click.option(
     "--credentials", "credentials_path", type=PATH_TYPE, help="Any enrolled device's file, for --seed."
