@@ -102,3 +102,11 @@ def test_extreme_settings_that_are_already_signed_keep_working(run_command, monk
     with open_peer("a") as peer:
         receipt = peer.submit_update(MODEL, update_id="1")
         assert peer.wait_for_estimate(mixed_after=receipt).tensors["w"].tolist() == [2, 2, 2]
+
+
+@pytest.mark.xfail(reason="W10", strict=True, raises=AssertionError)
+def test_publish_refuses_an_added_layer(run_command):
+    run_command("init", "swarm")
+    write_safetensors("export", MODEL)
+    write_safetensors("checkpoint", MODEL | {"added": np.ones(3)})
+    run_command("publish", "swarm", "checkpoint", "--schema-from", "export", exit_code=1)

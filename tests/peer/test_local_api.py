@@ -210,6 +210,13 @@ def test_plus_sign_in_an_update_id_is_the_same_over_http_and_client(client, http
     assert http_client.get(f"/v1/receipt?update_id={update_id}").json() == response.json()
 
 
+def test_client_retry_of_a_form_encoded_id_does_not_apply_twice(client, http_client):
+    http_client.post("/v1/updates?update_id=a+b", content=safetensors.numpy.save(DELTA))
+    with pytest.raises(UpdateConflictError, match="may be a retry"):
+        client.submit_update(DELTA, update_id="a b")
+    assert client.submit_update({name: 2 * each for name, each in DELTA.items()}, update_id="a b").update_index == 2
+
+
 def test_form_encoded_retry_of_an_id_with_a_space_applies_once(client, http_client):
     client.submit_update(DELTA, update_id="a b")
     receipt = http_client.post("/v1/updates?update_id=a+b", content=safetensors.numpy.save(DELTA)).json()

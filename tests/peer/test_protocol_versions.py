@@ -10,6 +10,7 @@ from pushsum import PeerTimeoutError, describe_health
 from pushsum.cluster.ports import PortAllocator
 from pushsum.wire.versions import PROTOCOL_VERSION
 from tests.peer.support import wait_for_average, wait_until
+from tests.peer.test_revocation import revoke_device
 
 NEXT_VERSION_PATCH = """
 from pushsum.network import framing
@@ -92,6 +93,16 @@ def test_another_version_is_reported_and_its_address_is_rechecked(open_peer, run
     with run_patched_peer(""):
         wait_for_average([peer], 2.0)
         assert peer.get_status().incompatible_contact_count == 0
+
+
+@pytest.mark.xfail(reason="H5", strict=True, raises=AssertionError)
+def test_a_revocation_crosses_a_version_split(swarm, open_peer, run_patched_peer, tmp_path):
+    swarm.enroll_device("stolen")
+    revoke_device(swarm, "stolen")
+    with run_patched_peer(NEXT_VERSION_PATCH) as address:
+        peer = open_peer(seeds=[address], listen=None)
+        wait_until(lambda: peer.get_status().incompatible_contact_count == 1)
+    assert (tmp_path / "patched" / "revocations.crl").exists()
 
 
 def test_adoption_through_incompatible_seeds_names_both_versions(open_peer, run_patched_peer):

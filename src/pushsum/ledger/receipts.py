@@ -22,6 +22,8 @@ class Receipts:
     recent: dict[str, Receipt] = field(default_factory=dict)
     # Sorted.
     expired_hashes: NDArray[np.uint64] = field(default_factory=lambda: np.empty(0, np.uint64))
+    # The recent ids that a query gave with an unescaped "+", by the id that a form encoder would have meant.
+    form_ids: dict[str, str] = field(default_factory=dict)
 
     @property
     def count(self) -> int:
@@ -33,6 +35,7 @@ class Receipts:
             oldest = list(self.recent)[:_EXPIRY_BATCH_SIZE]
             hashes = np.array([_hash_update_id(self.recent.pop(update_id).update_id) for update_id in oldest])
             self.expired_hashes = np.sort(np.concatenate([self.expired_hashes, hashes]), kind="stable")
+            self.form_ids = {key: update_id for key, update_id in self.form_ids.items() if update_id in self.recent}
 
     def has_expired(self, update_id: str) -> bool:
         digest = _hash_update_id(update_id)

@@ -233,17 +233,20 @@ class PeerCore:
         step_weight: float | None = None,
         generation: int | None = None,
         session_number: int | None = None,
+        form_id: str | None = None,
     ) -> Receipt:
         """Add `delta` to the pending mass, and return its receipt. A later `advance` uploads it.
 
         `delta` is a validated flat vector that the caller must not modify afterwards. `PeerInterface.submit_update`
-        describes the other parameters and the errors.
+        describes the other parameters and the errors. `form_id` is the query's `update_id` decoded as an HTML form.
         """
         protocol = self._set_time(now)
         if session_number is not None and self.get_receipt(update_id) is None:
             self._check_session(session_number)
         units = None if step_weight is None else to_units(step_weight)
-        return updates.save_update(protocol, delta, update_id, base_round_index, as_step, checkpoint, units, generation)
+        return updates.save_update(
+            protocol, delta, update_id, base_round_index, as_step, checkpoint, units, generation, form_id
+        )
 
     def get_receipt(self, update_id: str) -> Receipt | None:
         return updates.get_receipt(self.state.receipts, update_id)

@@ -8,7 +8,7 @@ from pushsum.base.arrays import Array
 from pushsum.codec.updates import compute_update_digest, encode_update
 from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, StaleUpdateError, UpdateConflictError
 from pushsum.ledger.receipts import Receipts
-from pushsum.ledger.records import UpdateSaved
+from pushsum.ledger.records import FormIdSaved, UpdateSaved
 from pushsum.node.life_cycle import THROTTLE_STATES, State
 from pushsum.node.protocol_node import ProtocolNode
 from pushsum.results import Receipt
@@ -25,6 +25,7 @@ def save_update(
     checkpoint: bytes | None,
     step_weight: int | None,
     generation: int | None,
+    form_id: str | None,
 ) -> Receipt:
     """Save `delta` and return its receipt, or return the earlier receipt of `update_id`. An error saves nothing."""
     state, clock, mixer, settings = protocol.state, protocol.clock, protocol.mixer, protocol.settings
@@ -34,6 +35,11 @@ def save_update(
         if receipt.digest != digest:
             raise UpdateConflictError(f"update_id {update_id!r} was already used for different data")
         return receipt
+    if (saved_id := state.receipts.form_ids.get(update_id)) and state.receipts.recent[saved_id].digest == digest:
+        raise UpdateConflictError(
+            f"update_id {update_id!r} may be a retry: the same data is saved as {saved_id!r}, from a query with an "
+            'unescaped "+"; use that id for a retry, or another one for a new update'
+        )
     if protocol.life_cycle.state in THROTTLE_STATES:
         raise BudgetError("the peer has spent what its budget allows so far; retry once Status.is_throttled is false")
     if protocol.life_cycle.state not in (State.FROZEN, State.ACTIVE):
@@ -48,6 +54,8 @@ def save_update(
     receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest, state.generation_number)
     protocol.writer.write(clock.build_record())
     protocol.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint, as_step), sync=True)
+    if form_id is not None and form_id != update_id:
+        protocol.writer.write(FormIdSaved(form_id, update_id))
     protocol.distances.record_update(receipt.update_index, norm)
     if mixer is not None:
         mixer.record_update(is_nonzero_delta=not as_step and bool(delta.any()))

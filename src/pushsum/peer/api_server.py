@@ -10,7 +10,7 @@ from pushsum.errors import InvalidInputError
 from pushsum.peer.api_formats import RECEIPT
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes
-from pushsum.peer.operations import OPERATIONS, RECEIPT_HEADER, REQUIRED, Encoding, Operation, Parameter
+from pushsum.peer.operations import OPERATIONS, RECEIPT_HEADER, REQUIRED, SUBMIT_UPDATE, Encoding, Operation, Parameter
 
 _JSON_TYPES: dict[Encoding, tuple[type, ...]] = {
     Encoding.BOOL: (bool,),
@@ -45,6 +45,8 @@ class ApiServer:
         for parameter in operation.parameters:
             if parameter.encoding is not Encoding.BODY:
                 arguments[parameter.name] = await self._decode_argument(parameter, request)
+        if operation is SUBMIT_UPDATE:
+            arguments["form_id"] = request.form_parameters["update_id"]
         result = await self._driver.execute_operation(operation, operation.convert_arguments(arguments))
         if result is None:
             return Response(status=HTTPStatus.NO_CONTENT)

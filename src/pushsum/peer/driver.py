@@ -134,6 +134,7 @@ class PeerDriver:
         generation: int | None = None,
         session_number: int | None = None,
         delta_buffer: Buffer = b"",
+        form_id: str | None = None,
     ) -> Receipt:
         """Flatten `delta`, pass it to `PeerCore.submit_update` in the next batch, and return its receipt once synced.
 
@@ -164,6 +165,7 @@ class PeerDriver:
                 step_weight=step_weight,
                 generation=generation,
                 session_number=session_number,
+                form_id=form_id,
             )
 
         return await self._batches.submit_call(submit)
