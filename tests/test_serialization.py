@@ -33,7 +33,7 @@ MEMBER_NAMES = {
         ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage
         ReleaseRequest ReleaseReply PairOffer PairReply Keepalive KeepaliveReply DocumentInventory DocumentDelivery
         DistanceReport RebaseRequest RebaseReply NewerEstimateRequest NewerEstimateReply
-        IdleRequest IdleReply""",
+        IdleRequest IdleReply MetricHandover MetricHandoverReply JoinCopies""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged
@@ -42,7 +42,7 @@ MEMBER_NAMES = {
         GenerationAnnounced PieceSaved GenerationSwitched UploadCommitted UploadUnsealed BatchSummed UploadRefunded
         PrivateBitCleared
         PublicationNoted ProvisionalWeightSet ProvisionalMassReleased LineageArchived PartnerAdded
-        SavedDistance SavedRebases TrailingEstimateMoved CheckpointSaved""",
+        SavedDistance SavedRebases TrailingEstimateMoved CheckpointSaved RoundPeriodChanged FormIdSaved""",
     Share: "MassShare PublishShare WeightShare RecordsShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",
