@@ -7,7 +7,8 @@ without an error.
 
 **Cause.** After 2 s, having no partner yet counted as having no reachable peer.
 
-**Fix.** A new peer, or one with another schema, waits for the outcome of its first dials to seeds, up to `join_timeout_s`.
+**Fix.** A new peer, or one with another schema, waits for the outcome of its first dials, up to `join_timeout_s`.
+A first version counted only dials to seeds, and missed a resumed peer that dials its saved contacts.
 
 **Test.** `tests/peer/test_seed_names.py`.
 

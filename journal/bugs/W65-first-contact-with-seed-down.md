@@ -7,7 +7,7 @@ was accepted.
 
 **Cause.** A new peer in pairs dialed one seed, and in groups four. The first contact ended when those had failed.
 
-**Fix.** Pairs dial four too. While a join has no copy and every dial has failed, the peer goes on to the other seeds.
+**Fix.** Pairs dial four too. While every dial of the run has failed, the peer goes on to the other seeds.
 
 **Test.** `tests/protocol/test_join_copies.py`.
 

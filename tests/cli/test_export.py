@@ -30,6 +30,16 @@ def read_metadata(path):
         return file.metadata()
 
 
+def test_an_export_into_a_tied_template_can_be_published(serve_checkpoint, run_command, tmp_path):
+    model, template, output = (tmp_path / name for name in ("model", "template", "output"))
+    safetensors.numpy.save_file({"wte.weight": np.ones((2, 2))}, model)
+    safetensors.numpy.save_file({"lm_head.weight": np.zeros((2, 2))}, template, {"wte.weight": "lm_head.weight"})
+    run_command("export", serve_checkpoint(model), output, "--template", template)
+    run_command("init", tmp_path / "authority")
+    result = run_command("publish", tmp_path / "authority", output, "--schema-from", model, "-o", tmp_path / "signed")
+    assert result["source_names"] == {"wte.weight": "lm_head.weight"}
+
+
 def test_an_export_has_a_format_and_can_keep_the_checkpoints_metadata(serve_checkpoint, run_command, tmp_path):
     path, metadata = tmp_path / "model", {"format": "flax", "license": "MIT"}
     safetensors.numpy.save_file({"w": np.ones(3)}, path, metadata | {"round_index": "-1"})

@@ -37,3 +37,14 @@ def test_the_first_contact_continues_to_the_only_seed_that_runs(mixing, seed):
     while device.node.core.is_making_first_contact:
         swarm.scheduler.run_for(0.01)
     assert device.get_status().join_copy_count == 1
+
+
+def test_opening_waits_for_the_first_dial_to_a_saved_contact():
+    swarm = create_swarm("ab")
+    swarm.devices["b"].node.is_paused = True
+    swarm.devices["a"].stop(is_power_lost=False)
+    swarm.devices["a"].start()
+    core = swarm.devices["a"].node.core
+    assert not core.list_seed_failures()
+    assert core.is_awaiting_seed
+    wait_until(swarm, lambda: not core.is_awaiting_seed)

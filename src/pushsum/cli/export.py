@@ -56,6 +56,9 @@ def command(
     check_holds_no_key(output_path)
     metadata = _DEFAULT_METADATA | (_read_metadata(metadata_from) if metadata_from else {})
     template = (read_checkpoint(template_path), read_ties(template_path)) if template_path else None
+    if template is not None:
+        # Without the template's record of ties, `publish` could not read OUTPUT.
+        metadata |= {name: kept for name, kept in template[1].kept_names.items() if kept in template[0]}
     if credentials_path:
         # The network stack is imported only if it is needed.
         estimate = pushsum.fetch_estimate(credentials=credentials_path, seeds=seeds, timeout_s=timeout_s)

@@ -95,10 +95,10 @@ class PeerCore:
 
     @property
     def is_awaiting_seed(self) -> bool:
-        """True without a connection, while no dial to a seed has ended or the first dial to one is under way."""
+        """True without a connection, while no dial to a seed has ended or an address's first dial is under way."""
         connections, seeds = self._protocol.connections, self._protocol.membership.seeds
         untried = [seed for seed in seeds if connections.dials.get_outcome(seed) is None]
-        return not connections and (any(map(connections.dials.get, untried)) or 0 < len(untried) == len(seeds))
+        return not connections and (connections.dials.has_first_dial or 0 < len(untried) == len(seeds))
 
     @property
     def settings(self) -> SwarmSettings:

@@ -32,6 +32,11 @@ class Dials:
     def __len__(self) -> int:
         return len(self._by_address)
 
+    @property
+    def has_first_dial(self) -> bool:
+        """Whether a dial is under way to an address that has no outcome yet."""
+        return any(address not in self._outcomes for address in self._by_address)
+
     def get(self, address: str | None) -> Connection | None:
         """Return the dial to `address` that is under way."""
         return self._by_address.get(address)

@@ -55,9 +55,11 @@ class JoinReplication(Component):
             self._dial_candidates(missing_count - len(candidates))
 
     def dial_untried_seeds(self) -> None:
-        """Dial further seeds if the record has no copy, and every dial so far has failed."""
+        """Dial further seeds if every dial of this run has failed."""
         connections = self._connections
-        if self._count_missing(1) > 0 and not (connections or connections.is_dialing):
+        if connections:
+            self._untried_seeds = iter(())
+        elif not connections.is_dialing:
             seeds = (seed for seed in self._untried_seeds if connections.dials.get_outcome(seed) is None)
             for seed in islice(seeds, tuning.SAMPLE_COUNT):
                 connections.dial(seed)
