@@ -6,8 +6,9 @@
 
 **Cause.** Its absence was counted in rounds of the old period.
 
-**Fix.** A shorter period counts from the peer's last mix.
+**Fix.** A shorter period counts from the peer's last mix. Since that mix may have been with another peer that
+lacked the settings, `round_index` also catches up with the rounds in the `Hello` of the peer that has them.
 
-**Test.** `tests/peer/test_changed_settings.py`.
+**Test.** `tests/peer/test_changed_settings.py`, `tests/protocol/test_round_period.py`.
 
 **Cost.** A running peer's `round_index` also jumps, by the age of its estimate in new rounds.

@@ -26,3 +26,12 @@ def test_peers_that_stop_together_keep_all_recorded_values(mixing, method):
     run_until_round(swarm, 18.1)
     loss = read_windows(swarm, names[0])[6].metrics["loss"]
     assert (loss.mean, loss.example_count) == pytest.approx((69 / 9, 900), rel=0.01)
+
+
+@pytest.mark.xfail(reason="W12", strict=True, raises=AssertionError)
+def test_a_retried_metric_counts_once():
+    swarm = create_fleet("ab")
+    for _ in range(2):
+        record_metric(swarm, "a", "loss", 1, 100)
+    run_until_round(swarm, 18.1)
+    assert read_windows(swarm, "a")[6].metrics["loss"].example_count == pytest.approx(100, rel=0.01)

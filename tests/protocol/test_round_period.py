@@ -82,3 +82,12 @@ def test_saved_swarm_times_keep_their_rounds(scale):
     device.call(lambda core, now: core.apply_settings(settings, 2, now))
     assert device.state.publications[0] == build_publication(10.0 * scale)
     assert device.state.heaviest_peer == HeaviestPeer(5.0, 50.0 * scale)
+
+
+def test_rounds_that_were_missed_while_mixing_in_a_longer_period_count():
+    clock = Clock(SavedClock(1005.0, 505.0), SwarmSettings(), 0.0, 0.0)
+    clock.now = 150.0
+    clock.record_mix(clock.local_time)
+    clock.observe_other_period(250.5, 1.0)
+    clock.apply_settings(SwarmSettings(1.0))
+    assert clock.round_index == 50 + 150

@@ -85,12 +85,15 @@ class Clock:
     def apply_settings(self, settings: SwarmSettings) -> None:
         """Use the round period of `settings`, and rescale the swarm time so that both round counters continue."""
         period_s = settings.round_period_s
+        missed_rounds = self._count_missed_rounds(period_s)
         jump_s = self.swarm_time * (period_s / self.period_s - 1) - self._count_excess_rounds(period_s) * period_s
         self._swarm_offset += jump_s
         self._saved_swarm_offset += jump_s
         # The swarm may have had a shorter period since the last mix. A longer one must not set `round_index` back.
         changed_at = self.mixed_at if self.mixed_at is not None and period_s < self.period_s else self.local_time
         self._round_offset += changed_at * (1 / self.period_s - 1 / period_s)
+        counted_rounds = (self.local_time - changed_at) * (1 / period_s - 1 / self.period_s)
+        self._round_offset += max(0.0, missed_rounds - counted_rounds)
         if period_s != self.period_s:
             self._confirmed, self._other_period = (self.swarm_time / period_s, self.now), None
             self.mixed_round = min(self.mixed_round, self.swarm_time / period_s)
@@ -181,6 +184,14 @@ class Clock:
             return 0.0
         min_round = confirmed_round + (self.now - confirmed_at) / period_s
         return max(0.0, self.swarm_time / self.period_s - max(partner_round, min_round))
+
+    def _count_missed_rounds(self, period_s: float) -> float:
+        """Return how many more rounds the swarm has had than this peer, since it changed to the shorter `period_s`."""
+        other = self._other_period
+        if period_s >= self.period_s or self.mixed_at is None or other is None or other[0] != period_s:
+            return 0.0
+        swarm_offset = max(self._swarm_offset, self._saved_swarm_offset + self._downtime_s)
+        return (self.now + other[1]) / period_s - (self.now + swarm_offset) / self.period_s
 
     def _count_downtime(self, downtime_s: float) -> None:
         limit_s = max(_MAX_COUNTED_DOWNTIME_S, 2 * self.staleness_limit_s)
