@@ -12,4 +12,4 @@ known to have left no longer count towards the majority. A peer whose majority i
 **Test.** `tests/protocol/test_restarts.py`:
 `test_a_peer_suspends_within_two_rounds_of_resuming_and_then_leaves_no_blobs`.
 
-**Cost.** One unsynced record for an exchange with a new partner, and up to eight dials at a restart.
+**Cost.** One record for each new partner, of which the first is synced, and up to eight dials at a restart.

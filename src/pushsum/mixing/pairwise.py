@@ -297,7 +297,8 @@ class PairwiseMixer:
     def _exchange_shares(self, contact: Contact, partner: PairSummary, distances: Float64Array) -> None:
         """Commit this peer's share to `contact`, whose tensors differ from its own by an RMS of `distances`."""
         if contact not in self._state.recent_partners:
-            self._writer.write(PartnerAdded(contact))
+            # With no partner on its disk, a restarted peer could not be checked, and would stay frozen.
+            self._writer.write(PartnerAdded(contact), sync=not self._state.recent_partners)
         own, update_count = self._summarize(), self._state.receipts.count
         if self._settings.upload_mode == "masked" and update_count > self._offered_update_count:
             self._counters["exposed_uploads"] += self._state.stripe_count
