@@ -12,4 +12,4 @@ Two designs were rejected unbuilt. Joining again creates weight, and dilutes all
 
 **Test.** `tests/protocol/test_provisional_weight.py`.
 
-**Cost.** Two appended records, and one more float64 model in memory and on disk while it lasts. If new peers supply the weight, by joining or by suspending, the updates published meanwhile count again, as the target of the remaining peers has them. A test that is expected to fail shows this. Peers of 0.3 assume no provisional weight.
+**Cost.** Two appended records, and one more float64 model in memory and on disk while it lasts. It caused L50, W80, W81 and H60. Peers of 0.3 assume no provisional weight.

@@ -125,7 +125,6 @@ def test_the_provisional_mass_of_a_leaver_delays_neither_updates_nor_handovers(m
     assert_converges_to(swarm, 5.0)
 
 
-@pytest.mark.xfail(reason="H10", strict=True)
 def test_the_weight_of_new_peers_does_not_repeat_the_updates_that_they_adopted():
     swarm = create_trained_swarm("groups")
     swarm.destroy_disk("a")

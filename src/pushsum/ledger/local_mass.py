@@ -6,6 +6,7 @@ peer's own unmixed mass. `sums` is unmixed mass that it keeps for its whole grou
 negative weight. `mixing/provisional_weight.py` explains the last term.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
@@ -31,6 +32,8 @@ class LocalMass:
     private_stripe_bits: int = 0
     provisional_weight: int = 0
     provisional_mass: dict[int, Float64Array] = field(default_factory=dict)
+    # By stripe index, the weight of the peers whose provisional mass this disk has taken over.
+    inherited_weights: dict[int, float] = field(default_factory=dict)
 
     @property
     def mixing_weight(self) -> int:
@@ -97,6 +100,17 @@ class LocalMass:
     def release_sum(self, stripe: Stripe) -> None:
         if (values := self.sums.pop(stripe.index, None)) is not None:
             self.add_pending(stripe, values, 1.0)
+
+    def inherit_provisional_mass(self, stripe: Stripe, values: Array, weight: float) -> None:
+        _add_to_stripe(self.provisional_mass, stripe, values, weight)
+        self.inherited_weights[stripe.index] = self.inherited_weights.get(stripe.index, 0.0) + abs(weight)
+
+    def release_provisional_mass(self, stripes: Sequence[Stripe], fraction: float) -> None:
+        for index, mass in self.provisional_mass.items():
+            self.add_pending(stripes[index], mass, fraction)
+        kept = 1 - fraction
+        self.provisional_mass = {index: kept * mass for index, mass in self.provisional_mass.items() if kept}
+        self.inherited_weights = {index: kept * weight for index, weight in self.inherited_weights.items() if kept}
 
     def merge_pending(self, stripe: Stripe) -> None:
         self.release_sum(stripe)

@@ -36,6 +36,8 @@ class SavedDistance:
     distance: TrainingDistance = TrainingDistance()
     # The local time at which any peer last raised `distance.published`.
     published_at: float = 0.0
+    # The range of `published` that other peers have covered since this peer has had provisional mass.
+    concurrent_range: tuple[float, float] | None = None
 
 
 @dataclass(frozen=True, slots=True)

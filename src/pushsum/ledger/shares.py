@@ -109,6 +109,8 @@ class MassShare:
     kind: ShareKind
     block: Block
     correction: Correction = Correction()
+    # Whether it is provisional mass, which its receiver keeps as such.
+    is_provisional: bool = False
 
 
 @dataclass(frozen=True, slots=True)

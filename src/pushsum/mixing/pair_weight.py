@@ -1,7 +1,9 @@
 """When a peer that mixes in pairs assumes provisional weight, and when it releases the provisional mass."""
 
 import math
+from collections import deque
 
+from pushsum.base import tuning
 from pushsum.ledger.weights import MAX_PEER_UNITS
 from pushsum.mixing import provisional_weight
 from pushsum.mixing.freshness import Freshness
@@ -12,6 +14,8 @@ from pushsum.wire.messages import PairReply, PairSummary
 
 # How long a peer without weight searches for some if its partner already mixes with provisional weight.
 _SHORT_SEARCH_ROUNDS = 1
+# Returning weight passes through its first receivers, so only what a peer has held for this long counts.
+_SETTLING_ROUNDS = 4
 
 
 class WeightSearch(Component):
@@ -23,6 +27,10 @@ class WeightSearch(Component):
         self._deadline = math.inf
         # The last `PairReply.mean_joined_weight`. A peer behind NAT may itself know only a few untypical peers.
         self._partner_mean_weight = MAX_PEER_UNITS
+        # Swarm rounds, and the weight that this peer held at its first offer in each.
+        self._weight_samples: deque[tuple[int, int]] = deque(maxlen=_SETTLING_ROUNDS)
+        # Since when this peer has held over half of the mean joined weight.
+        self._majority_since = math.inf
 
     @property
     def is_searching(self) -> bool:
@@ -36,6 +44,9 @@ class WeightSearch(Component):
     def advance(self, *, is_leaving: bool, is_offering: bool) -> None:
         """Assume provisional weight if the search has timed out, unless an open offer has stated the old weight."""
         holding = self._state.holding
+        if holding.provisional_weight and 2 * holding.mixing_weight < holding.provisional_weight and not is_offering:
+            # Debts have used it up.
+            provisional_weight.assume_provisional_weight(self._writer)
         if holding.provisional_weight or is_leaving or not self._connections:
             self._deadline = math.inf
             if self._clock.is_stale and not self._connections:
@@ -61,14 +72,31 @@ class WeightSearch(Component):
         self._partner_mean_weight = reply.mean_joined_weight or MAX_PEER_UNITS
 
     def compute_mean_joined_weight(self) -> int:
-        state = self._state
-        weights = [each.joined_weight for each in state.ledger.observations.values() if each.joined_weight]
+        """Return the mean joined weight of this peer, and of those that it has seen within the staleness limit."""
+        state, clock, connections = self._state, self._clock, self._connections
+        weights = [
+            each.joined_weight
+            for peer_id, each in state.ledger.observations.items()
+            if each.joined_weight and (clock.is_recent(each.seen_at) or connections.get_by_peer_id(peer_id))
+        ]
         return min(MAX_PEER_UNITS, (sum(weights) + state.joined_weight) // (len(weights) + 1))
 
     def release_mass_if_due(self) -> None:
-        """Release the provisional mass if this peer holds over half of the mean joined weight."""
-        holding = self._state.holding
-        if not holding.provisional_weight:
+        """Release the provisional mass if this peer holds nearly the mean joined weight.
+
+        A fraction of that releases nothing, since it may be a new peer's weight, whose estimate has the same updates.
+        """
+        state, clock, samples = self._state, self._clock, self._weight_samples
+        if not state.holding.provisional_weight:
+            samples.clear()
             return
-        if 2 * holding.weight > min(self.compute_mean_joined_weight(), self._partner_mean_weight):
-            provisional_weight.release_provisional_mass(self._writer)
+        if samples and samples[-1][0] == clock.swarm_round:
+            return
+        samples.append((clock.swarm_round, state.holding.weight))
+        held_weight = min(weight for _, weight in samples) if len(samples) == _SETTLING_ROUNDS else 0
+        fraction = held_weight / max(1, min(self.compute_mean_joined_weight(), self._partner_mean_weight))
+        self._majority_since = min(self._majority_since, clock.now) if 2 * fraction > 1 else math.inf
+        if fraction >= tuning.MIN_REMAINING_WEIGHT_FRACTION:
+            provisional_weight.reduce_provisional_weight(self._context, 0)
+        elif clock.now - self._majority_since > self._settings.departure_timeout_s:
+            provisional_weight.reduce_provisional_weight(self._context, 0, is_rest_departed=True)

@@ -80,9 +80,16 @@ def compute_share_weight(sender: PairSummary, receiver: PairSummary) -> int:
     """Return the weight that `sender` commits to `receiver` in an exchange."""
     if receiver.is_leaving or _must_defer(sender, receiver):
         return 0
+    if _pays_debt(sender, receiver):
+        return max(-receiver.weight, sender.weight // 2)
     # Both ends add the same amount, so provisional weight averages the estimates and stays where it is.
-    provisional_part = min(sender.provisional_weight, receiver.provisional_weight) // 2
+    provisional_part = max(0, min(each.provisional_weight + min(0, each.weight) for each in (sender, receiver))) // 2
     return max(0, sender.weight if sender.is_leaving else sender.weight // 2) + provisional_part
+
+
+def _pays_debt(sender: PairSummary, receiver: PairSummary) -> bool:
+    """Return whether `sender` takes over a debt, as an unanswered share leaves, that blocks `receiver`'s handover."""
+    return sender.provisional_weight > 0 and not receiver.provisional_weight and receiver.weight < 0
 
 
 def _have_similar_weights(first: PairSummary, second: PairSummary) -> bool:
@@ -254,8 +261,6 @@ class PairwiseMixer:
     def withdraw(self, *, is_permanent: bool) -> Withdrawal:
         if self._successor is None:
             raise RuntimeError("withdraw was called before drain had returned None")
-        if is_permanent:
-            provisional_weight.withhold_provisional_mass(self._writer, self._transfers, self._state.joined_weight)
         return Withdrawal((self._successor,))
 
     def cancel_handover(self) -> None:
@@ -479,7 +484,7 @@ class PairwiseMixer:
     def _can_answer(self, contact: Contact, partner: PairSummary) -> bool:
         """Return whether this peer can commit a share to `contact`, whose offer has the summary `partner`."""
         own, is_idle = self._summarize(), self._exchange is None or self._exchange.stage is _Stage.CONNECTING
-        has_weight = _MAX_WEIGHT_LOSS_FACTOR * own.weight > self._round_weight[1]
+        has_weight = _MAX_WEIGHT_LOSS_FACTOR * own.weight > self._round_weight[1] or _pays_debt(own, partner)
         loses_weight = compute_share_weight(own, partner) > compute_share_weight(partner, own)
         is_ready = is_idle and self._budget.has_room and not self._transfers.count_unacknowledged(contact)
         return is_ready and (has_weight or not loses_weight) and not self._would_replace_newer_estimate(partner)

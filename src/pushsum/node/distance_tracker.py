@@ -9,8 +9,9 @@ from collections import deque
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-from pushsum.ledger.rebase_state import SavedDistance, TrainingDistance
+from pushsum.ledger.rebase_state import TrainingDistance
 from pushsum.mixing.interface import Mixer
+from pushsum.mixing.provisional_weight import has_provisional_updates
 from pushsum.node.jump_detector import JumpDetector
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
@@ -91,9 +92,15 @@ class DistanceTracker(Component):
         saved = self._state.training
         if (merged := saved.distance.merge(other)) != saved.distance:
             is_raised = merged.published > saved.distance.published
-            self._writer.write(
-                SavedDistance(merged, self._clock.local_time - age_s if is_raised else saved.published_at)
-            )
+            published_at = self._clock.local_time - age_s if is_raised else saved.published_at
+            self._writer.write(replace(saved, distance=merged, published_at=published_at))
+
+    def _record_concurrent_training(self, published: float) -> None:
+        """Note that a partner has reached the distance `published`, which provisional updates do not raise."""
+        saved = self._state.training
+        start, end = saved.concurrent_range or (saved.distance.published, saved.distance.published)
+        if published > end and (saved.concurrent_range or has_provisional_updates(self._state)):
+            self._writer.write(replace(saved, concurrent_range=(start, published)))
 
     def handle_connected(self, connection: Connection) -> None:
         if self.distance.saved:
@@ -103,6 +110,7 @@ class DistanceTracker(Component):
         self._track_return()
         if self._return is not None and (not self._is_current or report.age_s > self._clock.staleness_limit_s):
             self._return.lead = max(self._return.lead, report.distance.compute_lead(self.distance))
+        self._record_concurrent_training(report.distance.published)
         self._received[connection], previous = report, self.distance
         self._merge_reports([report])
         if connection not in self._sent:

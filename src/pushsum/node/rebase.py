@@ -10,20 +10,20 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from pushsum.base.arrays import Array, Buffer, Float64Array
-from pushsum.codec.updates import compute_update_digest, encode_update
 from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import ProtocolError
-from pushsum.ledger.ledger import MODEL_MASS_NAME, ResumedMass
-from pushsum.ledger.rebase_state import REBASE_ID_PREFIX, RebaseUpdate, TrainingDistance
-from pushsum.ledger.records import MassResumed, StripeRebased, TrailingEstimateMoved, UpdateSaved
-from pushsum.ledger.shares import Block, MassShare, PublishShare, RawBlock, Share
+from pushsum.ledger.ledger import MODEL_MASS_NAME
+from pushsum.ledger.rebase_state import RebaseUpdate, TrainingDistance
+from pushsum.ledger.records import StripeRebased, TrailingEstimateMoved
+from pushsum.ledger.shares import Block, MassShare, PublishShare, Share
 from pushsum.ledger.state import ADOPTED_BLOB_NAME
 from pushsum.ledger.weights import to_float, to_units
 from pushsum.mixing.interface import Mixer
+from pushsum.mixing.rebase_updates import save_rebase_update
 from pushsum.node.distance_tracker import DistanceTracker
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
-from pushsum.results import Rebase, Receipt
+from pushsum.results import Rebase
 from pushsum.transfer.share_receiver import Origin
 from pushsum.wire.messages import RebaseReply, RebaseRequest
 
@@ -84,6 +84,8 @@ class Rebaser(Component):
         self._retry_at = self._clock.now
         self._proposal: _Proposal | None = None
         self._late_blocks: list[Block] = []
+        # The saved updates that the mixer knows of. A release of provisional mass can add one.
+        self._reported_updates = self._state.rebases.updates
 
     @property
     def is_due(self) -> bool:
@@ -127,11 +129,11 @@ class Rebaser(Component):
         if self.is_due and not is_fenced:
             self._request_estimate()
         if mixer is not None:
-            update_count = state.receipts.count
             self._advance_proposal(mixer)
             self._cancel_late_shares()
-            if state.receipts.count > update_count:
+            if state.rebases.updates is not self._reported_updates:
                 mixer.record_update(is_nonzero_delta=True)
+        self._reported_updates = state.rebases.updates
 
     def handle_reply(self, connection: Connection, reply: RebaseReply) -> None:
         if self._connections.complete_request(connection, _REQUEST_KEY) is None:
@@ -154,7 +156,8 @@ class Rebaser(Component):
     def record_credit(self, origin: Origin, share: Share) -> None:
         """Note `share` if it was committed before the last rebase, which may already have added the same training."""
         updates, inboxes = self._state.rebases.updates, self._state.ledger.inboxes
-        if not (updates and isinstance(share, MassShare | PublishShare)) or origin.channel.sender in inboxes:
+        has_rebase = any(each.rebased_at == updates[-1].rebased_at and not each.is_correction for each in updates)
+        if not (has_rebase and isinstance(share, MassShare | PublishShare)) or origin.channel.sender in inboxes:
             return
         rebased_at, ended_at = updates[-1].rebased_at, inboxes[origin.channel.receiver].ended_at
         if (ended_at is not None and ended_at < rebased_at) or (origin.is_stale and self._clock.is_recent(rebased_at)):
@@ -231,30 +234,12 @@ class Rebaser(Component):
         self._late_blocks.clear()
         rebased = sum(self._load_delta(each) for each in state.rebases.updates if each.rebased_at == last.rebased_at)
         delta = -np.clip(late_delta, np.minimum(rebased, 0), np.maximum(rebased, 0))
-        self._save_update(delta, last.receipt.scale, last.rebased_at, is_correction=True)
+        save_rebase_update(self._context, delta, last.receipt.scale, last.rebased_at, is_correction=True)
 
     def _save_rebase(self, delta: Float64Array, weight: int) -> None:
         self._proposal = None
-        self._save_update(delta, weight / self._state.joined_weight, self._clock.local_time, is_correction=False)
-
-    def _save_update(self, delta: Float64Array, scale: float, rebased_at: float, *, is_correction: bool) -> None:
-        state, clock, writer = self._state, self._clock, self._writer
-        values = state.holding.cast_values(delta)
-        weight = to_float(state.joined_weight) * scale
-        blocks = (RawBlock(stripe.index, weight, stripe.select(values)) for stripe in state.stripes)
-        if (blob_name := writer.save_blocks(tuple(each for each in blocks if each.values.any()))) is None:
-            return
-        update_id = f"{REBASE_ID_PREFIX}{self._rng.getrandbits(64):016x}"
-        index, saved, digest = state.receipts.count + 1, state.rebases, compute_update_digest(values, as_step=False)
-        receipt = Receipt(update_id, index, clock.round_index, scale, digest, state.generation_number)
-        writer.write(clock.build_record())
-        writer.write(UpdateSaved(receipt, encode_update(values, state.stripes), None, state.is_last_update_step))
-        # If this disk turns out to be an old copy, the rebase is written off with the mass that it was for.
-        writer.write(MassResumed(ResumedMass(blob_name, 0, 0)))
-        unacknowledged = saved.list_unacknowledged()
-        kept = [each for each in saved.updates if each.rebased_at == rebased_at or each in unacknowledged]
-        kept.append(RebaseUpdate(receipt, blob_name, rebased_at, is_correction))
-        writer.write(replace(saved, updates=tuple(kept)), sync=True)
+        scale = weight / self._state.joined_weight
+        save_rebase_update(self._context, delta, scale, self._clock.local_time, is_correction=False)
 
     def _load_delta(self, update: RebaseUpdate) -> Float64Array:
         blocks = self._writer.load_blocks(update.blob_name, 0)

@@ -30,6 +30,7 @@ from pushsum.mixing.member.publication import PublicationTracker
 from pushsum.mixing.precision import UNIT_REMAINDER_STEP
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.tensors.stripes import Stripe
+from pushsum.wire.configuration import get_min_size
 
 
 class PendingWeight(MixingComponent):
@@ -39,6 +40,8 @@ class PendingWeight(MixingComponent):
         self.units = self._state.joined_weight
         # Since when the group has had insufficient weight for this peer's joined weight.
         self._insufficient_since = math.inf
+        # Since when the group has held over half of its joined weight.
+        self._majority_since = math.inf
         self._is_step_check_due = True
         # The update count when `_withhold_heavy_steps` last withheld the pending mass.
         self._withheld_count = 0
@@ -93,8 +96,7 @@ class PendingWeight(MixingComponent):
         if self._is_step_check_due and group.weight > 0:
             self._is_step_check_due = False
             self._withhold_heavy_steps()
-        if self._has_regained_weight():
-            provisional_weight.release_provisional_mass(self._writer)
+        self._replace_provisional_weight()
         if holding.provisional_weight:
             return
         is_overdue = self._clock.now - self._insufficient_since > self._compute_timeout_s()
@@ -109,11 +111,6 @@ class PendingWeight(MixingComponent):
 
     def withhold_waiting_mass(self) -> None:
         """Make the mass that waits for weight a share, so that it goes on waiting at this peer's successor."""
-        units = max(
-            self._state.joined_weight,
-            int(tuning.MIN_REMAINING_WEIGHT_FRACTION * self._group.configuration.joined_weight),
-        )
-        provisional_weight.withhold_provisional_mass(self._writer, self._transfers, units)
         if self._group.configuration.weight < self.units:
             self._reduce_weight(max(1, self._group.configuration.weight))
 
@@ -145,19 +142,37 @@ class PendingWeight(MixingComponent):
             round_count = max(round_count, tuning.WEIGHT_SEARCH_ROUNDS)
         return min(self._settings.departure_timeout_s, round_count * self._clock.period_s)
 
+    def _replace_provisional_weight(self) -> None:
+        """Give up as much provisional weight as the group has regained."""
+        group, own = self._group.configuration, self._group.own_member
+        self._majority_since = min(self._majority_since, self._clock.now) if group.has_most_weight else math.inf
+        if self._has_regained_weight():
+            provisional_weight.reduce_provisional_weight(self._context, 0)
+        elif self._is_rest_departed():
+            provisional_weight.reduce_provisional_weight(self._context, 0, is_rest_departed=True)
+        elif own.provisional_weight:
+            provisional_weight.reduce_provisional_weight(self._context, group.compute_provisional_limit(own))
+
+    def _is_rest_departed(self) -> bool:
+        return self._clock.now - self._majority_since > self._settings.departure_timeout_s
+
     def _has_regained_weight(self) -> bool:
         group, state = self._group.configuration, self._state
         # The weight that a rolled-back disk joined with is another copy's, so its absence must not count.
         own_weight = self._group.own_member.provisional_weight or 0
         is_written_off = not state.ledger.joined_weight and group.provisional_weight == own_weight
         weight = group.weight - group.provisional_weight
-        return group.has_regained_weight or (
-            is_written_off and 2 * weight > group.joined_weight and weight >= state.joined_weight
+        # A smaller group merges with any other, so weight that has returned cannot be elsewhere.
+        may_have_partners = len(group.members) >= get_min_size(self._settings.group_size)
+        return (
+            group.has_regained_weight
+            or (may_have_partners and group.has_nearly_all_weight)
+            or (is_written_off and 2 * weight > group.joined_weight and weight >= state.joined_weight)
         )
 
     def _needs_provisional_weight(self, *, is_overdue: bool) -> bool:
         group, state = self._group.configuration, self._state
-        if self._has_regained_weight():
+        if self._has_regained_weight() or self._is_rest_departed():
             return False
         if state.holding.provisional_mass or (group.provisional_weight and state.holding.weight < state.joined_weight):
             return True

@@ -1,0 +1,102 @@
+"""Updates that were published with provisional weight count once, whichever peers leave or return afterwards."""
+
+import numpy as np
+import pytest
+
+from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
+from pushsum.wire.messages import Delivery
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, wait_until
+from tests.protocol.test_provisional_weight import create_trained_swarm, for_each_mixing
+
+
+def get_value(swarm, name):
+    return float(swarm.devices[name].get_estimate().tensors["w"].mean())
+
+
+def train_peers(swarm, names, target_value):
+    for name in names:
+        swarm.devices[name].call(lambda core, now: core.configure_rebase(now, is_enabled=True, acknowledged_index=0))
+    for _ in range(60):
+        for name in names:
+            submit_update(swarm, name, 0.25 * (target_value - get_value(swarm, name)), as_step=True)
+        swarm.run_rounds(2)
+    np.testing.assert_allclose([get_value(swarm, name) for name in names], target_value, rtol=0.01)
+
+
+@for_each_mixing
+@pytest.mark.parametrize(("trainer_names", "expected_value"), [("abcdef", 10.0), ("cdef", 7.0)])
+def test_training_on_both_sides_of_a_partition_counts_once(mixing, trainer_names, expected_value):
+    swarm = create_swarm("abcdef", mixing=mixing)
+    for name in "cdef":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.network.set_partition(list("cdef"))
+    for name in "cdef":
+        swarm.devices[name].start()
+    swarm.run_rounds(20)
+    train_peers(swarm, trainer_names, 10.0)
+    swarm.network.heal()
+    wait_for_convergence(swarm)
+    assert get_value(swarm, "a") == pytest.approx(expected_value, rel=0.03)
+
+
+@for_each_mixing
+def test_weight_that_returns_in_parts_magnifies_no_update(mixing):
+    swarm = create_swarm("", mixing=mixing)
+    for name in "abcdefg":
+        add_peer(swarm, name, weight=1e-6 if name in "abc" else 1.0, seeds=["a", "d"] if name > "d" else None)
+    wait_for_convergence(swarm)
+    for name in "defg":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.run_rounds(10)
+    for name in "abc":
+        swarm.devices[name].stop()
+    for name in "defg":
+        swarm.devices[name].start()
+    swarm.run_rounds(20)
+    submit_update(swarm, "d", 36.0)
+    assert_converges_to(swarm, 10.0, list("defg"))
+    for name in "ab":
+        swarm.devices[name].start()
+        swarm.run_rounds(35)
+        assert get_value(swarm, "d") < 10.01
+        assert mixing == "pairs" or get_value(swarm, "d") > 9.99
+    swarm.devices["c"].start()
+    assert_converges_to(swarm, 10.0)
+
+
+@for_each_mixing
+def test_a_suspended_phone_keeps_no_updates_of_other_phones(mixing):
+    swarm = create_trained_swarm(mixing)
+    complete_handover(swarm, "d", is_permanent=False)
+    swarm.destroy_disk("d")
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 4.0)
+
+
+@pytest.mark.xfail(reason="W81", strict=True)
+def test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_adopted():
+    swarm = create_trained_swarm("groups")
+    swarm.destroy_disk("a")
+    add_peer(swarm, "e", seeds=["c"], adopt=True, weight=30.0)
+    swarm.run_rounds(10)
+    complete_handover(swarm, "e", is_permanent=False)
+    assert_converges_to(swarm, 5.0, list("bcd"))
+
+
+def test_an_unanswered_share_of_provisional_weight_delays_no_handover():
+    swarm = create_trained_swarm("pairs")
+    swarm.network.intercept = lambda sender, _, message: (
+        None if sender == "d" and isinstance(message, Delivery) else message
+    )
+    submit_update(swarm, "d", 3.0)
+    wait_until(swarm, lambda: any(each.count_open_shares() for each in swarm.devices["d"].state.outboxes.values()))
+    swarm.run_rounds(0.1)
+    swarm.devices["d"].stop()
+    swarm.network.intercept = None
+    swarm.run_rounds(20)
+    (debtor_name,) = (name for name in "bc" if swarm.devices[name].get_status().owed_weight)
+    complete_handover(swarm, debtor_name, is_permanent=False)
+    for name in ("a", "d", debtor_name):
+        swarm.devices[name].start()
+    assert_converges_to(swarm, 4.75)
+    assert check_audit(swarm).is_balanced
