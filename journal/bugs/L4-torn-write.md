@@ -13,6 +13,6 @@ Two double faults remain. If several bytes of the last synced batch are zeroed d
 instead of refused; its data is gone either way, and reporting it would take a second sync for each batch. A file system
 that fills unsynced sectors with other data makes the directory be refused.
 
-**Test.** `tests/storage/test_torn_sectors.py`.
+**Test.** `tests/storage/test_torn_sectors.py`, with an expected failure for the zeroed bytes.
 
 **Cost.** A scan of each frame's sectors, and one more sync for a frame with such a sector.

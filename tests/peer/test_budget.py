@@ -277,6 +277,17 @@ def test_a_throttled_peer_stays_throttled_across_restarts(open_pair, open_peer, 
     wait_until(lambda: has_converged(host, create_tensors(0)["w"] + total / 3))
 
 
+@pytest.mark.xfail(reason="H7", raises=StorageError)
+def test_a_dormant_peer_opens_after_restarts_have_spent_its_disk_budget(open_pair, open_peer):
+    limits = {"duration_s": NIGHT_S, "disk_bytes": MIN_DISK_BYTES}
+    _, phone = open_pair(**limits)
+    submit_updates_until(phone, lambda: phone.get_status().phase == "dormant")
+    for _ in range(40):
+        phone.close()
+        phone = open_peer("phone", model=None, budget=Budget(**limits))
+        assert phone.get_status().is_throttled
+
+
 def test_the_disk_limit_covers_the_writes_of_earlier_runs(open_peer, monkeypatch):
     monkeypatch.setattr(BudgetSchedule, "update_throttle", lambda *_: Throttle.NONE)
     budget, checkpoint = Budget(duration_s=NIGHT_S, disk_bytes=MIN_DISK_BYTES), b"x" * (MIN_DISK_BYTES // 2)

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from pushsum.errors import StorageError
 from pushsum.testing.simulator.disk import SimulatedDisk
 from tests.storage.test_frames import create_frame_file, read_payloads
 
@@ -21,3 +22,18 @@ def test_the_loss_of_a_sector_with_one_nonzero_byte_is_not_corruption(part_size)
         frames.append_frame(parts)
         disk.lose_power()
         assert read_payloads(disk.get_contents()["file"]) in ([synced], [synced, b"".join(parts)])
+
+
+@pytest.mark.xfail(reason="L4", strict=True, raises=pytest.fail.Exception)
+def test_zeroed_bytes_in_the_last_synced_frame_are_reported_after_power_loss():
+    for seed in range(20):
+        disk, payload = SimulatedDisk(random.Random(seed)), b"x" * 2000
+        frames = create_frame_file(disk)
+        frames.append_frame([payload])
+        frames.sync()
+        disk.lose_power()
+        contents = bytearray(disk.get_contents()["file"])
+        sector_start = (contents.index(payload) // 512 + 1) * 512
+        contents[sector_start : sector_start + 512] = bytes(512)
+        with pytest.raises(StorageError):
+            read_payloads(bytes(contents))

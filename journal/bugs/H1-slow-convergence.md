@@ -1,0 +1,17 @@
+# H1: convergence can take over 60 rounds (open)
+
+**Found by.** The simulator's fault search, and cluster runs.
+
+**Symptom.** The bound is missed on full links, at 1,000 peers with short rounds or updates during group formation, with one
+dual-stack relay, and in pairs if all peers are slow. Of four known seeds, 704083 and 810113 still failed when rerun; 713148
+and 812472 passed, with no fix aimed at them.
+
+**Cause.** Several, most of them a slow link that all mass has to cross. See [saturated links](../saturated-links.md), [NAT
+load](../nat-load.md) and [literal push-sum](../literal-push-sum.md).
+
+**Fix.** None, and no new attempt.
+
+**Test.** `tests/simulation/test_slow_recovery.py`, expected to fail. It is not strict, since any protocol change alters what
+a seed does.
+
+**Cost.** None.
