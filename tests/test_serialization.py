@@ -42,7 +42,8 @@ MEMBER_NAMES = {
         GenerationAnnounced PieceSaved GenerationSwitched UploadCommitted UploadUnsealed BatchSummed UploadRefunded
         PrivateBitCleared
         PublicationNoted ProvisionalWeightSet ProvisionalMassReleased LineageArchived PartnerAdded
-        SavedDistance SavedRebases TrailingEstimateMoved CheckpointSaved RoundPeriodChanged FormIdSaved""",
+        SavedDistance SavedRebases TrailingEstimateMoved CheckpointSaved RoundPeriodChanged FormIdSaved
+        PrivateBitSet""",
     Share: "MassShare PublishShare WeightShare RecordsShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",

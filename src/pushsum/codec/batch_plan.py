@@ -16,6 +16,8 @@ from pushsum.errors import ProtocolError
 MIN_STEP, MAX_STEP, MAX_PEAK = 1e-290, 1e78, 1e80
 # The integers of a rotated segment must fit `codec/integers.py`, and the others int64.
 _MAX_ROTATED_BIT_COUNT, _MAX_BIT_COUNT = 30, 63
+# A peak of up to this many steps may be a remainder, and one of over that many is certainly an update.
+_MAX_REMAINDER_STEP_COUNT, _MIN_UPDATE_STEP_COUNT = 4, 64
 
 
 class Rounding(enum.Enum):
@@ -61,6 +63,19 @@ def plan_batch(
     """Return the format of each segment, and each member's limits, given each member's `declarations`."""
     formats, limits = zip(*map(_plan_segment, zip(*declarations, strict=True)), strict=True)
     return formats, list(zip(*limits, strict=True))
+
+
+def find_rare_contributors(declarations: Sequence[Sequence[SegmentDeclaration]], min_count: int) -> list[bool]:
+    """Return, for each member's `declarations`, whether it updates a segment that fewer than `min_count` update.
+
+    The step of an unrotated segment follows its peak, so a remainder looks like an update. Those are not judged.
+    """
+    if not declarations:
+        return []
+    step_counts = np.array([[each.peak / each.step for each in member] for member in declarations])
+    is_rotated = np.array([[each.rounding is Rounding.FINE for each in member] for member in declarations])
+    is_rare = is_rotated.all(axis=0) & ((step_counts > _MAX_REMAINDER_STEP_COUNT).sum(axis=0) < min_count)
+    return [bool(each.any()) for each in (step_counts > _MIN_UPDATE_STEP_COUNT) & is_rare]
 
 
 def check_declarations(declarations: Sequence[SegmentDeclaration], bounds: Bounds) -> None:

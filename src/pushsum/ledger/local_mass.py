@@ -61,6 +61,9 @@ class LocalMass:
             _add_to_stripe(self.pending, stripe, values, scale)
             self.changed_stripes.add(stripe.index)
 
+    def set_private_bit(self, index: int) -> None:
+        self.private_stripe_bits |= 1 << index
+
     def clear_private_bit(self, index: int) -> None:
         self.private_stripe_bits &= ~(1 << index)
 

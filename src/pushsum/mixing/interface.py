@@ -123,11 +123,11 @@ class Mixer(Protocol):
 
     # Handover: `drain` until it returns None, and then `withdraw` once.
 
-    def drain(self, *, has_unsettled_updates: bool) -> str | None:
+    def drain(self, *, has_unsettled_updates: bool, deadline: float) -> str | None:
         """Take the next step to publish the peer's updates and give away its weight.
 
         Return what the peer is waiting for, or None once it may withdraw. `has_unsettled_updates` says whether this
-        process has saved an update that none of its mixers has settled.
+        process has saved an update that none of its mixers has settled. The handover times out at `deadline`.
         """
 
     def withdraw(self, *, is_permanent: bool) -> Withdrawal:

@@ -200,6 +200,8 @@ class GroupMixer(Component):
             self._late_mass.record_current_estimate()
         self._freshness.advance(lacks_weight=False)
         self._advance_merge_stage()
+        if self.has_group and self._merge_stage is not _MergeStage.SYNCING:
+            self.masking.record_sync()
         if self._drain.is_releasing:
             drop_provisional_weight(self._writer)
         self.formation.advance(
@@ -253,16 +255,18 @@ class GroupMixer(Component):
 
     def record_update(self, *, is_nonzero_delta: bool) -> None:
         self.uploader.record_update()
+        self.masking.record_update()
         if is_nonzero_delta and self.pending_weight.units < self._state.joined_weight:
             self.pending_weight.record_mass(self._state.joined_weight)
 
     def is_update_published(self, update_index: int) -> bool:
         return self.publication.is_published(update_index)
 
-    def drain(self, *, has_unsettled_updates: bool) -> str | None:
+    def drain(self, *, has_unsettled_updates: bool, deadline: float) -> str | None:
         if not self._drain.is_leaving:
             self._drain.start()
             self.uploader.start_flush()
+        self.masking.set_handover_deadline(deadline)
         return self._drain.finish_flush(
             self.configuration,
             is_flushed=self.uploader.is_idle and self.settled_update_index == self._state.receipts.count,
@@ -309,6 +313,7 @@ class GroupMixer(Component):
             if not self.uploader.is_idle or self._state.holding.sums:
                 self._writer.write(PendingMerged())
             self.uploader.record_merge()
+            self.masking.record_merge()
             self.publication.record_merge()
             self.replica.record_mix(range(self._state.stripe_count), self._clock.swarm_time)
 
@@ -460,13 +465,19 @@ class GroupMixer(Component):
     def _describe_self(self) -> OwnStatus:
         member = self._describe_member(
             self.pending_weight.units,
+            expects_step=self._steps.is_training and self.masking.expects_step(is_leaving=self._drain.is_leaving),
             has_installments=self.uploader.has_installments,
             has_heavy_correction=self.uploader.has_heavy_correction and not self.gate.is_waiting_for_weight,
         )
         return OwnStatus(member, self._late_mass.is_estimate_unverified)
 
     def _describe_member(
-        self, pending_weight: int, *, has_installments: bool = False, has_heavy_correction: bool = False
+        self,
+        pending_weight: int,
+        *,
+        expects_step: bool = False,
+        has_installments: bool = False,
+        has_heavy_correction: bool = False,
     ) -> Member:
         """Return this peer's entry for its coordinator. Its pending mass is meant for `pending_weight` units."""
         capability = (
@@ -489,6 +500,7 @@ class GroupMixer(Component):
             has_installments=has_installments,
             has_heavy_correction=has_heavy_correction,
             has_saved_step=self._steps.has_saved_step,
+            expects_step=expects_step,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:
@@ -526,6 +538,7 @@ class GroupMixer(Component):
                     self._record_report(event)
                 case Rebased(index, was_stale):
                     self.publisher.record_rebase(index)
+                    self.masking.record_rebase(index)
                     self.publication.record_rebase(index)
                     self.uploader.record_rebase(index, was_stale)
                 case Released(index, former_owner_id):

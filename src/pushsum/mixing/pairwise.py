@@ -246,7 +246,7 @@ class PairwiseMixer:
         is_in_doubt = any(start < update_index <= end for start, end in self._state.list_updates_in_doubt())
         return update_index <= self.settled_update_index and not is_in_doubt
 
-    def drain(self, *, has_unsettled_updates: bool) -> str | None:
+    def drain(self, *, has_unsettled_updates: bool, deadline: float) -> str | None:
         if not self._is_leaving:
             self._update_estimate()
             if self._state.holding.provisional_weight and (has_unsettled_updates or self._exchange is not None):

@@ -314,9 +314,12 @@ class PeerCore:
         """Return None while the peer fetches windows from its neighbors, which takes a bounded time."""
         return self._set_time(now).metrics.poll_metrics(window_count)
 
-    def begin_handover(self, now: float, *, is_permanent: bool) -> None:
-        """Start `leave` or `suspend`. It has finished when `phase` is "left" or "suspended"."""
-        self._set_time(now).begin_handover(is_permanent=is_permanent)
+    def begin_handover(self, now: float, *, is_permanent: bool, timeout_s: float = 0.0) -> None:
+        """Start `leave` or `suspend`. It has finished when `phase` is "left" or "suspended".
+
+        The caller cancels it after `timeout_s`, which limits how long its updates wait for a full batch.
+        """
+        self._set_time(now).begin_handover(is_permanent=is_permanent, timeout_s=timeout_s)
         self._clock.schedule(now)
 
     def cancel_handover(self, now: float) -> None:

@@ -71,6 +71,7 @@ class Handover(Component):
         # Whether a handover has finished, and the peer has not mixed since.
         self._is_finished = False
         self._withdrawal = Withdrawal(())
+        self.deadline = self._clock.now
         # Why the handover has not finished.
         self.blocker = "the peer is frozen after a restart"
 
@@ -88,7 +89,8 @@ class Handover(Component):
             return HandoverEvent.FINISHED
         if mixer is None or life_state not in TRANSITIONS[Event.WITHDRAWN]:
             return None
-        if (blocker := mixer.drain(has_unsettled_updates=self._settled_update_count < update_count)) is not None:
+        blocker = mixer.drain(has_unsettled_updates=self._settled_update_count < update_count, deadline=self.deadline)
+        if blocker is not None:
             self.blocker = blocker
             return None
         self.blocker = "no reachable peer has acknowledged its last shares"

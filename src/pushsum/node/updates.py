@@ -1,5 +1,6 @@
 """Saving a local update exactly once."""
 
+import hashlib
 import math
 
 import numpy as np
@@ -14,6 +15,8 @@ from pushsum.node.protocol_node import ProtocolNode
 from pushsum.results import Receipt
 
 MAX_UPDATE_ID_LENGTH = 256
+# An incarnation that never mixes must stay below `SHARE_INCREMENT`, which takes millions of updates.
+_MIN_INCREMENT_BIT_COUNT, _MAX_INCREMENT_BIT_COUNT = 3, 11
 
 
 def save_update(
@@ -53,7 +56,11 @@ def save_update(
     scale = _scale_step(protocol, step_weight or state.joined_weight) if as_step else 1.0
     receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest, state.generation_number)
     protocol.writer.write(clock.build_record())
-    protocol.writer.write(UpdateSaved(receipt, encode_update(delta, state.stripes), checkpoint, as_step), sync=True)
+    increment = _compute_sequence_increment(protocol.started_at, receipt.update_index)
+    record = UpdateSaved(
+        receipt, encode_update(delta, state.stripes), checkpoint, as_step, sequence_increment=increment
+    )
+    protocol.writer.write(record, sync=True)
     if form_id is not None and form_id != update_id:
         protocol.writer.write(FormIdSaved(form_id, update_id))
     protocol.distances.record_update(receipt.update_index, norm)
@@ -71,6 +78,19 @@ def get_receipt(receipts: Receipts, update_id: str) -> Receipt | None:
     if receipts.has_expired(update_id):
         raise UpdateConflictError(f"update_id {update_id!r} was saved so long ago that its receipt has expired")
     return receipts.recent.get(update_id)
+
+
+def _compute_sequence_increment(started_at: float, update_index: int) -> int:
+    """Return a pseudorandom increment, so that the sequence number, which other peers save, counts no updates.
+
+    Its range differs from run to run. The seed is `started_at`, a monotonic time that is never sent.
+    """
+    range_fraction, fraction = (
+        int.from_bytes(hashlib.shake_128(f"{started_at!r} {index}".encode()).digest(4)) / 2**32
+        for index in (0, update_index)
+    )
+    bit_count = _MIN_INCREMENT_BIT_COUNT + range_fraction * (_MAX_INCREMENT_BIT_COUNT - _MIN_INCREMENT_BIT_COUNT)
+    return 1 + int(fraction * 2**bit_count)
 
 
 def _scale_step(protocol: ProtocolNode, step_weight: int) -> float:

@@ -413,7 +413,7 @@ class PeerDriver:
             if not has_begun:
                 if self._is_handing_over:
                     raise PeerStateError("another call to suspend or leave is in progress")
-                core.begin_handover(now, is_permanent=is_permanent)
+                core.begin_handover(now, is_permanent=is_permanent, timeout_s=float(timeout_s))
                 has_begun = self._is_handing_over = True
             if core.phase not in FINAL_PHASES and self._budget and self._budget.schedule.is_at_limit:
                 raise PeerTimeoutError(f"the budget and its reserve are spent: {cancel(core, now)}")

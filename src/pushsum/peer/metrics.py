@@ -33,6 +33,7 @@ _DESCRIPTIONS = {
     "exchange_p50": "Median time from a recent delivery to its acknowledgment.",
     "exchange_p99": "99th percentile of the time from a recent delivery to its acknowledgment.",
     "exchanges_broken": "Requests that a closed connection cut. They cost time, never mass.",
+    "unmasked_join_uploads": "Stripes on which the joined model differed from its first group's.",
     "exposed_uploads": "Stripes with an update that went up alone or in a smaller sum, although masks are on.",
     "generation": "The model generation that the peer is in.",
     "generation_bytes_sent": "Pieces of a generation's model sent to peers that download it.",

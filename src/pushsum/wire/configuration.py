@@ -69,6 +69,8 @@ class Member:
     has_heavy_correction: bool = False
     # Whether it has saved a step in this run, or as its last update. True if that is unknown.
     has_saved_step: bool = True
+    # Whether it is training, and has an update to offer or will probably save another step.
+    expects_step: bool = False
 
     @property
     def is_public(self) -> bool:
@@ -203,6 +205,10 @@ class GroupConfiguration:
         return sum(member.step_weight for member in self.members if member.is_training)
 
     @cached_property
+    def expected_step_count(self) -> int:
+        return sum(member.expects_step for member in self.members)
+
+    @cached_property
     def is_mixed(self) -> bool:
         """Whether the group's mean reflects most of its weight, and more than one peer.
 
@@ -281,6 +287,7 @@ class GroupConfiguration:
             self.is_current,
             self.is_mixed,
             self.is_forming,
+            self.expected_step_count,
             self.has_pending_correction,
             self.provisional_weight and self._merged_weight,
         )

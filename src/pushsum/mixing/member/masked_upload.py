@@ -2,6 +2,9 @@
 
 A stripe is private from an update until that update has gone up at the fine step, or without masks. The mass of other
 stripes is differences between estimates, parts of sums and fine remainders, and goes up without masks.
+
+In a training group, a step is offered on every stripe, with one bound for each tensor. Otherwise a stripe that few
+members touch would never fill a batch, and its offers would name them.
 """
 
 import math
@@ -11,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from pushsum.base import tuning
 from pushsum.base.arrays import Float64Array
 from pushsum.codec.batch_plan import MAX_STEP, MIN_STEP, Rounding, SegmentDeclaration, check_plan, round_up_peaks
 from pushsum.codec.masking import BatchCodec, MaskKeys
@@ -18,11 +22,12 @@ from pushsum.codec.random_bits import draw_secret_words
 from pushsum.codec.rotation import rotate_segment
 from pushsum.codec.vectors import STEP_EXACT, STEP_FLOAT32, STEP_OMITTED, encode_rounded
 from pushsum.ledger.channels import Channel
-from pushsum.ledger.records import PrivateBitCleared, UploadCommitted
+from pushsum.ledger.records import PrivateBitCleared, PrivateBitSet, UploadCommitted
 from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.member.slowness import SlownessDetector
+from pushsum.mixing.member.step_forecast import StepForecast
 from pushsum.overlay.connections import Connection
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.arithmetic import compute_max_magnitude, compute_rms
@@ -57,6 +62,52 @@ class MaskedSender(MixingComponent):
         self._keys = MaskKeys()
         # By stripe index.
         self._offers: dict[int, _SentOffer] = {}
+        self._forecast = StepForecast(self._clock)
+        # The stripes on which the last step is yet to be offered, whether or not it has changed them.
+        self._step_stripes: set[int] = set()
+        # For each tensor, the largest rotated value that was pending after the last update. None until it is needed.
+        self._tensor_peaks: Float64Array | None = None
+        # The stripes whose estimate has never been a group's.
+        self._unshared_stripes = set(range(self._state.stripe_count))
+        if self._state.recent_partners or self._state.has_adopted:
+            self.record_sync()
+        self._handover_deadline = -math.inf
+
+    @property
+    def _expects_full_batch(self) -> bool:
+        return self._group.configuration.expected_step_count >= self._settings.min_aggregation_count
+
+    def expects_step(self, *, is_leaving: bool) -> bool:
+        """Return `Member.expects_step` for a peer that is training."""
+        has_update = bool(self._state.holding.private_stripe_bits)
+        return self._is_enabled and (has_update or (self._forecast.expects_step and not is_leaving))
+
+    def record_update(self) -> None:
+        self._tensor_peaks = None
+        if self._state.is_last_update_step and self.list_private_stripes():
+            self._forecast.record_step(is_slow=self._slowness.is_slow)
+            if len(self._group.configuration.members) >= self._settings.min_aggregation_count:
+                self._step_stripes = set(range(self._state.stripe_count))
+
+    def record_rebase(self, index: int) -> None:
+        """Note a rebase of the stripe `index`. The first leaves the joined model and any merged updates pending."""
+        if index in self._unshared_stripes and self._is_enabled and index in self._state.holding.pending:
+            if self._state.receipts.count:
+                self._writer.write(PrivateBitSet(index))
+            else:
+                self._counters["unmasked_join_uploads"] += 1
+        self._unshared_stripes.discard(index)
+
+    def record_sync(self) -> None:
+        """Note that the estimate is that of other peers too."""
+        self._unshared_stripes.clear()
+
+    def record_merge(self) -> None:
+        """Note that all pending mass has entered the estimate."""
+        self._step_stripes.clear()
+
+    def set_handover_deadline(self, deadline: float) -> None:
+        self._handover_deadline = deadline
 
     def is_private(self, index: int) -> bool:
         return self._is_enabled and bool(self._state.holding.private_stripe_bits >> index & 1)
@@ -69,7 +120,7 @@ class MaskedSender(MixingComponent):
 
         Masks need two members other than the owner, so a smaller group can only wait to grow.
         """
-        return self.is_private(index) and (member_count > 2 or can_fill_batch(self._state, self._settings))
+        return self._needs_masks(index) and (member_count > 2 or can_fill_batch(self._state, self._settings))
 
     def is_in_doubt(self, index: int, owner: Contact) -> bool:
         """Return whether the outcome of the stripe's last masked upload to `owner` is unknown."""
@@ -94,6 +145,8 @@ class MaskedSender(MixingComponent):
         connection, previous = self._connections.get_by_contact(owner), self._offers.get(stripe.index)
         if not is_own and connection is None:
             return None
+        if due_round is not None and self._expects_full_batch:
+            due_round = self._postpone_due_round(due_round)
         sent = _SentOffer(connection, (self._state.receipts.count, kind, due_round), clock.now)
         interval_s = max(clock.period_s, self._connections.timeouts.failure_s)
         if previous is not None and previous[:2] == sent[:2] and not clock.is_due(previous.sent_at + interval_s):
@@ -123,7 +176,7 @@ class MaskedSender(MixingComponent):
             return False
         del self._offers[index]
         is_unmasked = invitation.batch_id is None and connection is not None
-        return self.is_private(index) and (self._may_expose or not (invitation.is_exposed or is_unmasked))
+        return self._needs_masks(index) and (self._may_expose or not (invitation.is_exposed or is_unmasked))
 
     def forget_offer(self, index: int) -> None:
         self._offers.pop(index, None)
@@ -142,7 +195,7 @@ class MaskedSender(MixingComponent):
     ) -> bool:
         """Commit and send `fraction` of the stripe. Return False if the upload was clipped."""
         stripe, batch_id = self._state.stripes[invitation.stripe_index], invitation.batch_id or 0
-        pending, codec = self._state.holding.pending[stripe.index], BatchCodec(stripe.bounds, invitation.formats)
+        pending, codec = self._get_pending(stripe), BatchCodec(stripe.bounds, invitation.formats)
         # Whoever knew the dither could tell from a remainder what was rounded.
         indexes = codec.round_values(pending if fraction == 1 else fraction * pending, invitation.limits, self._rng)
         block = CodedBlock(stripe.index, scale, codec.encode_plain(indexes, 1 / scale))
@@ -166,6 +219,7 @@ class MaskedSender(MixingComponent):
         return is_complete
 
     def count_upload(self, invitation: UploadInvitation) -> None:
+        self._step_stripes.discard(invitation.stripe_index)
         if self.is_private(invitation.stripe_index):
             self._counters["exposed_uploads" if invitation.is_exposed else "aggregated_uploads"] += 1
 
@@ -190,15 +244,43 @@ class MaskedSender(MixingComponent):
             if data := encode_rounded(noise, stripe.bounds, steps, factor=1 / scale):
                 self._transfers.commit(receiver, MassShare(ShareKind.RETURN, CodedBlock(stripe.index, scale, data)))
 
+    def _needs_masks(self, index: int) -> bool:
+        return self.is_private(index) or index in self._step_stripes
+
+    def _get_pending(self, stripe: Stripe) -> Float64Array:
+        pending = self._state.holding.pending.get(stripe.index)
+        return np.zeros(stripe.size) if pending is None else pending
+
+    def _postpone_due_round(self, due_round: int) -> int:
+        """Return the last round from `due_round` on whose first batch leaves the time to finish the handover."""
+        clock = self._clock
+        deadline_round = (clock.swarm_time + self._handover_deadline - clock.now) / clock.period_s
+        last_round = deadline_round - tuning.BATCH_PHASES[0] - tuning.HANDOVER_ROUNDS
+        return math.floor(min(max(due_round, last_round), due_round + self._settings.staleness_limit_rounds))
+
+    def _get_tensor_peaks(self) -> Float64Array:
+        if self._tensor_peaks is None:
+            self._tensor_peaks = peaks = np.zeros(self._state.stripes[-1].tensor_range.stop)
+            for index, pending in self._state.holding.pending.items():
+                stripe = self._state.stripes[index]
+                for offset, (start, end) in enumerate(pairwise(stripe.bounds)):
+                    if end - start < stripe.tensor_sizes[offset]:
+                        tensor_index = stripe.tensor_range.start + offset
+                        peak = compute_max_magnitude(rotate_segment(pending[start:end]))
+                        peaks[tensor_index] = max(peaks[tensor_index], peak)
+        return self._tensor_peaks
+
     def _declare_segments(self, stripe: Stripe, fine_steps: Float64Array) -> tuple[SegmentDeclaration, ...]:
-        pending, declarations = self._state.holding.pending[stripe.index], []
+        pending, declarations, min_peaks = self._get_pending(stripe), [], np.zeros(len(fine_steps))
+        if stripe.index in self._step_stripes:
+            min_peaks = self._get_tensor_peaks()[stripe.tensor_range]
         codings = self._precision.select_codings(stripe, fine_steps, np.zeros(len(fine_steps), bool))
-        for (start, end), step in zip(pairwise(stripe.bounds), codings.tolist(), strict=True):
+        for (start, end), step, min_peak in zip(pairwise(stripe.bounds), codings.tolist(), min_peaks, strict=True):
             if step in _UNROTATED_STEP_RATIOS:
                 rounding, peak = Rounding.UNROTATED, compute_max_magnitude(pending[start:end])
             else:
                 rounding, peak = Rounding.FINE, compute_max_magnitude(rotate_segment(pending[start:end]))
-            peak = float(round_up_peaks(np.array(peak)))
+            peak = float(round_up_peaks(np.array(max(peak, min_peak))))
             if rounding is Rounding.UNROTATED:
                 step = math.ldexp(_UNROTATED_STEP_RATIOS[step], math.frexp(peak)[1])
             declarations.append(SegmentDeclaration(rounding, peak, min(max(step, MIN_STEP), MAX_STEP)))

@@ -11,11 +11,12 @@ missing one is never read. So an owner learns only the sums that it saves, and n
 
 import math
 from dataclasses import dataclass, field
+from itertools import compress
 from typing import NamedTuple
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Array
-from pushsum.codec.batch_plan import check_declarations, plan_batch
+from pushsum.codec.batch_plan import check_declarations, find_rare_contributors, plan_batch
 from pushsum.codec.masking import BatchCodec, derive_sealing_key
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.masked_uploads import get_cursor
@@ -77,6 +78,10 @@ class BatchCollector(MixingComponent):
         self._late_mass = late_mass
         self._min_count = self._settings.min_aggregation_count
         self._may_expose = self._settings.small_batch_policy == "upload"
+        self._max_wait_rounds = min(
+            tuning.EXPECTED_STEP_WAIT_FRACTION * self._settings.staleness_limit_rounds,
+            tuning.MAX_EXPECTED_STEP_WAIT_ROUNDS,
+        )
         # By batch id.
         self._batches: dict[int, _Batch] = {}
         # By stripe index.
@@ -194,9 +199,19 @@ class BatchCollector(MixingComponent):
         is_exposed = not self._meets_min_aggregation_count(queue.list_offers())
         if is_exposed and not self._may_close_small_batch(index, queue):
             return []
-        queue.offers = {}
+        # Under `hold`, an offer that a batch would expose stays in the queue.
+        held: _Offers = {}
+        while not self._may_expose and (rare := self._find_rare_contributors(index, offers)):
+            held |= {each: offers[each] for each in rare}
+            offers = {each: offer for each, offer in offers.items() if each not in held}
+        if held and not self._meets_min_aggregation_count([*offers.values(), *filter(None, [queue.own_offer])]):
+            return []
+        if not is_exposed and self._should_wait_for_member(queue):
+            return []
+        queue.offers = held
         if len(offers) > 1:
-            for part in self._separate_slow_members(offers):
+            parts = self._separate_slow_members(offers)
+            for part in [offers] if any(self._find_rare_contributors(index, each) for each in parts) else parts:
                 self._open_batch(index, part, is_exposed)
             return []
         invitation = UploadInvitation(index, is_exposed=True)
@@ -208,13 +223,31 @@ class BatchCollector(MixingComponent):
         """Return whether `offers` has at least `min_aggregation_count` updates. If it has none, count all offers."""
         return (sum(each.kind.has_update for each in offers) or len(offers)) >= self._min_count
 
+    def _find_rare_contributors(self, index: int, offers: _Offers) -> list[Connection]:
+        """Return the senders of `offers` that update a tensor which too few others update on the stripe `index`."""
+        updates = {each: offer.declarations for each, offer in offers.items() if offer.kind.has_update}
+        min_count = self._min_count - (self._queues[index].own_offer is not None)
+        return list(compress(updates, find_rare_contributors(list(updates.values()), min_count)))
+
+    def _should_wait_for_member(self, queue: _OfferQueue) -> bool:
+        """Return whether `queue` is full only with the owner's update, which the owner knows, and more are expected."""
+        expected_count = self._group.configuration.expected_step_count - self._group.own_member.expects_step
+        return (
+            expected_count >= self._min_count
+            and not self._meets_min_aggregation_count(list(queue.offers.values()))
+            and not self._has_overdue_offer(queue)
+            and self._clock.now - queue.waiting_since < self._max_wait_rounds * self._clock.period_s
+        )
+
     def _may_close_small_batch(self, index: int, queue: _OfferQueue) -> bool:
         """Return whether too few offers may go up anyway. Members of an open batch are about to offer again."""
         if not self._may_expose or any(each.stripe_index == index for each in self._batches.values()):
             return False
-        wait_rounds = tuning.AGGREGATION_WAIT_ROUNDS
+        wait_rounds: float = tuning.AGGREGATION_WAIT_ROUNDS
         if sum(each.is_training for each in self._group.configuration.members) >= self._min_count:
             wait_rounds = tuning.TRAINING_AGGREGATION_WAIT_ROUNDS
+        if self._group.configuration.expected_step_count >= self._min_count:
+            wait_rounds = max(wait_rounds, self._max_wait_rounds)
         has_timed_out = self._clock.now - queue.waiting_since >= wait_rounds * self._clock.period_s
         return has_timed_out or self._has_overdue_offer(queue) or not can_fill_batch(self._state, self._settings)
 
@@ -236,12 +269,19 @@ class BatchCollector(MixingComponent):
         self._batches[batch_id] = _Batch(
             batch_id, index, codec, self._clock.now, is_exposed, kinds, dict.fromkeys(offers)
         )
+        rare = self._find_rare_contributors(index, offers)
         for position, connection in enumerate(offers):
             neighbor_keys = keys[position - 1], keys[(position + 1) % len(keys)]
             channel = self._get_channel(connection, index)
             sealing_key = derive_sealing_key(self._state.ledger.inboxes[channel.receiver].key, channel.cursor_key)
             invitation = UploadInvitation(
-                index, is_exposed, batch_id, formats, limits[position], *neighbor_keys, sealing_key
+                index,
+                is_exposed or connection in rare,
+                batch_id,
+                formats,
+                limits[position],
+                *neighbor_keys,
+                sealing_key,
             )
             self._connections.send_request(connection, invitation, batch_id)
             self._open_channels.add(channel)

@@ -157,7 +157,7 @@ class Device:
 
         def begin(core: PeerCore, now: float) -> bool:
             try:
-                core.begin_handover(now, is_permanent=is_permanent)
+                core.begin_handover(now, is_permanent=is_permanent, timeout_s=timeout_s)
             except PeerStateError as error:
                 self._log_event("refused the handover:", error)
                 return False

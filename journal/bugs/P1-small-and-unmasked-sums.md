@@ -1,0 +1,21 @@
+# P1: steps went up unmasked or in small sums
+
+**Found.** By a language model's independent check of an earlier release.
+
+**Symptom.** With slow peers, rare words, budgets and handovers, an unmodified owner's log named who typed a word.
+
+**Cause.** Offers waited four rounds, which is less than a slow peer's round. A stripe that few steps touched never filled a batch. A
+handover ended every wait at once.
+
+**Fix.** Each member tells its group whether it expects to save another step, and offers wait while enough do. A step is offered on all
+stripes, with the same bound throughout a tensor. A handover waits until two rounds before its timeout.
+
+**What remains.** With fewer trainers than `min_aggregation_count`, or a timeout that ends before their next steps, the update must
+still converge. Every estimate then moves by that update, so two reads of an estimate reveal it, whatever the upload was. Zeros from idle members would
+hide its sender only if their bounds resembled the update's, which they do not know. Phones on small budgets are rarely awake together,
+so this is their usual case. These uploads are counted in `exposed_uploads`.
+
+**Test.** The first four tests of `tests/protocol/test_exposure.py`. `test_the_only_update_of_a_group_is_not_exposed` is an expected failure.
+
+**Cost.** Fast members publish at the pace of the eighth fastest. The last steps of a run wait until 7 rounds after the others' last, or 2.5
+of their intervals, and at most 30 rounds, instead of 4. A sparse step costs the bytes of a dense one, and one more rotation.

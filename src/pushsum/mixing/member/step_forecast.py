@@ -1,0 +1,29 @@
+"""Whether a peer will probably save another training step. Owners keep a small batch waiting for such steps."""
+
+import math
+from collections import deque
+
+from pushsum.base import tuning
+from pushsum.overlay.clock import Clock
+
+_INTERVAL_COUNT = 4
+
+
+class StepForecast:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        # The first interval counts from the start of mixing.
+        self._stepped_at = clock.now
+        self._intervals_s: deque[float] = deque(maxlen=_INTERVAL_COUNT)
+        self._expected_until = -math.inf
+
+    @property
+    def expects_step(self) -> bool:
+        return self._clock.now < self._expected_until
+
+    def record_step(self, *, is_slow: bool) -> None:
+        clock = self._clock
+        self._intervals_s.append(clock.now - self._stepped_at)
+        self._stepped_at = clock.now
+        min_duration_s = clock.staleness_limit_s if is_slow else tuning.MIN_STEP_EXPECTATION_ROUNDS * clock.period_s
+        self._expected_until = clock.now + max(min_duration_s, tuning.STEP_INTERVAL_FACTOR * max(self._intervals_s))
