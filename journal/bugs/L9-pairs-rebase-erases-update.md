@@ -10,3 +10,8 @@
 recent updates.
 
 **Test.** `tests/training/test_rebase.py`.
+
+**Open.** In pairs, a language model's check with five trainers and long absences found a few of about 350 steps below
+95% of their receipts, in 7 of 8 runs. A rebase now also keeps the part of an unspread update that the trailing estimate
+has followed for up to 5 rounds. After that, 3 of 6 runs still had up to three such steps, the lowest at 44%. Their cause
+was not traced. `tests/training/test_rebase.py` shows one case that remains: an update that stays unspread for longer.

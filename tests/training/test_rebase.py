@@ -101,6 +101,14 @@ def test_a_rebase_keeps_an_update_that_an_earlier_release_merged_into_the_estima
     assert holding.compute_delta(np.array([0.0, 50.0]), TrainingDistance(100, 100)).tolist() == [0, 50]
 
 
+@pytest.mark.parametrize("round_count", [1, 2, 4, pytest.param(9, marks=pytest.mark.xfail(reason="L9", strict=True))])
+def test_a_rebase_keeps_an_unmixed_update_that_the_trailing_estimate_has_partly_followed(round_count):
+    mean = np.array([1.0, 0.0])
+    base = (1 - 0.8**round_count) * mean
+    holding = StaleHolding(1, TrainingDistance(1, 1), mean, base, np.zeros(2), False, is_base_trailing=True)
+    assert holding.compute_delta(np.array([0.0, 50.0]), TrainingDistance(100, 100)).tolist() == [0, 50]
+
+
 def test_many_returning_phones_never_move_an_estimate_beyond_the_newest_model(create_fleet):
     fleet, values = create_fleet(phone_count=8, seed_weight=PHONE_WEIGHT), []
     newest = train_without(fleet, *fleet.names[:7])

@@ -31,6 +31,8 @@ from pushsum.wire.messages import RebaseReply, RebaseRequest
 MAX_UNACKNOWLEDGED_REBASE_COUNT = 8
 # In each round. The trailing estimate must follow more slowly than an update spreads, which halves it in each exchange.
 _TRAILING_FRACTION = 0.2
+# In 5 rounds, it takes this multiple of what it still lacks of an update that has not spread.
+_MAX_TRAILING_RATIO = 2.0
 _REQUEST_KEY = "rebase"
 
 
@@ -44,6 +46,8 @@ class StaleHolding:
     origin: Array
     # Whether the peer has updates from a release that counted no distance.
     has_uncounted_updates: bool
+    # Whether `base` is the trailing estimate, which has a part of the unmixed updates.
+    is_base_trailing: bool = False
 
     def compute_delta(self, estimate: Array, distance: TrainingDistance) -> Float64Array:
         """Return the change of `mean` that adds the training which `estimate`, at `distance`, has had since.
@@ -59,6 +63,9 @@ class StaleHolding:
         uncertain_norm = abs(distance.reverted - own.reverted) + own.saved - own.published
         uncertain_norm = math.inf if self.has_uncounted_updates else uncertain_norm
         is_backward = delta * (self.mean - self.origin) < 0
+        if self.is_base_trailing:
+            unmixed = _MAX_TRAILING_RATIO * (self.mean - self.base) * is_backward
+            delta += np.clip(-delta, np.minimum(unmixed, 0), np.maximum(unmixed, 0))
         if backward_norm := float(np.linalg.norm(delta[is_backward])):
             delta[is_backward] *= max(0.0, 1 - uncertain_norm / backward_norm)
         if norm := float(np.linalg.norm(delta)):
@@ -204,9 +211,9 @@ class Rebaser(Component):
             origin = state.sum_blocks(self._writer.load_blocks(MODEL_MASS_NAME, to_units(1.0)))
         mean = state.compute_mass() / to_float(weight)
         distance = self._distances.distance
-        return StaleHolding(
-            weight, distance, mean, base.copy(), origin, bool(state.receipts.count and not distance.saved)
-        )
+        has_uncounted_updates = bool(state.receipts.count and not distance.saved)
+        is_base_trailing = state.trailing_estimate is not None
+        return StaleHolding(weight, distance, mean, base.copy(), origin, has_uncounted_updates, is_base_trailing)
 
     def _advance_proposal(self, mixer: Mixer) -> None:
         proposal, state = self._proposal, self._state
