@@ -13,5 +13,5 @@ load too, or at a synchronization if no optimizer can have taken the step.
 **Test.** `tests/training/test_replacement_accounting.py`.
 
 **Still wrong.** Two loops cannot be told from one that trains by loading ([L44](L44-single-load-dropped.md)): one that
-restores the checkpoint into the copy that it trains, and one without an optimizer that synchronizes after a single step
+restores the checkpoint into the copy that it trains, and one without an optimizer or `.grad` that synchronizes after a single step
 of zero. Both are expected failures.

@@ -263,3 +263,11 @@ def test_a_distributed_checkpoint_is_a_replacement_while_logging_is_disabled(tra
     finally:
         logging.disable(logging.NOTSET)
     assert_submits(trainer, 0)
+
+
+@pytest.mark.parametrize(("order", "expected"), [(1, 0), (-1, -2)])
+def test_a_single_load_is_training_unless_the_first_gradient_follows_it(trainer, module, checkpoint, order, expected):
+    for function in (lambda: module.load_state_dict(checkpoint), lambda: module["w"].sum().backward())[::order]:
+        function()
+    trainer.step()
+    assert_submits(trainer, expected)

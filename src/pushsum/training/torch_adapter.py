@@ -116,7 +116,7 @@ class TorchAdapter(ModelAdapter):
         return {}
 
     def prepare_replacement(self) -> None:
-        self.optimizers.prepare_write()
+        self.optimizers.prepare_replacement()
 
     def _scan_module(self) -> None:
         module = self.module

@@ -46,6 +46,8 @@ class ModuleOptimizers:
         # The values that each parameter had before the writes that its optimizers have not followed yet.
         self._old_weights: dict[torch.Tensor, Array] = {}
         self._has_new_write = False
+        # Whether a parameter had a gradient when the last replacement began.
+        self._had_gradient = False
         self.step_count = 0
 
     def prepare_write(self) -> None:
@@ -61,9 +63,15 @@ class ModuleOptimizers:
     def is_optimizer(self, optimizer: Optimizer) -> bool:
         return not self._parameters.isdisjoint(_list_parameters(optimizer))
 
+    def prepare_replacement(self) -> None:
+        self.prepare_write()
+        self._had_gradient = self._has_gradient()
+
     def is_active(self) -> bool:
-        has_gradient = any(each.grad is not None for each in self._parameters)
-        return self.step_count > 0 or (has_gradient and any(map(self.is_optimizer, _find_optimizers())))
+        """A first gradient since the last replacement also counts, since the loop may apply it itself."""
+        if self.step_count:
+            return True
+        return self._has_gradient() and (not self._had_gradient or any(map(self.is_optimizer, _find_optimizers())))
 
     def prepare_step(self, optimizer: Optimizer) -> None:
         """Move the optimizers' copies of the weights by the writes since the last step."""
@@ -96,6 +104,9 @@ class ModuleOptimizers:
                     state[parameter]["sum"].fill_(optimizer.defaults["initial_accumulator_value"])
                 else:
                     del state[parameter]
+
+    def _has_gradient(self) -> bool:
+        return any(each.grad is not None for each in self._parameters)
 
     def _move_copies(self, optimizer: Optimizer, moved_ids: set[int], *, is_new: bool) -> None:
         """`moved_ids` has the `id` of each copy that has moved, since a wrapper may share its optimizer's state."""
