@@ -3,9 +3,11 @@
 import asyncio
 import errno
 import socket
+import threading
 
 import pytest
 
+from pushsum.network import dialing
 from pushsum.network.dialing import DialError, connect_socket
 
 
@@ -42,6 +44,7 @@ def network(monkeypatch):
     network = FakeNetwork()
     monkeypatch.setattr(socket, "getaddrinfo", network.getaddrinfo)
     monkeypatch.setattr(asyncio.SelectorEventLoop, "sock_connect", network.sock_connect)
+    monkeypatch.setattr(dialing, "_nat64_discovery", dialing._Nat64Discovery())
     yield network
     assert all(tcp_socket.fileno() == -1 for tcp_socket in network.sockets)
 
@@ -87,3 +90,24 @@ def test_ipv4_literal_is_reached_through_nat64(network, names, translated_host):
     network.names = names
     network.routes = {"192.0.2.33": errno.ENETUNREACH, translated_host: "accept"}
     assert network.dial_address("192.0.2.33:1") == "192.0.2.33"
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_the_last_nat64_prefix_is_used_during_a_dns_outage(network, monkeypatch, is_silent):
+    network.names = {"ipv4only.arpa": ["64:ff9b::c000:aa"]}
+    network.routes = {"192.0.2.33": errno.ENETUNREACH, "64:ff9b::c000:221": "accept"}
+    network.dial_address("192.0.2.33:1")
+    end_event = threading.Event()
+
+    def fail_discovery(host, port, **options):
+        if host != b"ipv4only.arpa":
+            return network.getaddrinfo(host, port, **options)
+        if is_silent:
+            end_event.wait()
+        raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+
+    monkeypatch.setattr(socket, "getaddrinfo", fail_discovery)
+    try:
+        assert network.dial_address("192.0.2.33:1") == "192.0.2.33"
+    finally:
+        end_event.set()

@@ -93,6 +93,11 @@ async def resolve_address(host: str, port: int) -> list[Candidate]:
 
 async def query_resolver(host: str, port: int) -> list[Candidate]:
     """Return the candidates that the system's resolver gives, IPv4 first."""
+    return await asyncio.wrap_future(start_query(host, port))
+
+
+def start_query(host: str, port: int) -> Future[list[Candidate]]:
+    """Return a future for the result of `query_resolver`. It cannot be cancelled."""
     future: Future[list[Candidate]] = Future()
     future.set_running_or_notify_cancel()
 
@@ -104,7 +109,7 @@ async def query_resolver(host: str, port: int) -> list[Candidate]:
 
     # The loop's executor refuses work once the main thread has returned, and a hung query would block its shutdown.
     threading.Thread(target=run_query, name="pushsum-resolver", daemon=True).start()
-    return await asyncio.wrap_future(future)
+    return future
 
 
 def _list_candidates(results: Iterable[tuple[Any, ...]]) -> list[Candidate]:

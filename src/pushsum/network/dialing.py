@@ -6,6 +6,7 @@ import errno
 import os
 import socket
 from collections.abc import Container, Iterable
+from concurrent.futures import Future
 
 from pushsum.base.descriptors import Headroom, is_within_limit
 from pushsum.network.addresses import (
@@ -14,14 +15,18 @@ from pushsum.network.addresses import (
     parse_address,
     query_resolver,
     resolve_address,
+    start_query,
 )
 from pushsum.network.sockets import StreamSocket, limit_segment_size, share_port
 
 # How connecting to an IPv4 address fails on an IPv6-only network.
 NO_ROUTE_ERRNOS = (errno.ENETUNREACH, errno.EHOSTUNREACH, errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
+_UNKNOWN_HOST_ERRNOS = (socket.EAI_NONAME, socket.EAI_NODATA)
 # RFC 7050: this name has only IPv4 addresses, so its IPv6 addresses reveal the network's NAT64 prefix.
 _NAT64_DISCOVERY_HOST = "ipv4only.arpa"
 _NAT64_DISCOVERY_ADDRESS = socket.inet_aton("192.0.0.170")
+# How long a dial waits for the resolver before it uses the last known prefix.
+_NAT64_REFRESH_TIMEOUT_S = 0.25
 # How long a dial from the punch port tries only IPv4, whose NAT mapping the remote end is meant to observe.
 _IPV6_DELAY_S = 0.5
 # The waits for an earlier connection between the same two ports to finish closing.
@@ -34,6 +39,33 @@ class DialError(Exception):
     def __init__(self, errors: Iterable[Exception]) -> None:
         self.errors = list(errors)
         super().__init__(", ".join(sorted(set(map(_describe_error, self.errors)))))
+
+
+class _Nat64Discovery:
+    """Queries `_NAT64_DISCOVERY_HOST`, and keeps the last answer for the duration of a DNS outage."""
+
+    def __init__(self) -> None:
+        self._hosts: list[str] = []
+
+    async def query_hosts(self) -> list[str]:
+        query = start_query(_NAT64_DISCOVERY_HOST, 0)
+        # An answer after the timeout still serves the next dial.
+        query.add_done_callback(self._record_answer)
+        with contextlib.suppress(OSError):
+            await asyncio.wait_for(asyncio.wrap_future(query), _NAT64_REFRESH_TIMEOUT_S if self._hosts else None)
+            self._record_answer(query)
+        return self._hosts
+
+    def _record_answer(self, query: Future[list[Candidate]]) -> None:
+        try:
+            self._hosts = _list_ipv6_hosts(query.result())
+        except OSError as error:
+            if error.errno in _UNKNOWN_HOST_ERRNOS:
+                self._hosts = []
+
+
+# All peers of a process are on one network.
+_nat64_discovery = _Nat64Discovery()
 
 
 async def connect_socket(
@@ -122,7 +154,7 @@ async def find_nat64_candidates(ipv4_host: str, port: int) -> list[Candidate]:
     # Apple's resolver translates an IPv4 literal itself.
     hosts = await _query_ipv6_hosts(ipv4_host, port)
     if not hosts:
-        for discovered_host in await _query_ipv6_hosts(_NAT64_DISCOVERY_HOST, port):
+        for discovered_host in await _nat64_discovery.query_hosts():
             packed = socket.inet_pton(socket.AF_INET6, discovered_host)
             # RFC 6052: the IPv4 address follows the prefix, whatever its length, and skips byte 8.
             prefix, match, suffix = (packed[:8] + packed[9:]).rpartition(_NAT64_DISCOVERY_ADDRESS)
@@ -134,13 +166,17 @@ async def find_nat64_candidates(ipv4_host: str, port: int) -> list[Candidate]:
 
 async def _query_ipv6_hosts(host: str, port: int) -> list[str]:
     with contextlib.suppress(OSError):
-        return [address[0] for family, address in await query_resolver(host, port) if family == socket.AF_INET6]
+        return _list_ipv6_hosts(await query_resolver(host, port))
     return []
+
+
+def _list_ipv6_hosts(candidates: list[Candidate]) -> list[str]:
+    return [address[0] for family, address in candidates if family == socket.AF_INET6]
 
 
 def _describe_error(error: Exception) -> str:
     if isinstance(error, socket.gaierror):
-        is_unknown = error.errno in (socket.EAI_NONAME, socket.EAI_NODATA)
+        is_unknown = error.errno in _UNKNOWN_HOST_ERRNOS
         return "no such host" if is_unknown else f"cannot resolve the host name: {error.strerror}"
     if isinstance(error, TimeoutError):
         return "timeout while connecting"
