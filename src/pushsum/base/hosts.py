@@ -38,6 +38,10 @@ def is_wildcard(address: str) -> bool:
     return split_address(address)[0] in ("0.0.0.0", "::")
 
 
+def is_loopback(host: str) -> bool:
+    return host == "localhost" or get_scope(host) is Scope.DEVICE
+
+
 def is_on_lan(address: str) -> bool:
     return get_scope(split_address(address)[0]) is Scope.LAN
 

@@ -6,9 +6,10 @@
 import math
 from collections import Counter
 from collections.abc import Container, Hashable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from pushsum.base import tuning
+from pushsum.base.hosts import is_loopback, is_wildcard, join_address, split_address
 from pushsum.base.limits import BoundedDict
 from pushsum.errors import ProtocolError
 from pushsum.ledger.shares import Contact
@@ -162,6 +163,19 @@ class Connections:
         """Return whether `contact` is not connected, and has failed to answer on every route after `since`."""
         return contact.peer_id not in self._by_peer_id and self.dials.has_every_route_failed(contact, since)
 
+    def translate_loopback(self, contact: Contact, sender: Connection) -> Contact:
+        """Return `contact`, with the host of `sender` in place of a loopback host that is not this machine's."""
+        address, own_address, remote_host = contact.address, self.addresses.public, sender.remote_host
+        if address is None or sender.contact.address is None or remote_host is None or is_loopback(remote_host):
+            return contact
+        host, port = split_address(address)
+        outcome = self.dials.get_outcome(address)
+        has_answered = outcome is not None and outcome.peer_id == contact.peer_id
+        is_local_peer = own_address and not is_wildcard(own_address) and is_loopback(split_address(own_address)[0])
+        if not is_loopback(host) or has_answered or is_local_peer:
+            return contact
+        return replace(contact, address=join_address(split_address(sender.contact.address)[0], port))
+
     def connect(self, contact: Contact) -> Connection | None:
         """Return the connection to `contact`. If there is none yet, start to connect and return None."""
         if (connection := self._by_peer_id.get(contact.peer_id)) is not None:
@@ -204,7 +218,7 @@ class Connections:
         connection, token, is_client = self._add(self._take_id(), None), introduction.token, introduction.is_initiator
         connection.is_outbound, connection.is_relayed = is_client, introduction.is_relayed
         connection.punch_addresses = introduction.punch_addresses
-        connection.introduced_address = introduction.contact.address
+        connection.introduced_address = self.translate_loopback(introduction.contact, via).address
         if introduction.is_relayed:
             self._carrier_ids[connection.connection_id] = (via.connection_id,)
             self._effects.openings.append(Tunnel(connection.connection_id, token, via.connection_id, is_client))

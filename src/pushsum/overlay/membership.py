@@ -151,7 +151,10 @@ class Membership(Component):
             self._send_shuffle(connection, is_reconnect=was_lost)
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
-        received = list(shuffle.contacts[: tuning.SHUFFLE_SIZE])
+        received = [
+            (self._connections.translate_loopback(contact, connection), age)
+            for contact, age in shuffle.contacts[: tuning.SHUFFLE_SIZE]
+        ]
         if shuffle.is_reply:
             self._connections.complete_request(connection, _SHUFFLE)
         else:

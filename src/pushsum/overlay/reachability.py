@@ -15,9 +15,12 @@ from pushsum.base.limits import compute_backoff_s
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
+from pushsum.wire.configuration import Capability, Connectivity, GroupConfiguration
 from pushsum.wire.messages import Addresses, DialBackRequest, Hello
 
 _DIAL_BACK = "dial back"
+# With more public peers in the view, another one introduces the members of a group whose owners have failed.
+_MAX_STANDBY_CONTACT_COUNT = 3
 _logger = logging.getLogger(__name__)
 
 
@@ -40,7 +43,7 @@ class Reachability(Component):
         self._dial_back_at = self._clock.now
         self._failed_dial_back_count = 0
         self._rendezvous: Connection | None = None
-        self._keepalive_at = self._rendezvous_dial_at = self._clock.now
+        self._keepalive_at = self._rendezvous_dial_at = self._standby_at = self._clock.now
 
     @property
     def is_public(self) -> bool:
@@ -86,6 +89,33 @@ class Reachability(Component):
         if not self.is_public:
             self._keep_rendezvous()
 
+    def keep_standby_connection(self, configuration: GroupConfiguration) -> None:
+        """Stay connected to one punching member if all owners are public, so that it can introduce the others later."""
+        clock = self._clock
+        if (
+            self.is_public
+            or clock.now < self._standby_at
+            or self._membership.contact_count > _MAX_STANDBY_CONTACT_COUNT
+        ):
+            return
+        self._standby_at = clock.now + self._keepalive_interval_s
+        contacts = {
+            each.contact.peer_id: each.contact
+            for each in configuration.members
+            if each.connectivity is Connectivity.PUNCHING and each.capability > Capability.LEAVING
+        }
+        needs_standby = contacts and contacts.keys().isdisjoint(
+            (configuration.coordinator.peer_id, *configuration.owner_ids)
+        )
+        if not needs_standby or min(contacts) == self._state.ledger.peer_id:
+            return
+        if (connection := self._connections.connect(contacts[min(contacts)])) and not connection.is_relayed:
+            self._connections.send_keepalive(connection)
+
+    @property
+    def _keepalive_interval_s(self) -> float:
+        return min(max(tuning.KEEPALIVE_ROUNDS * self._clock.period_s, tuning.MIN_KEEPALIVE_S), tuning.KEEPALIVE_S)
+
     def _advance_dial_back(self, port: int) -> None:
         clock = self._clock
         asked = self._dial_back and self._connections.get(self._dial_back[0].connection_id)
@@ -111,8 +141,7 @@ class Reachability(Component):
         clock, connections, connection = self._clock, self._connections, self._rendezvous
         if connection is not None and connections.get_by_peer_id(connection.contact.peer_id) is connection:
             if clock.is_due(self._keepalive_at):
-                interval_s = max(tuning.KEEPALIVE_ROUNDS * clock.period_s, tuning.MIN_KEEPALIVE_S)
-                self._keepalive_at = clock.now + min(interval_s, tuning.KEEPALIVE_S)
+                self._keepalive_at = clock.now + self._keepalive_interval_s
                 clock.schedule(self._keepalive_at)
                 connections.send_keepalive(connection)
         elif dialed := self._list_dialed():
