@@ -222,6 +222,16 @@ async def test_dials_wait_at_the_connection_limit(open_endpoint, monkeypatch):
 
 
 @run_async
+async def test_the_oldest_connection_makes_room_at_the_connection_limit(open_endpoint, monkeypatch):
+    monkeypatch.setattr(transport, "MAX_CONNECTION_COUNT", 8)
+    monkeypatch.setattr(transport, "_MIN_EVICTION_AGE_S", 0.0)
+    client, server = await open_endpoint(), await open_endpoint()
+    for connection_id in range(1, 10):
+        await assert_delivers(client, server, connection_id=connection_id)
+    assert (await client.take_event(Disconnected)).connection_id == 1
+
+
+@run_async
 async def test_unread_frames_are_bounded_and_do_not_block_small_ones(open_endpoint):
     client, server = await open_endpoint(), await open_endpoint()
     frame = bytes(3 * 2**20)

@@ -31,6 +31,11 @@ MAX_FIRST_FRAME_SIZE_BYTES = 64 * 1024
 HANDSHAKE_TIMEOUT_S = 30.0
 # At the handshake limit, a handshake older than this makes room, so that silent sockets cannot lock peers out.
 _HANDSHAKE_EVICTION_AGE_S = 2.0
+# At the connection limit, the oldest inbound connection makes room, at most once in each period.
+_EVICTION_PERIOD_S = 1.0
+_MIN_EVICTION_AGE_S = 10.0
+# With fewer inbound connections, the application has taken the descriptors, and might take each freed one too.
+_MIN_EVICTION_CANDIDATE_COUNT = 8
 _ACCEPT_RETRY_PERIOD_S = 0.02
 # An invalidated listener need not become readable, so it is also checked at this period.
 _LISTENER_CHECK_PERIOD_S = 5.0
@@ -87,6 +92,7 @@ class Transport:
         self._relays: dict[int, Relay] = {}
         self._relay_quota = None if relay_bytes_per_s is None else RateLimiter(relay_bytes_per_s)
         self._inbound_ids = itertools.count(-1, -1)
+        self._evicted_at = -math.inf
         self._listener: Listener | None = None
         self._accept_timer: asyncio.TimerHandle | None = None
 
@@ -266,7 +272,7 @@ class Transport:
         self._add_connection(next(self._inbound_ids), is_client=False).attach_socket(tcp_socket, socket_address[0])
 
     def _make_room(self, listener: socket.socket) -> bool:
-        """Return whether one more inbound connection is within the limits, evicting a stalled handshake if needed."""
+        """Return whether one more inbound connection is within the limits, evicting another one if needed."""
         handshakes = [
             connection
             for connection in self._connections.values()
@@ -281,7 +287,19 @@ class Transport:
         if handshakes and self._link.loop.time() - handshakes[0].start_time > _HANDSHAKE_EVICTION_AGE_S:
             handshakes[0].abort()
             return True
-        return False
+        return not handshakes and not self.is_refusing and self._evict_oldest_connection()
+
+    def _evict_oldest_connection(self) -> bool:
+        """Return whether one was closed. Rendezvous connections are never idle, and would lock out new peers."""
+        now = self._link.loop.time()
+        if now < self._evicted_at + _EVICTION_PERIOD_S:
+            return False
+        inbound = [each for each in self._connections.values() if each.connection_id < 0]
+        if len(inbound) < _MIN_EVICTION_CANDIDATE_COUNT or now < inbound[0].start_time + _MIN_EVICTION_AGE_S:
+            return False
+        self._evicted_at = now
+        inbound[0].abort()
+        return True
 
     def _check_listener(self, listener: Listener) -> None:
         if listener.rebind_if_invalid():
