@@ -154,6 +154,22 @@ def test_a_peer_that_has_spent_its_budget_can_leave(open_pair, tmp_path):
     assert not read_holdings(tmp_path / "phone").mass["w"].any()
 
 
+@pytest.mark.xfail(reason="H24", raises=PeerTimeoutError)
+def test_the_reserve_pays_for_a_leave_with_a_large_model(open_peer):
+    rng, parameter_count = np.random.default_rng(0), 500_000
+    model = {"w": rng.standard_normal(parameter_count, np.float32)}
+    host = open_peer("host", model=model)
+    budget = Budget(duration_s=NIGHT_S, network_bytes=12 * parameter_count)
+    phone = open_peer("phone", model=model, seeds=[host.address], listen=None, budget=budget)
+    while not (status := phone.get_status()).is_throttled:
+        with contextlib.suppress(BudgetError, PeerTimeoutError):
+            update = {"w": 0.1 * rng.standard_normal(parameter_count, np.float32)}
+            receipt = phone.submit_update(update, update_id=str(status.update_count))
+            phone.wait_for_estimate(mixed_after=receipt, timeout_s=1)
+    wait_until(lambda: phone.get_status().phase == "dormant")
+    phone.leave(TIMEOUT_S)
+
+
 def test_requests_from_other_peers_cannot_exceed_the_network_limit(open_peer, monkeypatch):
     monkeypatch.setattr(BudgetSchedule, "update_throttle", lambda *_: Throttle.NONE)
     budget = Budget(duration_s=NIGHT_S, network_bytes=MIN_NETWORK_BYTES)
