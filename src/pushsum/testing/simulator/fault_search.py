@@ -29,7 +29,7 @@ from pushsum.testing.simulator.swarm_checks import (
 )
 from pushsum.testing.simulator.topology import assign_address_families, block_random_pairs
 
-# These remove routes between hosts, and last until the healed swarm has converged.
+# These remove routes between hosts, and last until a later phase removes the first seed.
 _ROUTE_FAULT_NAMES = ("address_families", "blocked_pairs")
 FAULT_NAMES = (*FAULTS, *_ROUTE_FAULT_NAMES, *SETTLED_FAULTS)
 _ROUTE_FAULT_PROBABILITY = 0.1
@@ -71,6 +71,7 @@ def run_seed(
     swarm = _draw_swarm(seed, Scheduler(trace))
     failures: dict[str, str] = {}
     schedule, swarm.oracle.violations = FaultSchedule(swarm), failures
+    swarm.oracle.allows_negative_updates = False
     # Simulated peers warn of the faults that the search itself injects.
     previous_level = _PROTOCOL_LOGGER.level
     _PROTOCOL_LOGGER.setLevel(logging.CRITICAL)
@@ -216,9 +217,10 @@ def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
     epilogue = rng.choice(("long_partition", "final_suspend", "final_leave", None))
     if epilogue is None or len(names) < 2 or swarm.oracle.compute_total(swarm.oracle.list_live()).weight <= 0:
         return
-    # Each epilogue may take the only common neighbor from the peers that it checks.
-    swarm.network.restore_routes()
     rng.shuffle(names)
+    if epilogue == "long_partition" or _FIRST_SEED_NAME in names[:2]:
+        # That may take the only common neighbor from the peers that are checked.
+        swarm.network.restore_routes()
     counts[epilogue] += 1
     swarm.scheduler.log_event("swarm", epilogue, names)
     if epilogue == "long_partition":
@@ -238,7 +240,6 @@ def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
 
 def _run_settled_faults(swarm: Swarm, counts: Counter[str], fault_names: Collection[str]) -> None:
     """Each has its own random stream. It always runs if `fault_names` is a subset that includes it."""
-    swarm.network.restore_routes()
     for name, (run_fault, probability) in SETTLED_FAULTS.items():
         rng = random.Random(f"{name} {swarm.workload.seed}")
         if name in fault_names and (rng.random() < probability or set(fault_names) < set(FAULT_NAMES)):

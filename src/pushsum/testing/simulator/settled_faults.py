@@ -33,7 +33,8 @@ _STALE_TOLERANCE = 0.05
 def run_mass_kill(swarm: Swarm, rng: random.Random) -> bool:
     """Settle a converged swarm, kill at least 90% of its weight for over the departure timeout, and restart it.
 
-    In half of the runs, peers save updates while they are killed. Return False if the swarm does not settle.
+    In half of the runs, peers save updates while they are killed. Return False if the swarm does not settle, which
+    only a lost or copied disk excuses.
     """
     devices = sorted(swarm.devices.values(), key=_get_weight)
     survivors = devices[: rng.randrange(2, max(3, len(devices)))]
@@ -42,7 +43,12 @@ def run_mass_kill(swarm: Swarm, rng: random.Random) -> bool:
     missing_weight = sum(map(_get_weight, survivors)) * fraction / (1 - fraction) - sum(map(_get_weight, victims))
     if missing_weight > 0:
         victims += _add_heavy_peers(swarm, rng, missing_weight)
+    if any(each.name == next(iter(swarm.hosts)) for each in victims):
+        # The first host may be the only common neighbor of the survivors.
+        swarm.network.restore_routes()
     if not start_stability_check(swarm):
+        may_withhold = swarm.oracle.copy_count or not has_joined_weight(swarm)
+        require(may_withhold, "settlement", f"the swarm has not settled after {MAX_CONVERGENCE_ROUNDS} rounds")
         return False
     on_stop, swarm.on_stop = swarm.on_stop, lambda device: None
     # Mixing in pairs may magnify an update, and so does the target itself if weight has been destroyed.
@@ -52,7 +58,8 @@ def run_mass_kill(swarm: Swarm, rng: random.Random) -> bool:
                 swarm.scheduler.call_later((index + rng.random()) * swarm.period_s, swarm.submit_update, device.name)
         swarm.run_rounds(2 * rng.random())
     gap_rounds = rng.choice((0, 1, 10)) / max(1, len(victims))
-    swarm.scheduler.call_later(_MAX_WITHHOLDING_ROUNDS * swarm.period_s, _accept_late_mass, swarm, survivors)
+    if max(each.history.client.weight for each in victims) > sum(map(_get_weight, survivors)):
+        swarm.scheduler.call_later(_MAX_WITHHOLDING_ROUNDS * swarm.period_s, _accept_late_mass, swarm, survivors)
     for device in rng.sample(victims, len(victims)):
         device.stop(is_power_lost=rng.random() < 0.5)
         swarm.run_rounds(gap_rounds)
