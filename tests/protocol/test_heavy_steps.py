@@ -30,3 +30,18 @@ def test_a_step_waits_for_the_weight_that_it_was_scaled_for(stopped_names, has_r
     assert swarm.devices["b"].get_estimate().is_current
     swarm.network.heal()
     assert_converges_to(swarm, start_value + 1)
+
+
+@pytest.mark.xfail(reason="H62", strict=True)
+def test_an_update_is_not_withheld_with_a_heavy_step():
+    swarm = create_swarm("abcdefghijkl")
+    assert_converges_to(swarm, 1 + submit_update(swarm, "a", 1.0, as_step=True).scale / 12)
+    for name in "cdefghijkl":
+        swarm.network.set_offline(name, True)
+    swarm.run_rounds(0.2)
+    submit_update(swarm, "a", 1.0, as_step=True)
+    start_value = swarm.devices["b"].get_estimate().tensors["w"].max()
+    submit_update(swarm, "a", 2.0)
+    restart_peer(swarm, "a")
+    swarm.run_rounds(40)
+    assert swarm.devices["b"].get_estimate().tensors["w"].max() > start_value + 0.99

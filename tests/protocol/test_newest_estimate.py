@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, wait_until
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
 
 for_each_mixing = pytest.mark.parametrize("mixing", ["groups", "pairs"])
 
@@ -181,3 +181,48 @@ def test_a_new_public_peer_adopts_the_newest_estimate_of_stale_phones_that_canno
     device = add_peer(swarm, "a", 7.0, adopt=True)
     wait_until(swarm, lambda: not device.state.is_joining)
     assert device.call(lambda core, _: core.get_join_receipt()).adopted_tensors["w"][0] == pytest.approx(2, abs=1e-2)
+
+
+@pytest.mark.xfail(reason="H63", strict=True)
+@for_each_mixing
+def test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone(mixing):
+    swarm = create_swarm("ab", mixing=mixing)
+    swarm.destroy_disk("b")
+    restart_peer(swarm, "a")
+    swarm.run_rounds(45)
+    device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
+    wait_until(swarm, lambda: not device.state.is_joining, 60)
+
+
+def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightless_phones():
+    swarm = create_swarm("abc")
+    add_peer(swarm, "spare", weight=1e-6)
+    assert_converges_to(swarm, 1.0)
+    swarm.devices["spare"].stop()
+    submit_update(swarm, "b", 3.0)
+    swarm.run_rounds(45)
+    for name in "bc":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.destroy_disk("a")
+    for name in ("spare", "b", "c"):
+        swarm.devices[name].start()
+    swarm.run_rounds(45)
+    assert swarm.devices["b"].get_estimate().tensors["w"][0] == pytest.approx(2.0, rel=0.01)
+
+
+@pytest.mark.xfail(reason="L52", strict=True)
+def test_one_update_of_old_weightless_phones_does_not_replace_a_newer_model():
+    swarm = create_swarm("abcde")
+    for name in "bc":
+        complete_handover(swarm, name, is_permanent=False)
+    submit_update(swarm, "d", 45.0)
+    swarm.run_rounds(45)
+    for name in "de":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.destroy_disk("a")
+    for names in ("bc", "de"):
+        for name in names:
+            swarm.devices[name].start()
+        submit_update(swarm, "b", 0.04)
+        swarm.run_rounds(20)
+    assert swarm.devices["d"].get_estimate().tensors["w"][0] > 9.9

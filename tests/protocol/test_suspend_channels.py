@@ -232,6 +232,20 @@ def test_a_suspend_after_a_restart_leaves_no_share_for_the_previous_incarnation(
     assert_converges_to(swarm, 2.0)
 
 
+def test_a_suspend_sends_no_shares_for_departed_peers():
+    swarm = create_swarm("abc", stripe_count=3, departure_timeout_s=600.0)
+    end_fault = start_fault(swarm, "c", "offline")
+    submit_update(swarm, "a", 3.0)
+    swarm.run_rounds(65)
+    protocol = get_protocol(swarm, "a")
+    channels = {channel for channel, outbox in protocol.state.outboxes.items() if outbox.count_open_shares()}
+    complete_handover(swarm, "a", is_permanent=False)
+    assert channels and not channels & swarm.devices["b"].state.outboxes.keys()
+    swarm.devices["a"].start()
+    end_fault()
+    assert_converges_to(swarm, 2.0)
+
+
 def test_a_suspend_outlasts_the_failure_of_its_successor():
     swarm, owner, (phone, *_) = create_swarm_with_sum("abcd")
     end_fault, device = start_fault(swarm, owner, "pause"), swarm.devices[phone]

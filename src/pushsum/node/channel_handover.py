@@ -73,7 +73,7 @@ class ChannelHandover(Component):
         inboxes, cutoff = self._list_inboxes(), self._clock.local_time - departure_timeout_s
         if any(bool(self._senders) if each.ended_at is None else each.ended_at > cutoff for each in inboxes.values()):
             return True
-        return any(self._is_open(channel) for channel in self._list_channels(inboxes))
+        return any(self._is_open(channel) for channel in self._list_channels(inboxes, departure_timeout_s))
 
     def advance(self, departure_timeout_s: float) -> bool:
         """Ask the expected senders, or pass the channels to a successor. Return whether none is open any more."""
@@ -87,7 +87,7 @@ class ChannelHandover(Component):
         if is_delivering or (self._senders and not clock.is_due(self._reply_deadline)):
             return False
         if (successor := self._choose_successor()) is not None:
-            self._commit_records(successor)
+            self._commit_records(successor, departure_timeout_s)
         elif clock.is_due(self._search_at):
             self._search_successor()
         return False
@@ -111,12 +111,14 @@ class ChannelHandover(Component):
             and not ledger.find_holder_depths(inbox)
         }
 
-    def _list_channels(self, inboxes: dict[int, Inbox]) -> list[Channel]:
+    def _list_channels(self, inboxes: dict[int, Inbox], departure_timeout_s: float) -> list[Channel]:
         """Return the channels whose outboxes move with `inboxes`.
 
         A masked upload is refunded through its sender's inbox, and a share to this disk needs its receiver's.
+        One whose receiver has been absent for `departure_timeout_s` stays, or each uninstall would slow every suspend.
         """
         kept = self._state.ledger.inboxes.keys() - inboxes.keys()
+        cutoff = self._clock.local_time - departure_timeout_s
         return [
             channel
             for channel, outbox in self._state.outboxes.items()
@@ -124,6 +126,12 @@ class ChannelHandover(Component):
                 channel.sender not in kept
                 if channel.is_upload
                 else channel.receiver not in kept and outbox.count_open_shares()
+            )
+            and (
+                channel.is_upload
+                or channel.receiver in inboxes
+                or outbox.waiting_since >= cutoff
+                or self._connections.get_by_peer_id(outbox.receiver.peer_id)
             )
         ]
 
@@ -159,9 +167,9 @@ class ChannelHandover(Component):
             self._connections.connect(contact)
         self._membership.sample(tuning.SAMPLE_COUNT)
 
-    def _commit_records(self, successor: Contact) -> None:
+    def _commit_records(self, successor: Contact, departure_timeout_s: float) -> None:
         inboxes = self._list_inboxes()
-        channels = self._list_channels(inboxes)
+        channels = self._list_channels(inboxes, departure_timeout_s)
         handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload])
         handovers += [HandoverRecords(inboxes={incarnation: inbox}) for incarnation, inbox in inboxes.items()]
         handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload])

@@ -1,0 +1,13 @@
+# H61: every `suspend` passed on all shares for uninstalled peers
+
+**Found by.** A language model's independent check of the fixes for L2 and L11.
+
+**Symptom.** After twelve uninstalls, suspends in an idle swarm took up to 3.9 rounds instead of 0.4.
+
+**Cause.** A suspend passes on every open outbox, and outboxes never expire.
+
+**Fix.** Partly fixed. An outbox whose receiver has been absent for `departure_timeout_s` stays on its disk, so a suspend sends only the shares of that period. Many uninstalls within it still slow a suspend. Summing a channel's publishes was not tried.
+
+**Test.** `test_a_suspend_sends_no_shares_for_departed_peers`.
+
+**Cost.** A peer that returns after that timeout gets such shares only once their holder has resumed, as in release 0.3.

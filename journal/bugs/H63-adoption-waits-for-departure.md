@@ -1,0 +1,13 @@
+# H63: a new peer waits for the departure timeout of a lost one
+
+**Found by.** The fault search: seeds 2000033 and 2000315 at 260d731.
+
+**Symptom.** Of two running peers, one was still adopting, and neither was current after 60 rounds.
+
+**Cause.** The other lacks a lost peer's weight. It cannot tell that from being cut off from a newer model, so it serves no estimate (W17). Seed 13 at 68e425e was the case with several stale phones, which 5bf7267 fixed.
+
+**Fix.** Open. Serving it would bring back the wrong answer of W17.
+
+**Test.** `test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone`, expected to fail.
+
+**Cost.** None.
