@@ -3,6 +3,9 @@
 One entry for each key design decision: the problem, the options tried with their numbers, the wrong guesses, and the
 choice. Entries describe the commits that they name. The current figures are in [the docs](../docs/performance.md).
 
+[`bugs/`](bugs) has one entry for each bug, fixed or open. In an id, L is lost data, W a wrong answer, H a hang or crash, P a
+privacy or security hole, and N a bug that was found during a redesign that was dropped.
+
 [Persistent groups](persistent-groups.md) replaced the protocol of 0.1. An entry marked *replaced* describes that protocol.
 One marked *partly replaced* was written for it, and some of its decisions still hold.
 
