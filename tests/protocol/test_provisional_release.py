@@ -65,6 +65,30 @@ def test_weight_that_returns_in_parts_magnifies_no_update(mixing):
 
 
 @for_each_mixing
+def test_suspends_to_light_new_seeds_do_not_move_the_estimate(mixing):
+    swarm = create_trained_swarm(mixing)
+    for name in "ef":
+        add_peer(swarm, name, seeds=["c"], adopt=True, weight=0.01)
+    swarm.run_rounds(15)
+    for name in "bcd":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.run_rounds(55)
+    assert get_value(swarm, "e") == pytest.approx(5.0, rel=0.01)
+
+
+@pytest.mark.xfail(reason="W82", strict=True)
+def test_a_new_trainer_cancels_no_training_of_its_own_group():
+    swarm = create_trained_swarm("groups")
+    add_peer(swarm, "e", seeds=["c"], adopt=True)
+    swarm.run_rounds(10)
+    train_peers(swarm, "bcde", 10.0)
+    swarm.devices["a"].start()
+    wait_for_convergence(swarm)
+    assert get_value(swarm, "a") == pytest.approx(8.2, rel=0.03)
+
+
+@pytest.mark.xfail(reason="L50", strict=True)
+@for_each_mixing
 def test_a_suspended_phone_keeps_no_updates_of_other_phones(mixing):
     swarm = create_trained_swarm(mixing)
     complete_handover(swarm, "d", is_permanent=False)

@@ -32,8 +32,6 @@ class LocalMass:
     private_stripe_bits: int = 0
     provisional_weight: int = 0
     provisional_mass: dict[int, Float64Array] = field(default_factory=dict)
-    # By stripe index, the weight of the peers whose provisional mass this disk has taken over.
-    inherited_weights: dict[int, float] = field(default_factory=dict)
 
     @property
     def mixing_weight(self) -> int:
@@ -104,16 +102,11 @@ class LocalMass:
         if (values := self.sums.pop(stripe.index, None)) is not None:
             self.add_pending(stripe, values, 1.0)
 
-    def inherit_provisional_mass(self, stripe: Stripe, values: Array, weight: float) -> None:
-        _add_to_stripe(self.provisional_mass, stripe, values, weight)
-        self.inherited_weights[stripe.index] = self.inherited_weights.get(stripe.index, 0.0) + abs(weight)
-
     def release_provisional_mass(self, stripes: Sequence[Stripe], fraction: float) -> None:
         for index, mass in self.provisional_mass.items():
             self.add_pending(stripes[index], mass, fraction)
         kept = 1 - fraction
         self.provisional_mass = {index: kept * mass for index, mass in self.provisional_mass.items() if kept}
-        self.inherited_weights = {index: kept * weight for index, weight in self.inherited_weights.items() if kept}
 
     def merge_pending(self, stripe: Stripe) -> None:
         self.release_sum(stripe)

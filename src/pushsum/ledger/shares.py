@@ -109,8 +109,6 @@ class MassShare:
     kind: ShareKind
     block: Block
     correction: Correction = Correction()
-    # Whether it is provisional mass, which its receiver keeps as such.
-    is_provisional: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,7 +13,7 @@ import numpy as np
 
 from pushsum.base import tuning
 from pushsum.ledger.records import ProvisionalMassReleased, ProvisionalWeightSet
-from pushsum.ledger.shares import Contact, MassShare, RawBlock, ShareKind
+from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.rebase_updates import save_rebase_update
@@ -71,8 +71,7 @@ def reduce_provisional_weight(context: PeerContext, units: int, *, is_rest_depar
     if 0 < units >= holding.provisional_weight:
         return
     fraction = 1 - units / max(1, holding.provisional_weight)
-    own_weight = to_float(holding.provisional_weight or state.joined_weight)
-    weight = own_weight + max(holding.inherited_weights.values(), default=0.0)
+    weight = to_float(holding.provisional_weight or state.joined_weight)
     start, end = (0.0, math.inf) if is_rest_departed else state.training.concurrent_range or (0.0, 0.0)
     blocks = [RawBlock(index, 1 / weight, mass) for index, mass in holding.provisional_mass.items()]
     if units:
@@ -87,12 +86,10 @@ def reduce_provisional_weight(context: PeerContext, units: int, *, is_rest_depar
         save_rebase_update(context, change, scale, context.clock.local_time, is_correction=True)
 
 
-def hand_over_provisional_mass(writer: StateWriter, transfers: Transfers, successor: Contact) -> None:
-    """Commit the provisional mass, which has other peers' updates, to `successor`."""
-    holding, own_weight, blocks = writer.state.holding, to_float(writer.state.joined_weight), list[RawBlock]()
-    for index, mass in holding.provisional_mass.items():
-        weight = own_weight + holding.inherited_weights.get(index, 0.0)
-        blocks.append(RawBlock(index, weight, mass / weight))
+def withhold_provisional_mass(writer: StateWriter, transfers: Transfers, units: int) -> None:
+    """Make the provisional mass a share, which waits for a weight of `units` at the peer's successor."""
+    state, weight = writer.state, to_float(units)
+    blocks = [RawBlock(index, weight, mass / weight) for index, mass in state.holding.provisional_mass.items()]
     release_provisional_mass(writer)
     for block in blocks:
-        transfers.commit(successor, MassShare(ShareKind.WITHHELD, block, is_provisional=True))
+        transfers.commit(state.own_contact, MassShare(ShareKind.WITHHELD, block))

@@ -17,7 +17,6 @@ from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.shares import Contact
 from pushsum.mixing.interface import Mixer, Withdrawal
 from pushsum.mixing.precision import Precision
-from pushsum.mixing.provisional_weight import hand_over_provisional_mass, has_provisional_updates
 from pushsum.node.channel_handover import ChannelHandover, detach_outboxes
 from pushsum.node.life_cycle import CLOSING_STATES, LEAVE_STATES, TRANSITIONS, Event, State
 from pushsum.overlay.context import Component, PeerContext
@@ -96,7 +95,6 @@ class Handover(Component):
         self.blocker = "no reachable peer has acknowledged its last shares"
         self._keeps_pending_mass = mixer.has_group and mixer.get_status().is_waiting_for_weight
         self._withdrawal = mixer.withdraw(is_permanent=is_permanent)
-        hand_over_provisional_mass(self._writer, self._transfers, self._withdrawal.successors[-1])
         self.channels.start(self._withdrawal.successors)
         return HandoverEvent.WITHDRAWN
 
@@ -112,9 +110,7 @@ class Handover(Component):
         if self._state.holding.weight or self._connections or (mixer is not None and mixer.has_group):
             return False
         return is_settled and not (
-            self.channels.has_open_channels(self.settings.departure_timeout_s)
-            or self._has_unsent_mass()
-            or has_provisional_updates(self._state)
+            self.channels.has_open_channels(self.settings.departure_timeout_s) or self._has_unsent_mass()
         )
 
     def _has_unsent_mass(self, stripe_indexes: Iterable[int] | None = None) -> bool:
@@ -127,7 +123,7 @@ class Handover(Component):
         holding, ledger, timeout_s = self._state.holding, self._state.ledger, self.settings.departure_timeout_s
         if not self._transfers.is_delivering:
             late_stripes = () if self._keeps_pending_mass else holding.changed_stripes | holding.sums.keys()
-            if holding.weight or holding.provisional_mass or (late_stripes and self._has_unsent_mass(late_stripes)):
+            if holding.weight or (late_stripes and self._has_unsent_mass(late_stripes)):
                 # Weight or mass has arrived late. A new incarnation would write all of the peer's mass to disk.
                 return HandoverEvent.MIXER_NEEDED
             if ledger.head.incarnation not in ledger.inboxes and self.channels.has_open_channels(timeout_s):
@@ -140,8 +136,8 @@ class Handover(Component):
         """Take the next step after a leaver's withdrawal. Every share must be acknowledged or in doubt."""
         state = self._state
         has_open_shares = any(outbox.count_open_shares() for outbox in state.outboxes.values())
-        if state.holding.weight or state.holding.provisional_mass or (has_open_shares and not state.ledger.inboxes):
-            # Weight or provisional mass has arrived late, or the successor has failed.
+        if state.holding.weight or (has_open_shares and not state.ledger.inboxes):
+            # Weight has arrived late, or the successor has failed.
             return HandoverEvent.INCARNATION_NEEDED
         if state.ledger.inboxes:
             self._commit_records(self._withdrawal.successors[-1])

@@ -111,6 +111,11 @@ class PendingWeight(MixingComponent):
 
     def withhold_waiting_mass(self) -> None:
         """Make the mass that waits for weight a share, so that it goes on waiting at this peer's successor."""
+        units = max(
+            self._state.joined_weight,
+            int(tuning.MIN_REMAINING_WEIGHT_FRACTION * self._group.configuration.joined_weight),
+        )
+        provisional_weight.withhold_provisional_mass(self._writer, self._transfers, units)
         if self._group.configuration.weight < self.units:
             self._reduce_weight(max(1, self._group.configuration.weight))
 

@@ -1,0 +1,13 @@
+# W82: a new trainer makes provisional peers cancel their training
+
+**Found by.** A language model's independent check of the fix for W80.
+
+**Symptom.** Phones and a new peer trained to 10 while their seed was down. At its return, all fell to 5.55.
+
+**Cause.** The new peer has no provisional mass, so its steps raise the distance that the others take for training of the absent weight.
+
+**Fix.** Open, and not attempted. Steps in a group with provisional weight should raise no distance.
+
+**Test.** `test_a_new_trainer_cancels_no_training_of_its_own_group`, expected to fail.
+
+**Cost.** None.
