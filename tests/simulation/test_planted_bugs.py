@@ -148,7 +148,6 @@ BUGS = {
         "current",
     ),
     "stale base accepted": (wrap_function(updates, "save_update", ignore_base), ("sleep",), "stale update"),
-    "stale mass not limited": (skip_function(Uploader, "record_rebase"), ("offline_training", "update"), "stale peer"),
     "old mass kept in outboxes": (
         skip_function(generation_transitions, "_convert_records"),
         ("generation", "training", "power_loss"),
@@ -168,6 +167,25 @@ def test_planted_bug_is_caught(name, monkeypatch):
         if expected_failure in failures and not run_seed(seed, fault_names).failures:
             return
     pytest.fail(f"no seed below {MAX_SEED_COUNT} failed the check {expected_failure!r}")
+
+
+def test_stale_mass_that_is_not_limited_is_caught(monkeypatch):
+    """After random faults a stale peer usually gets a stale share too, which also raises `stale_shares_limited`."""
+
+    def restart_stale_peer():
+        swarm = create_swarm("abc", staleness_limit_rounds=6)
+        swarm.run_rounds(5)
+        swarm.devices["c"].stop()
+        swarm.run_rounds(5)
+        submit_update(swarm, "a", 30.0)
+        swarm.run_rounds(10)
+        swarm.devices["c"].start()
+        swarm.run_rounds(10)
+
+    restart_stale_peer()
+    monkeypatch.setattr(*skip_function(Uploader, "record_rebase"))
+    with pytest.raises(PromiseViolationError, match="stale peer"):
+        restart_stale_peer()
 
 
 def test_a_receipt_that_precedes_its_sync_is_caught(monkeypatch):
