@@ -73,6 +73,9 @@ def test_suspends_to_light_new_seeds_do_not_move_the_estimate(mixing):
     for name in "bcd":
         complete_handover(swarm, name, is_permanent=False)
     swarm.run_rounds(55)
+    for name in "bcd":
+        swarm.devices[name].start()
+    swarm.run_rounds(40)
     assert get_value(swarm, "e") == pytest.approx(5.0, rel=0.01)
 
 

@@ -150,6 +150,9 @@ class PendingWeight(MixingComponent):
     def _replace_provisional_weight(self) -> None:
         """Give up as much provisional weight as the group has regained."""
         group, own = self._group.configuration, self._group.own_member
+        if not own.joined_weight:
+            # In a handover, the group no longer counts the weight that this peer's mass waits for.
+            return
         self._majority_since = min(self._majority_since, self._clock.now) if group.has_most_weight else math.inf
         if self._has_regained_weight():
             provisional_weight.reduce_provisional_weight(self._context, 0)
