@@ -6,8 +6,6 @@
 
 **Cause.** Any positive weight was the whole mean.
 
-**Fix.** In groups, a peer assumes provisional weight at once if all held weight is stale, and under an eighth of its joined weight. Pairs are unchanged.
+**Fix.** Open. An attempt assumed provisional weight at once beside light stale weight, and was undone. It failed with two stale seeds, and exposed swarms without any fault to the open bugs of provisional weight.
 
-**Test.** `test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightless_phones`.
-
-**Cost.** That of provisional weight.
+**Test.** `test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightless_phones`, expected to fail.

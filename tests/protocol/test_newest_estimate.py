@@ -194,6 +194,7 @@ def test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone(
     wait_until(swarm, lambda: not device.state.is_joining, 60)
 
 
+@pytest.mark.xfail(reason="L51", strict=True)
 def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightless_phones():
     swarm = create_swarm("abc")
     add_peer(swarm, "spare", weight=1e-6)

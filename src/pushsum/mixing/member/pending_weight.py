@@ -184,10 +184,6 @@ class PendingWeight(MixingComponent):
             return False
         if state.holding.provisional_mass or (group.provisional_weight and state.holding.weight < state.joined_weight):
             return True
-        is_all_stale = all(each.is_stale for each in group.members if each.weight)
-        if is_all_stale and 0 < group.weight < tuning.STALE_WEIGHT_FRACTION * state.joined_weight:
-            # However light, that weight would be the whole mean, and replace a newer estimate.
-            return True
         if not is_overdue or group.weight >= self.units:
             return False
         is_withheld_step = state.is_last_update_step and self.units > MAX_MAGNIFICATION * group.weight
