@@ -19,3 +19,6 @@ so this is their usual case. These uploads are counted in `exposed_uploads`.
 
 **Cost.** Fast members publish at the pace of the eighth fastest. The last steps of a run wait until 7 rounds after the others' last, or 2.5
 of their intervals, and at most 30 rounds, instead of 4. A sparse step costs the bytes of a dense one, and one more rotation.
+
+**Regressions.** An independent check found that `suspend` timed out in 3 of 4 runs with 40 ms of delay, because it kept only two rounds
+of any timeout. It now also keeps half of the timeout beyond six rounds. [H65](H65-trainer-timeout-slow-members.md) is open.

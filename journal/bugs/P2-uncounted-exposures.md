@@ -17,3 +17,7 @@
 - An owner sees who is in each batch, and so can count a member's batches and compare sums. Only differential privacy bounds that.
 
 **Test.** The later tests of `tests/protocol/test_exposure.py`. `test_a_joined_model_goes_up_masked` is an expected failure.
+
+An independent check found that a one-row or small update of a tensor with one contributor is still published and not counted,
+since its rotated peak is under the threshold of 64 steps.
+An owner's own update of such a tensor is not checked either.

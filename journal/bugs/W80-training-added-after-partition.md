@@ -11,3 +11,6 @@
 **Test.** `test_training_on_both_sides_of_a_partition_counts_once`.
 
 **Cost.** A defaulted field on disk. A distance is an upper bound, so noisy training cancels all, and the two sides are averaged. A peer that has never had a trainer cancels nothing.
+
+**Open.** An independent check found that the training still counts twice (16.7 for 10) if the cut-off phones leave before the heal.
+A leaver's provisional mass becomes a withheld share, which nothing cancels. There is no test yet.

@@ -38,6 +38,9 @@ from pushsum.wire.messages import Acknowledgment, MaskedUpload, UploadInvitation
 # The step over the peak, by the coding that an upload without masks would use.
 _UNROTATED_STEP_RATIOS = {STEP_EXACT: 2.0**-56, STEP_FLOAT32: 2.0**-24}
 
+# Of a handover's timeout beyond this, only half is spent on waiting for a full batch.
+_FULL_WAIT_TIMEOUT_ROUNDS = 6
+
 
 def can_fill_batch(state: PeerState, settings: SwarmSettings) -> bool:
     """Return whether more offers may come. In a large swarm, a small group is about to merge."""
@@ -71,7 +74,7 @@ class MaskedSender(MixingComponent):
         self._unshared_stripes = set(range(self._state.stripe_count))
         if self._state.recent_partners or self._state.has_adopted:
             self.record_sync()
-        self._handover_deadline = -math.inf
+        self._handover_deadline = self._requested_deadline = -math.inf
 
     @property
     def _expects_full_batch(self) -> bool:
@@ -107,7 +110,12 @@ class MaskedSender(MixingComponent):
         self._step_stripes.clear()
 
     def set_handover_deadline(self, deadline: float) -> None:
-        self._handover_deadline = deadline
+        """Limit the wait for a full batch. A handover on slow links needs more than the usual part of its timeout."""
+        if deadline == self._requested_deadline:
+            return
+        self._requested_deadline = deadline
+        spare_s = deadline - self._clock.now - _FULL_WAIT_TIMEOUT_ROUNDS * self._clock.period_s
+        self._handover_deadline = deadline - spare_s / 2 if 0 < spare_s < math.inf else deadline
 
     def is_private(self, index: int) -> bool:
         return self._is_enabled and bool(self._state.holding.private_stripe_bits >> index & 1)
