@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import pushsum
+import tests.training.torch_support  # noqa: F401  It skips this module if torch is missing.
 from tests.training.test_initialization import Centering
 from tests.training.torch_support import nn, shift_parameters, torch
 
