@@ -33,6 +33,7 @@ LARGE_SIZE = 2 * MAX_INLINE_PARAMETER_COUNT
 
 @contextlib.contextmanager
 def assert_no_leaks():
+    """No other peer may run in this process: its background writes would change the descriptor count."""
     threads, descriptor_count = set(threading.enumerate()), psutil.Process().num_fds()
     yield
     assert set(threading.enumerate()) <= threads
@@ -97,9 +98,23 @@ def test_resume_takes_another_port_if_the_previous_one_is_in_use(open_peer):
 
 def test_directory_in_use_is_refused(open_peer):
     peer = open_peer("peer")
-    with assert_no_leaks(), pytest.raises(DirectoryInUseError):
+    with pytest.raises(DirectoryInUseError):
         open_peer("peer", listen=peer.address)
     assert peer.submit_update(create_model(1.0), update_id="update").update_index == 1
+
+
+def test_directory_in_use_is_refused_without_leaks(open_peer, credentials_path, tmp_path):
+    program = """
+import sys, numpy, pushsum
+with pushsum.Peer("peer", credentials=sys.argv[1], model={"w": numpy.ones(1)}, listen="127.0.0.1:0") as peer:
+    print(peer.address, flush=True)
+    sys.stdin.read()
+"""
+    command = [sys.executable, "-c", program, credentials_path]
+    with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        address = process.stdout.readline().strip()
+        with assert_no_leaks(), pytest.raises(DirectoryInUseError):
+            open_peer("peer", listen=address)
 
 
 def test_resume_with_another_swarm_or_schema_changes_nothing(open_peer, swarm_factory, tmp_path):
