@@ -24,6 +24,24 @@ def test_a_peer_that_knows_of_its_revocation_starts_no_handshake(swarm, open_pee
     assert stolen.get_status().counters["handshakes"] <= handshake_count + 1
 
 
+def test_a_list_spreads_from_a_peer_that_it_revokes(swarm, open_peer, tmp_path):
+    other = open_peer("other")
+    retired = open_peer("retired", seeds=[other.address])
+    data = revoke_device(swarm, "retired")
+    retired.install_revocation_list(data)
+    path = tmp_path / "other" / "revocations.crl"
+    wait_until(lambda: path.exists() and path.read_bytes() == data)
+
+
+def test_a_revoked_peer_refuses_a_document_that_it_cannot_spread(swarm, open_peer):
+    retired = open_peer("retired")
+    swarm.enroll_device("stolen")
+    for _ in range(2):
+        retired.install_revocation_list(revoke_device(swarm, "retired"))
+    with pytest.raises(CredentialsError, match=r"to another peer.*is revoked"):
+        retired.install_revocation_list(revoke_device(swarm, "stolen"))
+
+
 def test_a_full_list_continues_in_a_new_one(swarm, open_peer, tmp_path):
     seed = open_peer()
     for name in ("first", "second"):

@@ -27,6 +27,8 @@ _EARLIER_GENERATION_PATTERN = "generation-*.signed"
 _KEPT_GENERATION_COUNT = 4
 # A signing time that is further ahead of this peer's clock is wrong, and says nothing about the order of documents.
 _MAX_CLOCK_SKEW_S = 3600
+# A refused handshake carries no acknowledgment, so a revoked peer repeats the delivery of the operator's list.
+_OWN_REVOCATION_DELIVERY_COUNT = 8
 
 _logger = logging.getLogger(__name__)
 
@@ -42,6 +44,8 @@ class DocumentStore:
     def __init__(self, credentials: Credentials, directory: Path | None = None) -> None:
         self._credentials = credentials
         self._directory = directory and directory.absolute()
+        # How many more handshakes with unrevoked peers deliver the operator's list that revokes this peer.
+        self.remaining_delivery_count = 0
         documents = [each for each in (credentials.revocation_list, credentials.signed_settings) if each]
         # By file name, what `directory` holds.
         self._saved: dict[str, SignedDocument] = {}
@@ -70,6 +74,8 @@ class DocumentStore:
     def check_document(self, document: SignedDocument) -> None:
         """Raise unless the operator's `document` is signed, and either takes effect or has been replaced."""
         self.verify_document(document)
+        if self._is_new(document) and (reason := self.describe_credentials_error()):
+            raise CredentialsError(f"give {document.kind.label} {document.number} to another peer: {reason}")
         newest = self.newest.get(document.kind)
         if newest is None or document.kind is DocumentKind.REVOCATION_LIST or document.number > newest.number:
             return
@@ -80,6 +86,9 @@ class DocumentStore:
         """Use `document` if it is signed and newer, and save it. It applies even if the save fails."""
         self.check_document(document)
         if self._is_new(document):
+            self.remaining_delivery_count = _OWN_REVOCATION_DELIVERY_COUNT * _is_revoked_by(
+                self._credentials.identity, document
+            )
             self._add_document(document)
         self.save_documents()
 
@@ -145,10 +154,9 @@ class DocumentStore:
 
     def find_revocation_list(self, *identities: Identity) -> SignedDocument | None:
         """Return a list that revokes the certificate or the name of one of `identities`."""
-        entries = {
-            number for each in identities for number in (each.serial_number, compute_name_serial_number(each.name))
-        }
-        return next((each for each in self._documents if entries & each.serial_numbers), None)
+        return next(
+            (each for each in self._documents if any(_is_revoked_by(other, each) for other in identities)), None
+        )
 
     def verify_document(self, document: SignedDocument) -> None:
         """Raise CredentialsError unless the authority signed `document`, or StorageError if that cannot be checked."""
@@ -207,6 +215,10 @@ def _select_documents(documents: Iterable[SignedDocument]) -> list[SignedDocumen
         if not is_replaced:
             selected.append(document)
     return selected
+
+
+def _is_revoked_by(identity: Identity, document: SignedDocument) -> bool:
+    return not document.serial_numbers.isdisjoint((identity.serial_number, compute_name_serial_number(identity.name)))
 
 
 def _is_signed_later(document: SignedDocument, other: SignedDocument) -> bool:

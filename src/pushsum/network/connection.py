@@ -336,6 +336,8 @@ class TlsConnection:
             # The list may exceed the limit of a first frame.
             for message in (DocumentInventory((document.number,)), DocumentDelivery(document.kind, document.data)):
                 self._writer.add_frame(MESSAGE_SERIALIZER.encode(message))
+            if not documents.find_revocation_list(self._remote_identity):
+                documents.remaining_delivery_count -= 1
             self._refuse(str(documents.describe_revocation(self._remote_identity)))
         elif not self._is_closing:
             self._is_reported = True

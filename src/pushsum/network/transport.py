@@ -133,7 +133,7 @@ class Transport:
         if from_punch_port:
             self._release_punch_port([address])
         connection = self._add_connection(connection_id, is_client=True)
-        if reason := self._link.documents.describe_revocation(self._link.identity):
+        if reason := self._describe_own_revocation():
             # Both ends would send the whole revocation list in every handshake.
             connection.abort(reason)
             return
@@ -227,6 +227,11 @@ class Transport:
         for _ in range(2):
             await asyncio.sleep(0)
 
+    def _describe_own_revocation(self) -> str | None:
+        """Return why this peer starts no handshake: it is revoked, and other peers have the list."""
+        documents = self._link.documents
+        return None if documents.remaining_delivery_count > 0 else documents.describe_revocation(self._link.identity)
+
     def _release_punch_port(self, addresses: Sequence[str]) -> None:
         for connection in self._connections.values():
             connection.release_punch_port(addresses)
@@ -261,7 +266,7 @@ class Transport:
             _logger.debug("cannot accept a connection: %s", error)
             self._pause_accepting(listener)
             return
-        if self.is_refusing or self._link.documents.find_revocation_list(self._link.identity):
+        if self.is_refusing or self._describe_own_revocation():
             tcp_socket.close()
             return
         try:
