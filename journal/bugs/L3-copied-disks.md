@@ -13,7 +13,7 @@
 | A fork escapes, or is misplaced, after over eight restarts | Fixed while an observer has the history, or start times show a restore (L13, L24, L25). With three copies it was not reproduced. |
 | A debt's mass is estimated after four restarts | Fixed for offline starts (L13). Open if peers that knew of no fork checked them: the fix is a blob for every start. |
 | A share that a clone acknowledged is lost after a day | Fixed: the loser rebuilds each share that it writes off from its restart blob, and delivers it to the winner. Keeping it on the sender was rejected, since every restart leaves such shares. Open for handover records, and once the clone has restarted five more times. |
-| A masked upload that a clone refused counts twice after a day | Open: the member drops the upload after a day. Not reproduced or attempted. |
+| A masked upload that a clone refused counts twice after a day | Fixed up to 30 days, for which the member now keeps it. Each crash of an owner during a batch leaves such an upload, one stripe in size, so no limit would fill the disk. |
 | A copy that is destroyed before it pays leaves a surplus | The resumed mass was only on that disk, so nobody can subtract it. The audit reports the weight. |
 | An update that is submitted again after a restore applies twice | Its id was only on the overwritten disk, and shares carry no ids. |
 

@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from pushsum.ledger.shares import EMPTY_SHARE, MassShare, RawBlock, ShareKind
-from tests.protocol.support import assert_converges_to, create_swarm, submit_update
+from pushsum.wire.messages import UploadOutcome
+from tests.protocol.support import assert_converges_to, create_swarm, submit_update, wait_until
+from tests.protocol.test_masked_uploads import create_masked_swarm, update_until
 from tests.protocol.test_retention import pause_running_peers
 from tests.protocol.test_successors import assert_weight_settles, commit_weight_and_stop
 
@@ -31,3 +33,20 @@ def test_the_shares_that_a_clone_acknowledged_reach_its_original_after_two_days(
     swarm.network.heal()
     assert_weight_settles(swarm, 4)
     assert_converges_to(swarm, 3.0)
+
+
+@pytest.mark.parametrize("day_count", [2, 29, pytest.param(31, marks=pytest.mark.xfail(reason="L3", strict=True))])
+def test_a_refund_by_a_clone_is_reversed_days_later(day_count):
+    swarm, owner, members = create_masked_swarm()
+    backup = swarm.take_backup(owner)
+    update_until(swarm, UploadOutcome, is_lost=True)
+    swarm.devices[owner].stop()
+    swarm.network.intercept = None
+    swarm.add_host("clone", members)
+    swarm.restore_backup(backup, "clone").start()
+    wait_until(swarm, lambda: swarm.oracle.record_counts["UploadRefunded"] == len(members))
+    pause_running_peers(swarm, day_count)
+    swarm.devices[owner].start()
+    swarm.run_rounds(60)
+    assert swarm.oracle.record_counts["UploadRefunded"] == 2 * len(members)
+    assert_converges_to(swarm, 4.0)
