@@ -140,6 +140,8 @@ class Status:
     wait_remaining_s: float | None = None
     # The updates that `get_rebase` has yet to return. None if the peer runs a release that does not rebase.
     unacknowledged_rebase_count: int | None = None
+    # An update is pending until an owner has enough offers for a masked batch.
+    is_waiting_for_batch: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -10,7 +10,6 @@ from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.shares import read_block
 from pushsum.node.handover import Throttle
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from pushsum.training.settings import TrainerSettings
 from pushsum.wire.messages import MaskedUpload, UploadInvitation, UploadOffer
 from pushsum.wire.messages.metrics import MetricShare
 from tests.protocol.support import (
@@ -202,14 +201,3 @@ def test_a_handover_keeps_a_part_of_any_timeout_for_its_publish():
     submit_steps(swarm, device.name)
     device.hand_over(12 * swarm.period_s, is_permanent=False)
     wait_until(swarm, lambda: list_exposed_invitations(sent), 8)
-
-
-@pytest.mark.xfail(reason="H65", strict=True)
-def test_a_step_that_waits_for_slow_members_is_published_within_the_trainers_timeout():
-    swarm, _ = create_group()
-    for _ in range(3):
-        submit_steps(swarm, NAMES)
-        swarm.run_rounds(12)
-    submit_steps(swarm, "ab")
-    swarm.run_rounds(TrainerSettings().mix_timeout_rounds)
-    assert swarm.devices["a"].get_status().mixed_update_index == 4

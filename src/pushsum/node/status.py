@@ -25,6 +25,7 @@ def build_ledger_report(protocol: ProtocolNode) -> audit.LedgerReport:
 def build_status(protocol: ProtocolNode) -> Status:
     state, clock = protocol.state, protocol.clock
     mixing = protocol.mixer.get_status() if protocol.mixer else MixerStatus(to_float(state.joined_weight))
+    uses_batches = protocol.settings.upload_mode == "masked" and mixing.group_size > 1
     return Status(
         peer_id=audit.format_peer_id(state.ledger.peer_id),
         address=protocol.address,
@@ -62,6 +63,7 @@ def build_status(protocol: ProtocolNode) -> Status:
         owned_stripe_count=mixing.owned_stripe_count,
         is_waiting_for_weight=mixing.is_waiting_for_weight,
         is_withholding_mass=mixing.is_withholding_mass,
+        is_waiting_for_batch=uses_batches and bool(state.holding.private_stripe_bits),
         wait_reason=mixing.wait_reason,
         wait_remaining_s=mixing.wait_remaining_s,
         unacknowledged_rebase_count=len(state.rebases.list_unacknowledged()),

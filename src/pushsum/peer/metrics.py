@@ -94,6 +94,7 @@ _DESCRIPTIONS = {
     "update_count": "Updates saved since the join.",
     "upload_bytes_sent": "Payload uploaded to the group's owners.",
     "uploads_refunded": "Masked uploads that became pending again, because their batch was aborted.",
+    "is_waiting_for_batch": "1 while an update is pending until an owner has enough offers for a masked batch.",
     "wait_remaining_s": "The timeout that remains of the wait in `wait_reason`. Absent if there is none.",
     "weight": "The weight that the peer holds now.",
 }

@@ -36,6 +36,11 @@ class Waiter:
         self._interrupt_count = 0
         self._deadline = math.inf
 
+    @property
+    def has_deadline(self) -> bool:
+        """Whether the caller is in a block of `limit_calls`."""
+        return self._deadline < math.inf
+
     def interrupt_waits(self) -> None:
         self._interrupt_count += 1
         self.interrupt_event.set()

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
+from pushsum.base import tuning
 from pushsum.base.arrays import Tensors
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
@@ -147,17 +148,29 @@ class PeerMonitor:
     def wait_until(self, predicate: Callable[[], bool], timeout_rounds: float) -> None:
         """After one timeout, no call waits until the peer mixes again."""
         waiter, period_s, start_time = self._waiter, self.status.round_period_s, self._waiter.read_clock()
+        deadline = start_time
         while not (predicate() or self._has_timed_out or self.is_isolated or waiter.interrupt_event.is_set()):
             if self.status.phase == "dormant":
                 return
-            # A slow peer uploads many times less often than once a round.
-            limit_rounds = max(timeout_rounds, self.status.is_leaf * self.status.staleness_limit_rounds / 2)
-            timeout_s = min(start_time + limit_rounds * period_s - waiter.read_clock(), POLL_INTERVAL_ROUNDS * period_s)
+            deadline = max(deadline, self._compute_deadline(start_time, timeout_rounds))
+            timeout_s = min(deadline - waiter.read_clock(), POLL_INTERVAL_ROUNDS * period_s)
             if timeout_s <= 0:
                 self._has_timed_out = True
                 self._counters["mix_timeouts"] += 1
             else:
                 self.refresh_state(estimate=self._poll_estimate(timeout_s))
+
+    def _compute_deadline(self, start_time: float, timeout_rounds: float) -> float:
+        """Return the end of a wait that began at `start_time`. Only a wait without a caller's deadline is extended."""
+        status = self.status
+        if not self._waiter.has_deadline:
+            # A slow peer uploads many times less often than once a round.
+            timeout_rounds = max(timeout_rounds, status.is_leaf * status.staleness_limit_rounds / 2)
+            if status.is_waiting_for_batch and self.is_mixing:
+                # The batch waits for slower members. A peer that still mixes is not cut off.
+                max_wait_s = tuning.EXPECTED_STEP_WAIT_FRACTION * status.staleness_limit_rounds * status.round_period_s
+                start_time += min(max(0.0, self.mix_time - start_time), max_wait_s)
+        return start_time + timeout_rounds * status.round_period_s
 
     def _poll_estimate(self, timeout_s: float) -> Estimate | None:
         """Wait for `timeout_s`, or return the estimate as soon as the last unpublished update is in it."""
