@@ -9,6 +9,8 @@ from pushsum.fleet.metrics_window import decode_share
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.shares import read_block
 from pushsum.node.handover import Throttle
+from pushsum.peer.interface import DEFAULT_TIMEOUT_S
+from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.wire.messages import MaskedUpload, UploadInvitation, UploadOffer
 from pushsum.wire.messages.metrics import MetricShare
@@ -201,3 +203,13 @@ def test_a_handover_keeps_a_part_of_any_timeout_for_its_publish():
     submit_steps(swarm, device.name)
     device.hand_over(12 * swarm.period_s, is_permanent=False)
     wait_until(swarm, lambda: list_exposed_invitations(sent), 8)
+
+
+def test_the_last_step_of_a_run_is_published_within_the_default_timeout():
+    swarm, members = create_group()
+    for _ in range(6):
+        submit_steps(swarm, NAMES)
+        swarm.run_rounds(1)
+    submit_steps(swarm, members[0])
+    swarm.run_rounds(DEFAULT_TIMEOUT_S / SwarmSettings().round_period_s)
+    assert swarm.devices[members[0]].get_status().mixed_update_index == 7
