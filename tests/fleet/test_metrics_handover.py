@@ -28,10 +28,10 @@ def test_peers_that_stop_together_keep_all_recorded_values(mixing, method):
     assert (loss.mean, loss.example_count) == pytest.approx((69 / 9, 900), rel=0.01)
 
 
-@pytest.mark.xfail(reason="W12", strict=True, raises=AssertionError)
-def test_a_retried_metric_counts_once():
-    swarm = create_fleet("ab")
+@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+def test_a_retried_metric_counts_once(mixing):
+    swarm = create_fleet("ab", mixing=mixing)
     for _ in range(2):
-        record_metric(swarm, "a", "loss", 1, 100)
+        swarm.devices["a"].call(lambda core, now: core.record_metric("loss", 1, 100, "step-1"))
     run_until_round(swarm, 18.1)
     assert read_windows(swarm, "a")[6].metrics["loss"].example_count == pytest.approx(100, rel=0.01)

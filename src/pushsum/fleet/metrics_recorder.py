@@ -2,6 +2,7 @@
 
 import contextlib
 import numbers
+from collections import OrderedDict
 from typing import Any, SupportsFloat
 
 from pushsum.errors import InvalidInputError
@@ -19,20 +20,35 @@ OMITTED_NAMES_WARNING = (
     f"and omits a name unless it counts {MIN_CONTRIBUTOR_COUNT} peers that recorded it."
 )
 ZERO_VALUE = MetricValue(0.0, 0.0)
+_MAX_ID_COUNT = 10_000
 
 
 class MetricRecorder:
     def __init__(self) -> None:
         # Taken values stay as zeros, so that the limit applies to every name that was ever recorded.
         self._values: dict[str, MetricValue] = {}
+        # By name and `metric_id`, oldest first.
+        self._recent_values: OrderedDict[tuple[str, str], MetricValue] = OrderedDict()
 
-    def record_value(self, name: str, value: SupportsFloat, example_count: SupportsFloat) -> None:
+    def record_value(
+        self, name: str, value: SupportsFloat, example_count: SupportsFloat, metric_id: str | None = None
+    ) -> None:
         added = convert_metric(name, value, example_count)
         if name not in self._values and len(self._values) == MAX_NAME_COUNT:
             raise InvalidInputError(
                 f"cannot record metric {name!r}: the limit is {MAX_NAME_COUNT} names, and these are in use: "
                 f"{', '.join(map(repr, self._values))}"
             )
+        if metric_id is not None:
+            if (previous := self._recent_values.get((name, metric_id))) == added:
+                return
+            if previous is not None:
+                raise InvalidInputError(
+                    f"metric_id {metric_id!r} of metric {name!r} was used for {previous}, got {added}"
+                )
+            self._recent_values[name, metric_id] = added
+            if len(self._recent_values) > _MAX_ID_COUNT:
+                self._recent_values.popitem(last=False)
         self._values[name] = combine_values(self._values.get(name, ZERO_VALUE), added)
 
     def take_values(self) -> dict[str, MetricValue]:

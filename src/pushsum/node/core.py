@@ -303,8 +303,8 @@ class PeerCore:
         """Report, for the fleet metrics, that this run has sent `byte_count` bytes."""
         self._protocol.metrics.record_bytes_sent(byte_count)
 
-    def record_metric(self, name: str, value: float, example_count: float) -> None:
-        self._protocol.metrics.recorder.record_value(name, value, example_count)
+    def record_metric(self, name: str, value: float, example_count: float, metric_id: str | None = None) -> None:
+        self._protocol.metrics.recorder.record_value(name, value, example_count, metric_id)
 
     def hand_over_metrics(self, now: float) -> bool:
         """Pass on the fleet metrics before a stop. Call it after each batch of events, until it returns True."""

@@ -259,8 +259,8 @@ class PeerDriver:
             status, counters=counters, credentials_error=self.documents.describe_credentials_error()
         )
 
-    async def record_metric(self, name: str, value: float, example_count: float) -> None:
-        await self._batches.submit_call(lambda core, _: core.record_metric(name, value, example_count))
+    async def record_metric(self, name: str, value: float, example_count: float, metric_id: str | None) -> None:
+        await self._batches.submit_call(lambda core, _: core.record_metric(name, value, example_count, metric_id))
 
     async def get_fleet_metrics(self, window_count: int) -> FleetMetrics:
         return await self._batches.submit_call(lambda core, now: core.poll_fleet_metrics(window_count, now) or PENDING)

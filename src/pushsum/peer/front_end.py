@@ -96,8 +96,12 @@ class FrontEnd(PeerInterface):
     def get_status(self) -> Status:
         return self._call_operation(operations.GET_STATUS)
 
-    def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
-        self._call_operation(operations.RECORD_METRIC, name=name, value=value, example_count=example_count)
+    def record_metric(
+        self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1, *, metric_id: str | None = None
+    ) -> None:
+        self._call_operation(
+            operations.RECORD_METRIC, name=name, value=value, example_count=example_count, metric_id=metric_id
+        )
 
     def get_fleet_metrics(self, window_count: int = MAX_WINDOW_COUNT) -> FleetMetrics:
         return self._call_operation(operations.GET_FLEET_METRICS, window_count=window_count)

@@ -84,8 +84,13 @@ class PeerInterface(Protocol):
     def get_status(self) -> Status:
         """Return the peer's phase, weights and counters."""
 
-    def record_metric(self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1) -> None:
-        """Add `value`, a mean over `example_count` examples, to the fleet's mean of `name`. It is not saved."""
+    def record_metric(
+        self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1, *, metric_id: str | None = None
+    ) -> None:
+        """Add `value`, a mean over `example_count` examples, to the fleet's mean of `name`. It is not saved.
+
+        A retry with the same `name` and `metric_id` is ignored.
+        """
 
     def get_fleet_metrics(self, window_count: int = MAX_WINDOW_COUNT) -> FleetMetrics:
         """Return the fleet's metrics for the last `window_count` finished windows."""

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 from pushsum.errors import InvalidInputError
-from pushsum.fleet.metrics_recorder import convert_metric
+from pushsum.fleet.metrics_recorder import MAX_NAME_LENGTH, convert_metric, is_valid_name
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, check_window_count
 from pushsum.peer import api_formats as formats
 from pushsum.peer.api_formats import Arguments, RequestFormat, ResultFormat
@@ -103,7 +103,11 @@ def _convert_timeout(arguments: Arguments) -> Arguments:
 
 
 def _convert_metric(arguments: Arguments) -> Arguments:
-    metric = convert_metric(**arguments)
+    if (metric_id := arguments["metric_id"]) is not None and not is_valid_name(metric_id):
+        raise InvalidInputError(
+            f"metric_id must be 1 to {MAX_NAME_LENGTH} printable characters, got {metric_id!r:.100}"
+        )
+    metric = convert_metric(arguments["name"], arguments["value"], arguments["example_count"])
     return {"value": metric.mean, "example_count": metric.example_count}
 
 
@@ -172,6 +176,7 @@ RECORD_METRIC = Operation(
         Parameter("name", Encoding.TEXT),
         Parameter("value", Encoding.FLOAT),
         Parameter("example_count", Encoding.FLOAT, default=1),
+        Parameter("metric_id", Encoding.TEXT, str, default=None),
     ),
     _convert_metric,
 )

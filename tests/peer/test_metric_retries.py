@@ -1,0 +1,26 @@
+"""`record_metric` with a `metric_id` is idempotent."""
+
+import numpy as np
+import pytest
+
+from pushsum import InvalidInputError
+from pushsum.fleet.metrics_recorder import MetricRecorder
+from pushsum.fleet.metrics_results import MetricValue
+
+
+def test_a_retry_in_a_later_window_is_ignored():
+    recorder = MetricRecorder()
+    recorder.record_value("loss", 1, 10, "first")
+    recorder.take_values()
+    for name, metric_id in [("loss", "first"), ("loss", "second"), ("loss", None), ("loss", None), ("error", "first")]:
+        recorder.record_value(name, 1, 10, metric_id)
+    assert recorder.take_values() == {"loss": MetricValue(1, 30), "error": MetricValue(1, 10)}
+
+
+def test_an_invalid_or_reused_metric_id_is_refused(open_peer):
+    peer = open_peer("phone", model={"w": np.zeros(1)})
+    for _ in range(2):
+        peer.record_metric("loss", 1, metric_id="first")
+    for metric_id in ("first", "", "x" * 65, 1):
+        with pytest.raises(InvalidInputError, match="metric_id"):
+            peer.record_metric("loss", 2, metric_id=metric_id)
