@@ -154,7 +154,6 @@ def test_a_peer_that_has_spent_its_budget_can_leave(open_pair, tmp_path):
     assert not read_holdings(tmp_path / "phone").mass["w"].any()
 
 
-@pytest.mark.xfail(reason="H24", raises=PeerTimeoutError)
 def test_the_reserve_pays_for_a_leave_with_a_large_model(open_peer):
     rng, parameter_count = np.random.default_rng(0), 500_000
     model = {"w": rng.standard_normal(parameter_count, np.float32)}

@@ -48,10 +48,12 @@ class _Costs:
     minimum: float
     # Added to the reserve of a peer that rebases, which it must do before it can hand over after a long sleep.
     rebase: float = 0
+    # Added to the reserve, for the unrounded float64 mass that `leave` sends whatever the encoding.
+    leave: float = 0
 
 
 _COSTS = {
-    "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8),
+    "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8, leave=8.5),
     # The minimum also covers opening and one snapshot, without which the log would grow from run to run.
     "disk_bytes": _Costs(burst=16, reserve=16, margin=4, minimum=36, rebase=16),
 }
@@ -107,17 +109,27 @@ class _Account:
     """The schedule of one resource. `progress` is the released fraction, from 0 to 1."""
 
     def __init__(
-        self, limit_bytes: float, costs: _Costs, scale: int, read_spent_bytes: Callable[[], int], opening_bytes: int
+        self,
+        limit_bytes: float,
+        costs: _Costs,
+        scale: int,
+        parameter_count: int,
+        read_spent_bytes: Callable[[], int],
+        opening_bytes: int,
     ) -> None:
         self._limit_bytes = int(limit_bytes)
         self._read_spent_bytes = read_spent_bytes
         self._burst_bytes = costs.burst * scale
         self._margin_bytes = costs.margin * scale
         # New settings or a larger model can put a running budget below its minimum.
-        max_reserve_bytes = _MAX_RESERVE_FRACTION * max(limit_bytes, costs.minimum * scale)
-        reserve_bytes = min(costs.reserve * scale, max_reserve_bytes)
+        available_bytes = max(limit_bytes, costs.minimum * scale)
+        leave_bytes = costs.leave * parameter_count
+        # A budget that cannot pay for both a burst and a leave pays for the burst.
+        if (1 - _MAX_RESERVE_FRACTION) * (available_bytes - leave_bytes) < _MIN_BURST_FRACTION * self._burst_bytes:
+            leave_bytes = 0
+        reserve_bytes = min(costs.reserve * scale, _MAX_RESERVE_FRACTION * (available_bytes - leave_bytes))
         self._max_overdraft_bytes = self._burst_bytes + reserve_bytes
-        self.releasable_bytes = self._limit_bytes - reserve_bytes
+        self.releasable_bytes = self._limit_bytes - reserve_bytes - leave_bytes
         self._initial_bytes = min(self.releasable_bytes, opening_bytes + self._burst_bytes)
 
     @property
@@ -160,7 +172,7 @@ class BudgetSchedule:
         scale, usage = _compute_cost_scale(schema, settings), usage or BudgetUsage(budget.duration_s)
         costs = {name: replace(each, reserve=each.reserve + can_rebase * each.rebase) for name, each in _COSTS.items()}
         self._accounts = {
-            name: _Account(limit_bytes, costs[name], scale, read_spent_bytes, opening_bytes)
+            name: _Account(limit_bytes, costs[name], scale, schema.size, read_spent_bytes, opening_bytes)
             for name, read_spent_bytes, opening_bytes in (
                 ("network_bytes", read_sent_bytes, 0),
                 ("disk_bytes", read_written_bytes, usage.opening_written_bytes),
