@@ -115,14 +115,17 @@ def test_an_owner_does_not_count_its_own_step_while_enough_others_train():
 
 
 @pytest.mark.parametrize("policy", ["upload", "hold"])
-def test_a_tensor_that_one_member_updates_is_held_or_counted(policy):
+@pytest.mark.parametrize("is_owner", [False, True])
+@pytest.mark.parametrize("size", [None, 16])
+def test_a_tensor_that_one_member_updates_is_held_or_counted(policy, is_owner, size):
     swarm, members = create_group(small_batch_policy=policy)
-    submit_steps(swarm, members[0], tensor_name="w", as_step=False)
-    submit_steps(swarm, NAMES.replace(members[0], ""), as_step=False)
+    (name,) = set(list_owners(swarm)) if is_owner else members[:1]
+    submit_steps(swarm, name, tensor_name="w", size=size, as_step=False)
+    submit_steps(swarm, NAMES.replace(name, ""), as_step=False)
     swarm.run_rounds(5)
     tensors = swarm.devices[members[1]].get_estimate().tensors
     assert tensors["v"].std() > 0.01
-    assert (tensors["w"].std() > 0.01) == sum_counter(swarm, "exposed_uploads") == (policy == "upload")
+    assert (tensors["w"][:size].std() > 0.005) == sum_counter(swarm, "exposed_uploads") == (policy == "upload")
 
 
 @pytest.mark.parametrize("policy", ["upload", "hold"])

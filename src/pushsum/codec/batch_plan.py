@@ -17,7 +17,7 @@ MIN_STEP, MAX_STEP, MAX_PEAK = 1e-290, 1e78, 1e80
 # The integers of a rotated segment must fit `codec/integers.py`, and the others int64.
 _MAX_ROTATED_BIT_COUNT, _MAX_BIT_COUNT = 30, 63
 # A peak of up to this many steps may be a remainder, and one of over that many is certainly an update.
-_MAX_REMAINDER_STEP_COUNT, _MIN_UPDATE_STEP_COUNT = 4, 64
+_MAX_REMAINDER_STEP_COUNT, _MIN_UPDATE_STEP_COUNT = 4, 8
 
 
 class Rounding(enum.Enum):

@@ -160,7 +160,7 @@ class MaskedSender(MixingComponent):
         if previous is not None and previous[:2] == sent[:2] and not clock.is_due(previous.sent_at + interval_s):
             return None
         self._offers[stripe.index] = sent
-        declarations = () if is_own else self._declare_segments(stripe, compute_fine_steps(stripe))
+        declarations = self._declare_segments(stripe, compute_fine_steps(stripe))
         offer = UploadOffer(
             stripe.index,
             kind,

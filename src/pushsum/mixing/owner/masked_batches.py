@@ -21,7 +21,7 @@ from pushsum.codec.masking import BatchCodec, derive_sealing_key
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.masked_uploads import get_cursor
 from pushsum.ledger.records import BatchSummed
-from pushsum.ledger.shares import CodedBlock, Correction, ShareKind
+from pushsum.ledger.shares import CodedBlock, Correction
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.masked_upload import can_fill_batch
@@ -48,7 +48,7 @@ class _Batch:
     codec: BatchCodec
     opened_at: float
     is_exposed: bool
-    kinds: list[ShareKind]
+    offers: list[UploadOffer]
     # None for a member whose upload is missing.
     arrivals: dict[Connection, _Arrival | None]
     residues: list[Array] = field(default_factory=list)
@@ -204,7 +204,7 @@ class BatchCollector(MixingComponent):
         while not self._may_expose and (rare := self._find_rare_contributors(index, offers)):
             held |= {each: offers[each] for each in rare}
             offers = {each: offer for each, offer in offers.items() if each not in held}
-        if held and not self._meets_min_aggregation_count([*offers.values(), *filter(None, [queue.own_offer])]):
+        if not (self._may_expose or self._meets_min_aggregation_count(self._list_summed_offers(index, offers))):
             return []
         if not is_exposed and self._should_wait_for_member(queue):
             return []
@@ -225,9 +225,21 @@ class BatchCollector(MixingComponent):
 
     def _find_rare_contributors(self, index: int, offers: _Offers) -> list[Connection]:
         """Return the senders of `offers` that update a tensor which too few others update on the stripe `index`."""
-        updates = {each: offer.declarations for each, offer in offers.items() if offer.kind.has_update}
-        min_count = self._min_count - (self._queues[index].own_offer is not None)
-        return list(compress(updates, find_rare_contributors(list(updates.values()), min_count)))
+        return list(compress(offers, self._find_rare_offers(self._list_summed_offers(index, offers))))
+
+    def _list_summed_offers(self, index: int, offers: _Offers) -> list[UploadOffer]:
+        """Return `offers`, and then this peer's own offer of the stripe `index` unless `hold` keeps it pending."""
+        summed = list(offers.values())
+        own_offer = self._queues[index].own_offer
+        if own_offer is not None and (self._may_expose or not self._find_rare_offers([*summed, own_offer])[-1]):
+            summed.append(own_offer)
+        return summed
+
+    def _find_rare_offers(self, offers: list[UploadOffer]) -> list[bool]:
+        """Return, for each of `offers`, whether it updates a tensor that too few of them update."""
+        updates = [each.declarations for each in offers if each.kind.has_update]
+        is_rare = iter(find_rare_contributors(updates, self._min_count))
+        return [each.kind.has_update and next(is_rare) for each in offers]
 
     def _should_wait_for_member(self, queue: _OfferQueue) -> bool:
         """Return whether `queue` is full only with the owner's update, which the owner knows, and more are expected."""
@@ -265,9 +277,8 @@ class BatchCollector(MixingComponent):
         formats, limits = plan_batch([each.declarations for each in offers.values()])
         batch_id, keys = self._rng.getrandbits(_BATCH_ID_BIT_COUNT), [each.public_key for each in offers.values()]
         codec = BatchCodec(self._state.stripes[index].bounds, formats)
-        kinds = [each.kind for each in offers.values()]
         self._batches[batch_id] = _Batch(
-            batch_id, index, codec, self._clock.now, is_exposed, kinds, dict.fromkeys(offers)
+            batch_id, index, codec, self._clock.now, is_exposed, list(offers.values()), dict.fromkeys(offers)
         )
         rare = self._find_rare_contributors(index, offers)
         for position, connection in enumerate(offers):
@@ -295,12 +306,14 @@ class BatchCollector(MixingComponent):
         }
         block = CodedBlock(index, 1.0, codec.encode_plain(codec.convert_to_indexes(batch.residues)))
         self._writer.write(BatchSummed(numbers, block), sync=True)
-        for (connection, arrival), kind in zip(arrivals.items(), batch.kinds, strict=True):
+        for (connection, arrival), offer in zip(arrivals.items(), batch.offers, strict=True):
             self._late_mass.add_to_sum(index, arrival.correction, connection.contact.incarnation)
-            self._publisher.record_masked_upload(connection.contact, kind)
+            self._publisher.record_masked_upload(connection.contact, offer.kind)
         self._gossip.resume_stripe(index)
         self._end_batch(batch)
-        return self._invite_self(UploadInvitation(index, batch.is_exposed))
+        own_offer = self._queues[index].own_offer if index in self._queues else None
+        is_rare = own_offer is not None and self._find_rare_offers([*batch.offers, own_offer])[-1]
+        return self._invite_self(UploadInvitation(index, batch.is_exposed or is_rare))
 
     def _abort_batch(self, batch: _Batch) -> None:
         """Close the connection of one missing upload: one whose request has ended, if there is any."""
