@@ -8,13 +8,14 @@ from tests.training.simulated_peer import Phone
 
 
 def create_phone(monkeypatch, **settings):
-    """Return a trainer in a group whose members have each saved a step every 12 rounds, and the others' names."""
+    """Return a trainer in a group whose other members have saved a step every 12 rounds, and their names."""
     swarm, members = create_group(**settings)
+    other_names = NAMES.replace(members[0], "")
     for _ in range(2):
         swarm.run_rounds(12)
-        submit_steps(swarm, NAMES, tensor_name="w")
+        submit_steps(swarm, other_names, tensor_name="w")
     swarm.run_rounds(2)
-    return Phone(monkeypatch, swarm, members[0]), NAMES.replace(members[0], "")
+    return Phone(monkeypatch, swarm, members[0]), other_names
 
 
 @pytest.mark.parametrize("duration_rounds", [0.1, 0.6])
