@@ -37,14 +37,14 @@ def test_a_fast_trainer_waits_for_slow_members(monkeypatch, duration_rounds):
     assert sum_counter(swarm, "exposed_uploads") == 0
 
 
-@pytest.mark.parametrize(("is_cut_off", "max_round_count"), [(False, 36), (True, 7)])
-def test_the_wait_for_a_batch_is_bounded(monkeypatch, is_cut_off, max_round_count):
+@pytest.mark.parametrize(("have_others_stopped", "max_round_count"), [(False, 36), (True, 7)])
+def test_the_wait_for_a_batch_is_bounded(monkeypatch, have_others_stopped, max_round_count):
     phone, other_names = create_phone(monkeypatch, small_batch_policy="hold")
     swarm, start_time = phone.swarm, phone.swarm.scheduler.now
-    for name in other_names * is_cut_off:
+    for name in other_names * have_others_stopped:
         swarm.devices[name].stop()
     phone.take_steps(1, 0.1)
-    assert phone.trainer.counters["mix_timeouts"] == 1
+    assert phone.trainer.counters["mix_timeouts"] == (not have_others_stopped)
     assert swarm.scheduler.now - start_time < max_round_count * swarm.period_s
 
 
