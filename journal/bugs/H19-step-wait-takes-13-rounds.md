@@ -9,3 +9,8 @@
 **Fix.** Deferral is removed. [W1](W1-wait-omits-light-update.md) has the cost.
 
 **Test.** `test_a_stripe_with_small_steps_is_published_in_every_round` in `tests/protocol/test_publication.py`.
+
+**The last wait of a run** took 8 rounds after the fix for [P1](P1-small-and-unmasked-sums.md), because members that had stopped counted as
+training for at least 7. That minimum is now 4 (`test_the_last_step_of_a_run_is_published_within_the_default_timeout`). An owner cannot tell a stop
+from a pause, so a pause of over 4 rounds and 2.5 intervals can now expose a step. After steps that are several rounds apart, the last
+wait still exceeds 6 rounds.

@@ -1,16 +1,18 @@
-# H24: `leave` does not fit a budget's reserve (open)
+# H24: `leave` does not fit a budget's reserve (partly fixed)
 
 **Found by.** A language model's independent check of the network.
 
 **Symptom.** A dormant phone with 5M parameters sent its last 31 MB, and `leave` raised `PeerTimeoutError`. With a larger
 budget, the other peers received 42 MB during the leave, or 8.4 bytes a parameter.
 
-**Cause.** A leaver sends its remaining pending mass without rounding. The network reserve is 8 bytes a parameter, or half of
-the limit, and also pays for the handover before dormancy.
+**Cause.** A leaver sends its remaining pending mass without rounding. The network reserve was 8 bytes a parameter, or half of
+the limit, and also paid for the handover before dormancy.
 
-**Fix.** None was built. A reserve that fits would exceed the smallest budget that 0.3 accepts, and would cost training in
-every night for a rare call. Rounding the mass would break conservation.
+**Fix.** A leave has its own reserve of 8.5 bytes a parameter, if the limit also pays for a burst and a handover.
 
-**Test.** `test_the_reserve_pays_for_a_leave_with_a_large_model`, expected to fail.
+**What remains.** Limits from 8 to about 12.5 bytes a parameter cannot pay for both. Refusing them would break programs that 0.3
+accepts, and rounding the mass would break conservation. Such a peer leaves when it is opened without a budget.
 
-**Cost.** None.
+**Test.** `test_the_reserve_pays_for_a_leave_with_a_large_model`. Its case of 12 bytes a parameter is expected to fail.
+
+**Cost.** Of 200 MB at 5M parameters, 115 MB are released for training instead of 157.

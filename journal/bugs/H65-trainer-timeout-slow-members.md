@@ -7,8 +7,12 @@
 
 **Cause.** A batch waits up to 30 rounds for the eighth member, and a trainer acts as if cut off after 5.
 
-**Fix.** Open; none was tried. The fix for P1 stays, because without it those steps go up exposed.
+**Fix.** The peer reports `is_waiting_for_batch`. While it does, the trainer's timeout counts from the peer's last mix, for up to 3/4 K
+rounds. `suspend` extends no wait, and no longer does so on a slow peer either.
 
-**Test.** An expected failure in `tests/protocol/test_exposure.py`.
+**Test.** `tests/training/test_batch_waits.py`. One rerun of the case gave 1.050 times FedAvg, with no timeout and no deferred update.
+That is still above the target of 1.03.
 
-**Cost.** None.
+**Cost.** The ratio compares equal numbers of local steps. Every sum of 8 needs the slow member, so all train at its pace: 73 updates in
+60 rounds, and a perplexity of 64.8. It was 62.0 with the timeouts, and 57.3 with release 0.3, which exposed sums of 7.
+A group with 8 fast trainers does not wait.

@@ -15,10 +15,13 @@ still converge. Every estimate then moves by that update, so two reads of an est
 hide its sender only if their bounds resembled the update's, which they do not know. Phones on small budgets are rarely awake together,
 so this is their usual case. These uploads are counted in `exposed_uploads`.
 
+A handover takes up to two rounds, which is also the default timeout of `suspend`, so any wait for a batch would make it time out.
+Phones on budgets could fill batches if they woke at common times. That was not built, and would not cover a first burst, which starts at the opening.
+
 **Test.** The first four tests of `tests/protocol/test_exposure.py`. `test_the_only_update_of_a_group_is_not_exposed` is an expected failure.
 
-**Cost.** Fast members publish at the pace of the eighth fastest. The last steps of a run wait until 7 rounds after the others' last, or 2.5
+**Cost.** Fast members publish at the pace of the eighth fastest. The last steps of a run wait until 4 rounds after the others' last, or 2.5
 of their intervals, and at most 30 rounds, instead of 4. A sparse step costs the bytes of a dense one, and one more rotation.
 
 **Regressions.** An independent check found that `suspend` timed out in 3 of 4 runs with 40 ms of delay, because it kept only two rounds
-of any timeout. It now also keeps half of the timeout beyond six rounds. [H65](H65-trainer-timeout-slow-members.md) is open.
+of any timeout. It now also keeps half of the timeout beyond six rounds. [H65](H65-trainer-timeout-slow-members.md) is the other.

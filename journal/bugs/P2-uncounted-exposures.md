@@ -12,12 +12,12 @@
 **What remains.**
 
 - With exactly 8 trainers, each can subtract its own update from the published sum, so no protocol hides the sum of the other 7.
-- The joined model of a peer without updates goes up unmasked, and is counted in `unmasked_join_uploads`. A group is not mixed until that
+- The joined model of a peer without updates goes up unmasked, and is counted in `exposed_uploads`. A group is not mixed until that
   difference is summed, so waiting for a batch would stall it at every join.
 - An owner sees who is in each batch, and so can count a member's batches and compare sums. Only differential privacy bounds that.
 
 **Test.** The later tests of `tests/protocol/test_exposure.py`. `test_a_joined_model_goes_up_masked` is an expected failure.
 
-An independent check found that a one-row or small update of a tensor with one contributor is still published and not counted,
-since its rotated peak is under the threshold of 64 steps.
-An owner's own update of such a tensor is not checked either.
+An independent check found two more cases of a tensor with one contributor. The owner's own offer had no bounds, and is now judged like the
+others. The rotation flattened a one-row update to under the threshold of 64 steps, which is now 8. Below that, a bound cannot
+tell an update from a remainder, so it is still neither held nor counted. The cost is one more rotation for an owner, and that `hold` keeps more updates.

@@ -155,7 +155,7 @@ def test_a_joined_model_that_differs_is_counted(value):
     swarm, _ = create_group()
     add_peer(swarm, "x", value)
     wait_for_convergence(swarm)
-    assert sum_counter(swarm, "unmasked_join_uploads") == (value != -1.0)
+    assert sum_counter(swarm, "unmasked_join_uploads") == sum_counter(swarm, "exposed_uploads") == (value != -1.0)
 
 
 @pytest.mark.parametrize("mixing", ["groups", "pairs"])
@@ -216,3 +216,14 @@ def test_the_last_step_of_a_run_is_published_within_the_default_timeout():
     submit_steps(swarm, members[0])
     swarm.run_rounds(DEFAULT_TIMEOUT_S / SwarmSettings().round_period_s)
     assert swarm.devices[members[0]].get_status().mixed_update_index == 7
+
+
+@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+@pytest.mark.parametrize("is_closing", [False, True])
+def test_a_window_with_own_metric_values_counts_as_one_exposure(mixing, is_closing):
+    swarm = create_swarm("abc", workload=FixedWorkload(MODEL), mixing=mixing, metrics_window_s=60)
+    swarm.devices["a"].call(lambda core, now: core.record_metric("loss", 1, 1))
+    if is_closing:
+        swarm.devices["a"].call(lambda core, now: core.hand_over_metrics(now))
+    swarm.run_rounds(18)
+    assert sum_counter(swarm, "unmasked_metric_shares") == sum_counter(swarm, "exposed_uploads") == 1

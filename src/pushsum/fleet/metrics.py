@@ -63,6 +63,8 @@ class MetricsAggregator(Component):
         self._history = MetricsHistory(context)
         # By `end_round_index` and `round_count`. Peers that resize the window at different times cover other rounds.
         self._masses: dict[tuple[int, int], WindowMass] = {}
+        # The keys of `_masses` that have values of this peer, none of which has been sent.
+        self._unsent_keys: set[tuple[int, int]] = set()
         # Set while the peer is stopping.
         self._search: ReceiverSearch | None = None
         # The receiver and the content of an unanswered `MetricHandover`.
@@ -126,6 +128,7 @@ class MetricsAggregator(Component):
         if (connection := search.choose_receiver(may_dial=may_wait)) is None:
             return not (may_wait and search.is_dialing)
         masses, self._masses = list(self._masses.values()), {}
+        self._count_exposures(masses)
         if may_wait and Feature.METRIC_HANDOVER in connection.features:
             self._offer = connection, masses
             self._send_message(connection, MetricHandover(encode_share(masses), tuple(self._names.values())))
@@ -205,7 +208,16 @@ class MetricsAggregator(Component):
             key = hash_name(name)
             self._names[key], mass.values[key] = name, value
             mass.contributor_bitmaps[key] = self._contributor_bit
+        self._unsent_keys &= self._masses.keys()
+        if mass.values:
+            self._unsent_keys.add((mass.end_round_index, mass.round_count))
         return mass
+
+    def _count_exposures(self, masses: list[WindowMass]) -> None:
+        """Count those of `masses`, which are about to be sent, that first show a neighbor this peer's values."""
+        keys = self._unsent_keys.intersection((mass.end_round_index, mass.round_count) for mass in masses)
+        self._unsent_keys -= keys
+        self._counters.update(unmasked_metric_shares=len(keys), exposed_uploads=len(keys))
 
     def _close_window(self, is_current: bool) -> None:
         clock, mass, byte_count = self._clock, self._take_recorded_mass(), self._byte_count
@@ -258,6 +270,7 @@ class MetricsAggregator(Component):
             mass.halve_mass()
             mass.sent_round = swarm_round
         self._pushed_at[connection] = self._clock.now
+        self._count_exposures(masses)
         self._send_message(connection, encode_share(masses))
 
     def _choose_receiver(self) -> Connection | None:

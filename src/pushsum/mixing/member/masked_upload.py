@@ -98,7 +98,7 @@ class MaskedSender(MixingComponent):
             if self._state.receipts.count:
                 self._writer.write(PrivateBitSet(index))
             else:
-                self._counters["unmasked_join_uploads"] += 1
+                self._counters.update(unmasked_join_uploads=1, exposed_uploads=1)
         self._unshared_stripes.discard(index)
 
     def record_sync(self) -> None:
