@@ -116,7 +116,8 @@ class Peer(FrontEnd):
 
     def _run_stop_callbacks(self) -> None:
         for reference in self._stop_callbacks:
-            if callback := reference():
+            # A forked child may have inherited a lock of the callback from a thread that it does not have.
+            if not self._loop_thread.is_forked and (callback := reference()):
                 callback()
 
     def _execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:
@@ -151,10 +152,14 @@ class _LoopThread:
         self._thread = threading.Thread(target=self._run_loop, name="pushsum-loop", daemon=True)
         self._thread.start()
 
+    @property
+    def is_forked(self) -> bool:
+        return os.getpid() != self._process_id
+
     def run(
         self, create_coroutine: Callable[[], Coroutine[Any, Any, T]], interrupt_event: threading.Event | None = None
     ) -> T:
-        if os.getpid() != self._process_id:
+        if self.is_forked:
             raise PeerStateError(f"the peer runs in process {self._process_id}, and a forked child cannot use it")
         finished: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
 
@@ -182,7 +187,7 @@ class _LoopThread:
 
     def stop(self, create_cleanup: Callable[[], Coroutine[Any, Any, None]] | None = None) -> None:
         """Run the cleanup, which ends all calls in progress, or else cancel them. Then join the thread."""
-        if os.getpid() != self._process_id:
+        if self.is_forked:
             return
         with self._lock:
             if not self._is_stopping:
