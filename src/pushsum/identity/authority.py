@@ -36,7 +36,7 @@ from pushsum.base.documents import (
 )
 from pushsum.base.private_files import create_private_directory, read_small_file, write_private_file
 from pushsum.base.toml_files import MAX_FILE_SIZE_BYTES, format_settings, read_toml
-from pushsum.errors import CredentialsError, InvalidInputError
+from pushsum.errors import CredentialsError, InvalidInputError, PushsumError
 from pushsum.fleet.signed_settings import SignedSettings, decode_settings, encode_settings, parse_settings_file
 from pushsum.identity.certificate_requests import (
     build_name,
@@ -176,6 +176,8 @@ def open_authority(swarm_directory: StrPath) -> Iterator["Authority"]:
         with open(directory / AUTHORITY_FILE_NAME, "rb") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             yield Authority(directory, file.read(MAX_FILE_SIZE_BYTES))
+    except PushsumError:
+        raise
     except OSError as error:
         raise InvalidInputError(
             f"cannot use {directory} as a swarm directory (`pushsum init` creates one): {error}"

@@ -7,8 +7,9 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from pushsum.base import tuning
-from pushsum.base.documents import DocumentKind
+from pushsum.base.documents import DocumentKind, parse_document
 from pushsum.errors import InvalidInputError, PeerUnavailableError, StorageError
+from pushsum.fleet.signed_settings import SignedSettings, decode_settings
 from pushsum.identity.credentials import Credentials
 from pushsum.identity.document_store import DocumentStore
 from pushsum.network.events import Disconnected, FrameProgressed, FrameReceived, NetworkEvent
@@ -44,12 +45,13 @@ class RequestClient:
             on_event=self._dispatch_events,
             progress_period_s=tuning.MIN_TIMEOUT_S / 8,
         )
+        self._conflicting_settings: SignedSettings | None = None
         self._connection_ids = itertools.count(1)
         self._events: dict[int, asyncio.Queue[NetworkEvent]] = {}
 
     def get_settings(self) -> SwarmSettings:
         """Return the newest settings of the credentials and of the peers that have replied."""
-        return self._documents.get_settings().swarm
+        return (self._conflicting_settings or self._documents.get_settings()).swarm
 
     async def fetch_reply(self, address: str, request: Message, reply_type: type[T]) -> T:
         """Return the first message of `reply_type`, or raise PeerUnavailableError with the cause."""
@@ -84,7 +86,14 @@ class RequestClient:
         await self._transport.close()
 
     def _install_document(self, delivery: DocumentDelivery) -> None:
-        self._documents.install_received(delivery.kind, bytes(delivery.data))
+        try:
+            self._documents.install_received(delivery.kind, bytes(delivery.data))
+        except InvalidInputError:
+            # A client does not mix, so settings that conflict with its own do not end its request.
+            if delivery.kind is not DocumentKind.SETTINGS:
+                raise
+            self._documents.verify_document(document := parse_document(delivery.kind, bytes(delivery.data)))
+            self._conflicting_settings = decode_settings(document)
         self._transport.cut_revoked_connections()
         if reason := self._documents.describe_credentials_error():
             raise PeerUnavailableError(reason)
