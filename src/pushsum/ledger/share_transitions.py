@@ -227,7 +227,8 @@ def _add_records(state: PeerState, handover: HandoverRecords, leaver_incarnation
         else:
             state.outboxes[channel] = _join_outboxes(outbox, known)
     for incarnation, inbox in handover.inboxes.items():
-        inherited = Inbox(holder_incarnation, now, former_holders=list_holders(inbox), key=inbox.key)
+        ended_at = now + min(0.0, inbox.ended_at or 0.0)
+        inherited = Inbox(holder_incarnation, ended_at, former_holders=list_holders(inbox), key=inbox.key)
         if ledger.is_forfeited(inherited):
             continue
         # Two copies of one disk can both leave.

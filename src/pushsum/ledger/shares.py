@@ -216,7 +216,8 @@ class Inbox:
 
     # The incarnation of this peer that has answered for the inbox from the start.
     holder_incarnation: int
-    # The local clock when that stopped being the running incarnation, or when a leaver's inbox arrived.
+    # The local clock when that stopped being the running incarnation, or when a successor first got the inbox.
+    # In handover records, a negative value is minus the time for which successors have held it.
     ended_at: float | None = None
     # Sender incarnation -> the number of the last share credited.
     cursors: dict[int, int] = field(default_factory=dict)

@@ -21,7 +21,7 @@ from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.transfer.expected_senders import ExpectedSenders
-from pushsum.transfer.handover_batches import split_outbox
+from pushsum.transfer.handover_batches import split_inboxes, split_outbox
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.messages import IdleReply
 
@@ -170,8 +170,11 @@ class ChannelHandover(Component):
     def _commit_records(self, successor: Contact, departure_timeout_s: float) -> None:
         inboxes = self._list_inboxes()
         channels = self._list_channels(inboxes, departure_timeout_s)
+        if not (self._senders or channels):
+            # Only inherited inboxes are open. A new one would make the successor's own suspend pass them on again.
+            inboxes.pop(self._state.ledger.head.incarnation, None)
         handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload])
-        handovers += [HandoverRecords(inboxes={incarnation: inbox}) for incarnation, inbox in inboxes.items()]
+        handovers += split_inboxes(self._state, inboxes, self._writer.archive.load_blob)
         handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload])
         for handover in handovers:
             self._transfers.commit(successor, encode_handover_records(handover))

@@ -156,7 +156,7 @@ class Handover(Component):
         handovers += [pack_liability(state, key, liability, load_blob) for key, liability in liabilities.items()]
         handovers += split_observations(state)
         # The inboxes follow all evidence of forks, which decides between two copies of one.
-        handovers += split_inboxes(state, load_blob)
+        handovers += split_inboxes(state, ledger.inboxes, load_blob)
         # A masked upload is refunded through its sender's inbox.
         handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload])
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())

@@ -8,7 +8,7 @@ from pushsum.base.arrays import Buffer
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords
 from pushsum.ledger.ledger import MODEL_MASS_NAME, Liability, ResumedMass
-from pushsum.ledger.shares import Outbox, measure_share_bytes
+from pushsum.ledger.shares import Inbox, Outbox, measure_share_bytes
 from pushsum.ledger.state import PeerState
 from pushsum.wire import messages
 
@@ -55,11 +55,19 @@ def split_observations(state: PeerState) -> Iterator[HandoverRecords]:
         yield HandoverRecords(observations=tuple(batch))
 
 
-def split_inboxes(state: PeerState, load_blob: Callable[[str], Buffer]) -> Iterator[HandoverRecords]:
+def split_inboxes(
+    state: PeerState, held: dict[int, Inbox], load_blob: Callable[[str], Buffer]
+) -> Iterator[HandoverRecords]:
     """Yield whole inboxes with their staged mass. With a part of its cursors, an inbox would credit shares again."""
     inboxes = {
-        key: replace(each, former_holders=_prune_holders(state, each.former_holders))
-        for key, each in state.ledger.inboxes.items()
+        key: replace(
+            each,
+            ended_at=None
+            if each.ended_at is None or not each.former_holders
+            else each.ended_at - state.clock.local_time,
+            former_holders=_prune_holders(state, each.former_holders),
+        )
+        for key, each in held.items()
     }
 
     def count_integers(key: int) -> int:
