@@ -1,4 +1,4 @@
-# W152: a resize of the window drops handed-over metrics (open)
+# W152: a resize of the window drops handed-over metrics
 
 **Found by.** A language model's independent check of the fixes for W47 and W48.
 
@@ -7,8 +7,8 @@ reported no value.
 
 **Cause.** Handed-over mass stays under the window's former end, for which no peer closes a window.
 
-**Fix.** Not attempted. The mass of the open window should move to its new end.
+**Fix.** Handed-over values whose rounds overlap the holder's open window move to that window's end, both when they arrive and at a resize.
 
-**Test.** `tests/fleet/test_metrics_resizing.py`, expected to fail.
+**Test.** `tests/fleet/test_metrics_resizing.py`.
 
 **Cost.** None.

@@ -38,16 +38,20 @@ def test_windows_cover_every_round_once_across_new_settings(window_s, changes):
         assert (value.mean, value.example_count) == pytest.approx(((start + end - 1) / 2, 4 * (end - start)), rel=0.01)
 
 
-@pytest.mark.xfail(reason="W152", strict=True, raises=AssertionError)
-def test_a_resized_window_keeps_the_values_that_were_handed_over():
+@pytest.mark.parametrize(("window_s", "end_round_index"), [(60.0, 36), (300.0, 60)])
+@pytest.mark.parametrize("is_handover_first", [True, False])
+def test_a_resized_window_keeps_the_values_that_were_handed_over(window_s, end_round_index, is_handover_first):
     swarm = create_fleet("abcd", metrics_window_s=200.0)
     run_until_round(swarm, 21.5)
     for name in swarm.devices:
         record_metric(swarm, name, "loss", 9 if name == "d" else 1, 1)
-    swarm.devices["d"].hand_over(60, is_permanent=False)
+    if is_handover_first:
+        swarm.devices["d"].hand_over(60, is_permanent=False)
     run_until_round(swarm, 30.5)
-    settings = dataclasses.replace(swarm.config.settings, metrics_window_s=60.0)
+    settings = dataclasses.replace(swarm.config.settings, metrics_window_s=window_s)
     for name in "abc":
         swarm.devices[name].call(lambda core, now: core.apply_settings(settings, 1, now))
-    run_until_round(swarm, 50)
-    assert read_windows(swarm, "a")[36].metrics["loss"].mean == pytest.approx(3, rel=0.01)
+    if not is_handover_first:
+        swarm.devices["d"].hand_over(60, is_permanent=False)
+    run_until_round(swarm, end_round_index + window_s / 5 + 2)
+    assert read_windows(swarm, "a")[end_round_index].metrics["loss"].mean == pytest.approx(3, rel=0.01)

@@ -93,6 +93,8 @@ class MetricsAggregator(Component):
                 if not mass.is_stale(clock.swarm_round, self._window_rounds):
                     mass.sent_round = clock.swarm_round
             self._window_rounds, self._resized_round = window_rounds, clock.swarm_round
+            for key in [key for key, mass in self._masses.items() if self._is_of_open_window(mass)]:
+                self._add_mass(self._masses.pop(key))
 
     def advance(self, *, is_current: bool) -> None:
         """Close, mix and finish the windows that are due. A window that closes records `is_current`."""
@@ -233,7 +235,18 @@ class MetricsAggregator(Component):
     def _draw_marker_id(self) -> int:
         return self._rng.getrandbits(32)
 
+    def _is_of_open_window(self, mass: WindowMass) -> bool:
+        """Return whether `mass` has values that were handed over in rounds which this peer is still recording."""
+        rounds = self._get_open_rounds()
+        return not mass.markers and rounds.start < mass.end_round_index < rounds.stop + mass.round_count
+
     def _add_mass(self, mass: WindowMass, *, is_received: bool = False) -> None:
+        if self._is_of_open_window(mass):
+            # No peer closes a window at the end that it had before a resize.
+            rounds = self._get_open_rounds()
+            if (mass.end_round_index, mass.round_count) in self._unsent_keys:
+                self._unsent_keys.add((rounds.stop, len(rounds)))
+            mass.end_round_index, mass.round_count = rounds.stop, len(rounds)
         age_windows = (self._clock.swarm_round - self._get_mixing_start_round(mass)) / self._window_rounds
         key = mass.end_round_index, mass.round_count
         has_room = key in self._masses or len(self._masses) < _MAX_HELD_WINDOW_COUNT
