@@ -6,10 +6,11 @@
 
 **Cause.** The interrupted call held the front end's lock. It could also hold its future's lock, which the loop needs.
 
-**Fix.** The lock is reentrant, and results arrive through a `SimpleQueue`, which has no Python-level lock. A signal that
-interrupts the application inside a logging handler can still block the peer's own log calls, as the `logging` documentation
-warns.
+**Fix.** The lock is reentrant, and results arrive through a `SimpleQueue`, which has no Python-level lock. An independent check
+then hung `suspend` by interrupting a log call, whose handler's lock the peer needed for its own records. A `Peer`'s threads now pass
+records to a relay thread, and wait for it for at most a second. Left: the lock of the `logging` module itself, which `getLogger`
+and the first use of a level hold for microseconds.
 
-**Test.** `tests/peer/test_unusual_calls.py`. It closes the peer at every line of a call.
+**Test.** `tests/peer/test_unusual_calls.py`. It closes the peer at every line of a call, and suspends it inside a log call.
 
-**Cost.** None.
+**Cost.** One more thread for each `Peer`. Log handlers run in that thread.

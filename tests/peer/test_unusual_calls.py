@@ -9,6 +9,7 @@ import pytest
 
 from pushsum import Estimate, InvalidInputError
 from pushsum.peer.config import PeerConfig
+from pushsum.peer.driver import MAX_INLINE_PARAMETER_COUNT
 from tests.peer.support import TIMEOUT_S, create_model, serve_in_thread
 
 
@@ -78,6 +79,26 @@ def test_a_forked_child_gets_an_error_and_can_close(credentials_path, tmp_path):
                     print("closed")
     """
     assert run_with_peer(program, credentials_path, tmp_path).split() == ["closed", "active"]
+
+
+@pytest.mark.parametrize("parameter_count", [1, 2 * MAX_INLINE_PARAMETER_COUNT])
+def test_a_signal_handler_can_suspend_the_peer_during_a_log_call(credentials_path, tmp_path, parameter_count):
+    program = f"""
+        import logging, signal, threading
+        has_peer_record = threading.Event()
+        class Handler(logging.Handler):
+            def emit(self, record):
+                if record.name == "root":
+                    signal.raise_signal(signal.SIGTERM)
+                else:
+                    has_peer_record.set()
+        peer = pushsum.Peer("data", credentials=sys.argv[1], model=dict(w=numpy.ones({parameter_count})), listen=None)
+        logging.basicConfig(level=logging.DEBUG, handlers=[Handler()])
+        signal.signal(signal.SIGTERM, lambda *_: peer.suspend())
+        logging.info("step")
+        print(has_peer_record.wait(60))
+    """
+    assert run_with_peer(program, credentials_path, tmp_path).split() == ["True"]
 
 
 def test_a_handler_can_close_the_peer_at_any_line_of_a_call(credentials_path, tmp_path):

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 from pushsum.base.arrays import Tensors
 from pushsum.base.escaping import escape_library_logs
+from pushsum.base.log_relay import LogRelay, set_thread_relay
 from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableError, PushsumError
 from pushsum.network.shaping import Shaping
 from pushsum.peer.api_formats import Arguments
@@ -149,6 +150,7 @@ class _LoopThread:
         # The loop references its tasks only weakly.
         self._tasks: set[asyncio.Task[Any]] = set()
         self._is_stopping = False
+        self._log_relay = LogRelay()
         self._thread = threading.Thread(target=self._run_loop, name="pushsum-loop", daemon=True)
         self._thread.start()
 
@@ -196,10 +198,12 @@ class _LoopThread:
         self._thread.join()
 
     def _run_loop(self) -> None:
+        set_thread_relay(self._log_relay)
         try:
             self._loop.run_forever()
         finally:
             self._loop.close()
+            self._log_relay.stop()
 
     async def _finish_tasks(self, create_cleanup: Callable[[], Coroutine[Any, Any, None]] | None) -> None:
         tasks = asyncio.all_tasks() - {asyncio.current_task()}

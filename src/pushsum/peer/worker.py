@@ -8,6 +8,8 @@ import threading
 from collections.abc import Callable
 from typing import Any, ParamSpec, TypeVar
 
+from pushsum.base.log_relay import LogRelay, get_thread_relay, set_thread_relay
+
 P = ParamSpec("P")
 T = TypeVar("T")
 
@@ -26,7 +28,9 @@ class Worker:
     def start_thread(self) -> None:
         if self._is_inline:
             self._is_inline = False
-            self._thread = threading.Thread(target=self._run_jobs, name="pushsum-worker", daemon=True)
+            self._thread = threading.Thread(
+                target=self._run_jobs, args=(get_thread_relay(),), name="pushsum-worker", daemon=True
+            )
             self._thread.start()
 
     async def run(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
@@ -43,7 +47,8 @@ class Worker:
             self._jobs.put(None)
             self._thread.join()
 
-    def _run_jobs(self) -> None:
+    def _run_jobs(self, relay: LogRelay | None) -> None:
+        set_thread_relay(relay)
         while job := self._jobs.get():
             job()
             # An idle worker must not keep the job's model-sized arguments and result alive.
