@@ -1,3 +1,5 @@
+import subprocess
+import sys
 from typing import NamedTuple
 
 import numpy as np
@@ -135,3 +137,24 @@ def test_mixed_params_outlive_the_donation_of_local_leaves(join_tree):
     served = trainer.get_mixed_params()
     trainer.params["head"].delete()
     assert served["head"].tolist() == [1, 1]
+
+
+def test_a_sharded_tree_trains_in_a_mesh_context_under_a_transfer_guard(credentials_path, tmp_path):
+    program = """
+import sys, jax, numpy, pushsum
+jax.config.update("jax_num_cpu_devices", 2)
+mesh = jax.sharding.Mesh(jax.devices(), ("data",))
+weights = jax.device_put(numpy.zeros((8, 4), "f4"), jax.NamedSharding(mesh, jax.sharding.PartitionSpec("data")))
+train_step = jax.jit(lambda leaf: leaf + 1, donate_argnums=0)
+set_mesh = jax.set_mesh if hasattr(jax, "set_mesh") else jax.sharding.use_mesh
+with set_mesh(mesh), jax.transfer_guard("disallow"):
+    with pushsum.JaxTrainer.join("data", weights, credentials=sys.argv[1], weight=1, listen=None) as trainer:
+        for _ in range(12):
+            previous = trainer.params
+            trainer.params = train_step(previous)
+            assert previous.is_deleted()
+            trainer.step()
+print(trainer.mixed_estimate.tensors["params"].mean())
+"""
+    output = subprocess.check_output([sys.executable, "-c", program, credentials_path], cwd=tmp_path)
+    assert float(output) == pytest.approx(12, rel=1e-3)

@@ -69,7 +69,8 @@ class JaxAdapter(ModelAdapter):
     def sample_tensor(self, name: str, indexes: Array) -> Array:
         leaf = self._get_leaf(name) if name in self._leaves else ()
         if isinstance(leaf, jax.Array) and leaf.size:
-            return widen_values(np.array(_take_values(leaf.addressable_data(0), indexes)))
+            # Indexing in JAX would run in the application's mesh and under its transfer guard.
+            return sample_values(np.asarray(leaf.addressable_data(0)), indexes)
         return sample_values(np.array(leaf), indexes)
 
     def write_tensor(self, name: str, values: Array) -> None:
@@ -119,11 +120,6 @@ class JaxAdapter(ModelAdapter):
         if isinstance(leaf, jax.Array) and not leaf.is_fully_addressable:
             raise create_unsupported_error(name, "it is sharded over several processes")
         return self._structural_roles[name]
-
-
-@jax.jit
-def _take_values(leaf: jax.Array, indexes: jax.Array) -> jax.Array:
-    return leaf.take(indexes, mode="wrap")
 
 
 def _is_numeric_array(leaf: object) -> bool:
