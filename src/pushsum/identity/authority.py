@@ -343,7 +343,10 @@ class Authority:
     def _read_serial_numbers(self, name: str) -> set[int]:
         path = self._get_record_path(name)
         if not path.exists():
-            raise InvalidInputError(f"device {name!r} is not enrolled in {self._directory}")
+            raise InvalidInputError(
+                f"device {name!r} is not enrolled in {self._directory}; "
+                "if that is a backup from before its enrollment, enroll the name first"
+            )
         try:
             return {int(line, 16) for line in read_small_file(path, MAX_FILE_SIZE_BYTES).split()}
         except ValueError as error:

@@ -35,6 +35,8 @@ _TUNNEL_BURST_BYTES = 32_000
 _LINGER_TIMEOUT_S = 2.0
 # The same, once a new connection needs its pair of ports. It must be shorter than the retries of a dial.
 _PORT_RELEASE_TIMEOUT_S = 0.2
+# A refused connection lingers until its revocation list can have been sent at this rate.
+_MIN_LIST_BYTES_PER_S = 8_000
 # A dial whose TLS handshake takes longer reports progress. It must be below the protocol's shortest timeout.
 _SLOW_HANDSHAKE_S = 1.0
 # The loop's clock stops while a device sleeps, so an idle connection reads the wall clock at least this often.
@@ -87,6 +89,7 @@ class TlsConnection:
         self._multiplexer = Multiplexer(link.loop, self.flush)
         # Bytes of this connection's own frames that were sent while a tunnel frame waited.
         self._own_frame_bytes = 0
+        self._linger_timeout_s = _LINGER_TIMEOUT_S + link.delay_s
         self._is_punched = self._uses_punch_port = False
         self._dial_task: asyncio.Task[None] | None = None
         self._timer = link.loop.call_later(handshake_timeout_s, self._handle_handshake_timeout)
@@ -158,7 +161,7 @@ class TlsConnection:
             return
         self._release_frame()
         self._timer.cancel()
-        self._timer = self._link.loop.call_later(_LINGER_TIMEOUT_S + self._link.delay_s, self._end_lingering)
+        self._timer = self._link.loop.call_later(self._linger_timeout_s, self._end_lingering)
         if self._pipe:
             self._pipe.set_paused(False)
             self._pipe.flush()
@@ -336,6 +339,7 @@ class TlsConnection:
             # The list may exceed the limit of a first frame.
             for message in (DocumentInventory((document.number,)), DocumentDelivery(document.kind, document.data)):
                 self._writer.add_frame(MESSAGE_SERIALIZER.encode(message))
+            self._linger_timeout_s += len(document.data) / _MIN_LIST_BYTES_PER_S
             if not documents.find_revocation_list(self._remote_identity):
                 documents.remaining_delivery_count -= 1
             self._refuse(str(documents.describe_revocation(self._remote_identity)))
