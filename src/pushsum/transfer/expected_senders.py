@@ -84,7 +84,11 @@ class ExpectedSenders(Component):
             each.contact.incarnation == contact.incarnation and (each.weight or each.is_sender)
             for each in state.counted
         )
-        reply = IdleReply(request.request_id, not (has_share or is_counted), is_active)
+        # This peer would commit an empty share to ask for the release of a doubt.
+        has_doubt = any(
+            each.holder_id == contact.peer_id for saved in state.publications.values() for each in saved.doubts
+        )
+        reply = IdleReply(request.request_id, not (has_share or is_counted or has_doubt), is_active)
         self._connections.send(connection, reply, resets_idle_time=False)
 
     def handle_reply(self, connection: Connection, reply: IdleReply) -> None:

@@ -32,6 +32,9 @@ from pushsum.mixing.group_view import GroupChange
 
 # The share number of a masked upload until it is summed. From then on it is 0, since every later report includes it.
 UNSUMMED = math.inf
+# The `Doubt.holder_id` of updates whose holder has passed its sum on, so that the stripe's present owner is to publish
+# them. It is saved, since that holder may not be there to answer again.
+RELEASED_ID = 0
 _NOTHING_SENT = StripePublication()
 
 
@@ -58,8 +61,8 @@ class _StripeProgress:
     uploaded_count: int = 0
     settled_count: int = 0
     uploads: deque[_Upload] = field(default_factory=deque)
-    # By the former owner's peer id.
-    releases: dict[int, _Release] = field(default_factory=dict)
+    # The latest one, until a publish has ended the released doubts.
+    release: _Release | None = None
 
 
 class PublicationTracker(MixingComponent):
@@ -93,7 +96,7 @@ class PublicationTracker(MixingComponent):
         """Return the doubts that their holders have not released, by the holder's id and the stripe index."""
         doubts: dict[int, dict[int, list[Doubt]]] = {}
         for index, saved in self._state.publications.items():
-            for doubt in (each for each in saved.doubts if each.holder_id not in self._stripes[index].releases):
+            for doubt in (each for each in saved.doubts if each.holder_id != RELEASED_ID):
                 doubts.setdefault(doubt.holder_id, {}).setdefault(index, []).append(doubt)
         return doubts
 
@@ -103,8 +106,8 @@ class PublicationTracker(MixingComponent):
     def record_upload(self, index: int, owner_id: int, number: float, *, has_update: bool) -> None:
         """Note that the stripe's pending mass has gone to `owner_id`, in shares up to `number`."""
         progress, update_count = self._stripes[index], self._state.receipts.count
-        for release in progress.releases.values():
-            release.number = number if release.number is None else release.number
+        if progress.release and progress.release.number is None:
+            progress.release.number = number
         if has_update or self._get_saved(index).sent_count < update_count:
             progress.uploaded_count = update_count
             progress.uploads.append(_Upload(number, update_count, self._earliest_swarm_time))
@@ -137,8 +140,10 @@ class PublicationTracker(MixingComponent):
 
     def record_forward(self, index: int, forward: SumForward) -> None:
         """Save `forward`, with which this peer has passed on its sum of the stripe."""
-        saved = self._get_saved(index)
-        self._save(index, replace(saved, forwards=(*saved.forwards, forward)[-tuning.MAX_SUM_FORWARD_COUNT :]))
+        self.save_forwards(index, (*self._get_saved(index).forwards, forward))
+
+    def save_forwards(self, index: int, forwards: Sequence[SumForward]) -> None:
+        self._save(index, replace(self._get_saved(index), forwards=tuple(forwards[-tuning.MAX_SUM_FORWARD_COUNT :])))
 
     def move_doubts(self, index: int, holder_id: int, forwards: Sequence[SumForward]) -> list[Contact]:
         """Move the stripe's doubts from `holder_id` to the receivers of its `forwards`, and return those receivers."""
@@ -149,7 +154,7 @@ class PublicationTracker(MixingComponent):
             if doubt.holder_id == holder_id and doubt.sent_at < forward.sent_at and is_unpublished:
                 saved = replace(saved, doubts=tuple(each for each in saved.doubts if each != doubt))
                 moved = replace(doubt, holder_id=forward.receiver.peer_id, sent_at=forward.sent_at)
-                saved = self._add_doubt(index, saved, moved)
+                saved = self._add_doubt(saved, moved)
                 receivers.append(forward.receiver)
         self._save(index, saved)
         return receivers
@@ -162,18 +167,15 @@ class PublicationTracker(MixingComponent):
         incarnations, is_moved = {each.incarnation for each in lineage.entries}, False
         for index, receivers in enumerate(self._receivers) if lineage.first_depth == 0 else ():
             if receivers.get(lineage.peer_id, lineage.peer_id) not in incarnations:
-                saved, holder_id, is_moved = self._get_saved(index), receivers.pop(lineage.peer_id), True
-                for doubt in [each for each in saved.doubts if each.holder_id == lineage.peer_id]:
-                    saved = self._add_doubt(index, saved, replace(doubt, holder_id=holder_id))
-                self._save(index, _remove_doubts(saved, {lineage.peer_id}))
+                holder_id, is_moved = receivers.pop(lineage.peer_id), True
+                self._save(index, self._replace_holder(self._get_saved(index), lineage.peer_id, holder_id))
         return is_moved
 
     def record_batch_outcome(self, index: int, *, is_summed: bool) -> None:
         """Note the outcome of the last masked upload to the stripe's present owner."""
         progress = self._stripes[index]
-        for release in progress.releases.values():
-            if release.number == UNSUMMED:
-                release.number = 0 if is_summed else None
+        if progress.release and progress.release.number == UNSUMMED:
+            progress.release.number = 0 if is_summed else None
         if is_summed:
             progress.uploads = deque(
                 each._replace(number=0) if each.number == UNSUMMED else each for each in progress.uploads
@@ -203,11 +205,10 @@ class PublicationTracker(MixingComponent):
     def record_complete_publish(self, index: int, included_number: float) -> None:
         """Note a complete publish with the shares up to `included_number`, and with the difference of every rebase."""
         progress, saved, self._unconfirmed_counts[index] = self._stripes[index], self._get_saved(index), 0
-        for peer_id, release in list(progress.releases.items()):
+        if (release := progress.release) is not None:
             is_included = release.number is not None and release.number <= included_number
             if is_included and release.swarm_round < self._clock.swarm_round:
-                del progress.releases[peer_id]
-                saved = _remove_doubts(saved, {peer_id})
+                progress.release, saved = None, _remove_doubts(saved, {RELEASED_ID})
         self._save(index, saved)
 
     def record_release(self, index: int, former_owner_id: int, owner_id: int, number: float | None) -> None:
@@ -215,14 +216,15 @@ class PublicationTracker(MixingComponent):
 
         `number` is that of the stripe's last upload, or None if it has pending mass that needs another.
         """
-        self._stripes[index].releases.setdefault(former_owner_id, _Release(self._clock.swarm_round, number))
-        self._save(index, self._assign_owner(self._get_saved(index), owner_id))
+        saved = self._replace_holder(self._get_saved(index), former_owner_id, RELEASED_ID)
+        self._stripes[index].release = _Release(self._clock.swarm_round, number)
+        self._save(index, self._assign_owner(saved, owner_id))
 
     def record_merge(self) -> None:
         """Note that all pending mass has entered the estimate of the swarm's only peer."""
         update_count = self._state.receipts.count
-        for index, progress in enumerate(self._stripes):
-            saved = _remove_doubts(self._get_saved(index), progress.releases)
+        for index in range(len(self._stripes)):
+            saved = _remove_doubts(self._get_saved(index), {RELEASED_ID})
             self._stripes[index], self._unconfirmed_counts[index] = _StripeProgress(update_count, update_count), 0
             self._save(index, replace(saved, published_count=update_count, sent_count=update_count))
 
@@ -241,13 +243,13 @@ class PublicationTracker(MixingComponent):
             uploaded_count = min(progress.settled_count, saved.published_count)
             self._stripes[index] = _StripeProgress(uploaded_count, progress.settled_count)
             # Returned mass may have gone up again before this peer has released its own doubts.
-            released_ids = {self._state.ledger.peer_id, *progress.releases}
+            released_ids = {self._state.ledger.peer_id, RELEASED_ID}
             released = [(each.start, each.end) for each in saved.doubts if each.holder_id in released_ids]
             owner_id = saved.owner_id or self._state.ledger.peer_id
             for start, end in ((saved.published_count, saved.sent_count), *released):
                 doubt = Doubt(owner_id, start, end, saved.sent_at, self._has_counted_weight)
-                saved = self._add_doubt(index, saved, doubt)
-            self._save(index, saved)
+                saved = self._add_doubt(saved, doubt)
+            self._save(index, _remove_doubts(saved, {RELEASED_ID}))
 
     @property
     def _earliest_swarm_time(self) -> float:
@@ -267,14 +269,18 @@ class PublicationTracker(MixingComponent):
     def _add_own_doubts(self, index: int, ranges: Iterable[UpdateRange]) -> None:
         saved, own_id = self._get_saved(index), self._state.ledger.peer_id
         for start, end in ranges:
-            saved = self._add_doubt(index, saved, Doubt(own_id, start, end, self._clock.swarm_time, has_weight=True))
+            saved = self._add_doubt(saved, Doubt(own_id, start, end, self._clock.swarm_time, has_weight=True))
         self._save(index, saved)
 
-    def _add_doubt(self, index: int, saved: StripePublication, doubt: Doubt) -> StripePublication:
-        """Return `saved` with `doubt`, which cancels its holder's release and absorbs its holder's adjoining ranges."""
+    def _replace_holder(self, saved: StripePublication, old_id: int, new_id: int) -> StripePublication:
+        for doubt in [each for each in saved.doubts if each.holder_id == old_id]:
+            saved = self._add_doubt(saved, replace(doubt, holder_id=new_id))
+        return _remove_doubts(saved, {old_id})
+
+    def _add_doubt(self, saved: StripePublication, doubt: Doubt) -> StripePublication:
+        """Return `saved` with `doubt`, which absorbs its holder's adjoining ranges."""
         if doubt.start >= doubt.end:
             return saved
-        self._stripes[index].releases.pop(doubt.holder_id, None)
         kept = []
         for each in saved.doubts:
             if each.holder_id == doubt.holder_id and each.start <= doubt.end and doubt.start <= each.end:

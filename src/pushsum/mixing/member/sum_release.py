@@ -5,10 +5,13 @@
 
 If the former owner has forwarded a sum, the doubt moves to the receiver, which is asked in turn. To reach a peer, the
 member commits an empty share to it, whose outbox provides the dials, their backoff and the search for a successor.
+
+That receiver may have suspended by then. So a peer that has passed on its last sum also sends an unsolicited reply to
+its partners, which then name that peer's receivers in place of it.
 """
 
 import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from pushsum.base import tuning
 from pushsum.base.limits import compute_backoff_s
@@ -19,6 +22,9 @@ from pushsum.mixing.events import Released
 from pushsum.mixing.member.publication import PublicationTracker
 from pushsum.overlay.connections import Connection
 from pushsum.wire.messages import ReleaseReply, ReleaseRequest
+
+# The `request_id` of a reply that answers no request.
+_UNSOLICITED_ID = 2**62
 
 
 @dataclass(slots=True)
@@ -40,6 +46,7 @@ class SumRelease(MixingComponent):
         # By the former owner's peer id.
         self._attempts: dict[int, _Attempts] = {}
         self._open_requests: dict[tuple[Connection, int], ReleaseRequest] = {}
+        self._has_sum = False
 
     def record_owner_change(self) -> None:
         """Repeat all requests, since a reply to an earlier one may not cover the latest uploads."""
@@ -57,6 +64,8 @@ class SumRelease(MixingComponent):
 
     def handle_reply(self, reply: ReleaseReply) -> list[Released]:
         """Move doubts to the receivers that `reply` names, and return the releases of the others."""
+        if reply.request_id == _UNSOLICITED_ID and not self._has_open_forward(reply.owner_id):
+            self._redirect_forwards(reply)
         if self._attempts.get(reply.owner_id, _Attempts()).request_id != reply.request_id:
             return []
         del self._attempts[reply.owner_id]
@@ -78,6 +87,7 @@ class SumRelease(MixingComponent):
             elif self._has_released(member_id, request):
                 del self._open_requests[connection, owner_id]
                 self._connections.send(connection, self._build_reply(request))
+        self._announce_release()
         if self._clock.now < self._request_at:
             return []
         self._request_at = self._clock.now + tuning.RELEASE_REQUEST_ROUNDS * self._clock.period_s
@@ -85,6 +95,36 @@ class SumRelease(MixingComponent):
         self._attempts = {key: self._attempts.get(key) or _Attempts(contact_at=self._clock.now) for key in open_doubts}
         replies = [self._send_request(owner_id, doubts) for owner_id, doubts in open_doubts.items()]
         return [release for reply in replies if reply is not None for release in self.handle_reply(reply)]
+
+    def _announce_release(self) -> None:
+        """Send the unsolicited reply if the last sum has left this disk since the previous call."""
+        state, had_sum = self._state, self._has_sum
+        self._has_sum = bool(state.holding.sums) or self._has_open_forward()
+        if had_sum and not self._has_sum:
+            forwards = {index: saved.forwards for index, saved in state.publications.items() if saved.forwards}
+            for connection in self._connections:
+                if connection.can_mix:
+                    reply = ReleaseReply(state.ledger.peer_id, _UNSOLICITED_ID, forwards)
+                    self._connections.send(connection, reply, resets_idle_time=False)
+
+    def _redirect_forwards(self, reply: ReleaseReply) -> None:
+        """Replace the sender of `reply`, in this peer's own forwards, by the receivers of its later forwards."""
+        for index, saved in list(self._state.publications.items()):
+            forwards = []
+            for own in saved.forwards:
+                if own.receiver.peer_id != reply.owner_id:
+                    forwards.append(own)
+                    continue
+                later = (each for each in reply.forwards.get(index, ()) if each.sent_at >= own.sent_at)
+                receivers = {each.receiver.peer_id: each.receiver for each in later}
+                receivers.pop(self._state.ledger.peer_id, None)
+                forwards += [replace(own, receiver=each) for each in receivers.values()]
+            self._publication.save_forwards(index, forwards)
+
+    def _has_open_forward(self, peer_id: int | None = None) -> bool:
+        """Return whether a forwarded sum is unacknowledged by `peer_id`, or by default by any peer."""
+        outboxes = (each for each in self._state.outboxes.values() if peer_id in (None, each.receiver.peer_id))
+        return any(share.kind is ShareKind.SUM for each in outboxes for share in _list_mass_shares(each))
 
     def _send_request(self, owner_id: int, doubts: dict[int, list[Doubt]]) -> ReleaseReply | None:
         """Ask whoever answers for `owner_id` about `doubts`, by stripe index. Return any reply of this peer itself."""

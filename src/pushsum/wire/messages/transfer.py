@@ -95,7 +95,8 @@ class IdleRequest:
 @dataclass(frozen=True, slots=True)
 class IdleReply:
     request_id: int
-    # The sender has no open share for the receiver, and counts it neither with weight nor as an owner or coordinator.
+    # The sender has no open share for the receiver and no update in doubt with it, and counts it neither with weight
+    # nor as an owner or coordinator.
     is_idle: bool
     # The sender is mixing and has not begun a handover, so it can be a successor.
     is_active: bool
