@@ -99,6 +99,10 @@ def omit_joins(original, reports):
     return original([dataclasses.replace(report, joins={}) for report in reports])
 
 
+def inflate_scale(original, *arguments):
+    return 10 * original(*arguments)
+
+
 def ignore_base(original, protocol, delta, update_id, base_round_index, *arguments):
     return original(protocol, delta, update_id, None, *arguments)
 
@@ -116,6 +120,12 @@ BUGS = {
     "receipt returned before sync": (skip_sync(records.UpdateSaved), CRASHES, "saved"),
     "processor acknowledges, then syncs": (send_before_sync(records.ShareCredited), CRASHES, "saved"),
     "processor sends, then syncs": (send_before_sync(records.ShareCommitted), CRASHES, "saved"),
+    "processor returns a receipt, then syncs": (send_before_sync(records.UpdateSaved), CRASHES, "saved"),
+    "step scaled for absent weight": (
+        wrap_function(updates, "_scale_step", inflate_scale),
+        ("training",),
+        "update scale",
+    ),
     "outbox ignored after restart": (
         wrap_function(Transfers, "_deliver", skip_earlier_outboxes),
         CRASHES,

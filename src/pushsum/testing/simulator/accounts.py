@@ -36,6 +36,8 @@ if TYPE_CHECKING:
 # A documented limit: for a fork more starts ago than this, a peer owes the exact weight but an estimated mass.
 _EXACT_DEBT_START_COUNT = 4
 _NOTHING = Amount(0, np.zeros(0))
+# A member that changes groups is briefly counted in both.
+_MAX_CENSUS_RATIO = 2
 
 
 class BatchAccountant:
@@ -91,6 +93,8 @@ class BatchAccountant:
                 version.change_count += 1
                 if receipt.update_id.startswith(REBASE_ID_PREFIX):
                     self._add_rebase(record)
+                else:
+                    self._check_scale(record)
                 delta = self._client.updates[receipt.update_id].astype(np.float64) * receipt.scale
                 version.held.add(Amount(0, delta, 0, self._client.weight, version.held.generation))
                 # The same batch may upload the update, which was held all the same.
@@ -117,6 +121,13 @@ class BatchAccountant:
                 version.held.add(replace(_NOTHING, generation=self._oracle.generations[self._state.generation_number]))
             case records.Left():
                 self._oracle.left_ids.add(version.chain[0].incarnation)
+
+    def _check_scale(self, record: records.UpdateSaved) -> None:
+        """A step counts with at most all the weight that has joined, and any other update with that of its peer."""
+        scale, joined_units = record.receipt.scale, sum(each.client.units for each in self._oracle.histories)
+        max_scale = _MAX_CENSUS_RATIO * joined_units / self._client.units
+        is_valid = 0 < scale <= max_scale if record.is_step else scale == 1
+        require(is_valid, "update scale", f"{self._name} scaled {record.receipt.update_id} by {scale:.4g}")
 
     def _add_rebase(self, record: records.UpdateSaved) -> None:
         """Count an update that the peer has saved by itself as one of its client. This does not check its size."""
