@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from pushsum.mixing.owner import publish
@@ -101,7 +102,20 @@ def test_the_only_peer_keeps_its_update_published_across_a_restart():
     wait_until(swarm, lambda: is_published(swarm.devices["a"], receipt))
 
 
-@pytest.mark.xfail(reason="W2", strict=True)
+def test_a_doubt_lasts_while_a_stale_sum_enters_by_halves():
+    swarm = create_swarm("abcd", stripe_count=1, staleness_limit_rounds=6, upload_mode="plain")
+    (owner,), name = list_owners(swarm), find_non_owner(swarm)
+    add_peer(swarm, "heavy", weight=16.0, is_dial_only=True)
+    wait_for_convergence(swarm)
+    receipt = submit_update(swarm, name, 20.0)
+    wait_until(swarm, lambda: swarm.devices[owner].state.holding.sums.get(0, np.zeros(1)).max() > 10)
+    swarm.network.set_partition([owner])
+    swarm.run_rounds(20)
+    swarm.network.heal()
+    wait_until(swarm, lambda: is_published(swarm.devices[name], receipt), max_rounds=40)
+    assert swarm.devices[name].get_estimate().tensors["w"] == pytest.approx(2, abs=0.06)
+
+
 def test_an_update_that_was_lost_in_the_sum_of_a_restored_owner_is_not_published():
     swarm = create_swarm("abc", stripe_count=1)
     (name,) = list_owners(swarm)

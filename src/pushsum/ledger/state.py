@@ -202,8 +202,10 @@ class PeerState:
         return ranges
 
     def find_unsent_updates(self) -> UpdateRange | None:
-        """Return the updates of which a stripe has not been uploaded, or None if there is none."""
-        sent_count = min(self.publications.get(each.index, StripePublication()).sent_count for each in self.stripes)
+        """Return the updates of which a stripe is pending or in this disk's own sum, or None if there is none."""
+        stripes = (self.publications.get(each.index, StripePublication()) for each in self.stripes)
+        own_id = self.ledger.peer_id if self.ledger.chain else None
+        sent_count = min(each.published_count if each.owner_id == own_id else each.sent_count for each in stripes)
         return (sent_count, self.receipts.count) if sent_count < self.receipts.count else None
 
     def restore_negative_zeros(self, values: Array) -> Array:

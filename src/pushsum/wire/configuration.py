@@ -63,7 +63,7 @@ class Member:
     provisional_weight: PeerUnits | None = None
     # Whether its own estimate was stale, and the difference is not published yet.
     is_stale: bool = False
-    # Whether its rebase goes up in installments, which gossip must spread meanwhile.
+    # Whether its stale mass goes up in installments, which gossip must spread meanwhile.
     has_installments: bool = False
     # Whether a returned part of a sum, or a late share, is pending and weighs enough to matter to the group's mean.
     has_heavy_correction: bool = False
@@ -230,6 +230,10 @@ class GroupConfiguration:
         return weight > tuning.MAX_LATE_FRACTION * self.weight > 0 or any(each.has_heavy_correction for each in members)
 
     @cached_property
+    def has_installments(self) -> bool:
+        return any(each.has_installments for each in self.members)
+
+    @cached_property
     def is_forming(self) -> bool:
         """Whether the group is not mixed, and a member has yet to sync. With a handover, only a queued one counts."""
         if self.is_mixed:
@@ -289,6 +293,7 @@ class GroupConfiguration:
             self.is_forming,
             self.expected_step_count,
             self.has_pending_correction,
+            self.has_installments,
             self.provisional_weight and self._merged_weight,
         )
         return self.group_id, members, self.owner_ids, flags, self.training_weight, self.stale_weight, self.queued_ids
