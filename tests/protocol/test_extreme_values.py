@@ -48,11 +48,18 @@ def test_a_generation_keeps_its_negative_zeros(mixing, dtype):
         assert all(each.tobytes() == model[name].tobytes() for name, each in device.get_estimate().tensors.items())
 
 
-@pytest.mark.xfail(reason="L22", strict=True)
-def test_the_join_of_far_heavier_peers_keeps_the_mass_of_light_ones():
-    swarm = create_swarm("", workload=FixedWorkload({"w": np.zeros(8)}), stripe_count=1)
-    for name, value, weight in [("a", 1e17, 1e-9), ("b", 1e17, 1e-9), ("c", 0.0, 1e8), ("d", 0.0, 1e8)]:
-        add_peer(swarm, name, value, weight=weight)
-        swarm.run_rounds(4)
-    swarm.run_rounds(20)
-    assert swarm.devices["a"].get_estimate().tensors["w"] == pytest.approx(1, rel=1e-3)
+@pytest.mark.parametrize("settings", [{}, {"group_size": 4}, {"mixing": "pairs"}])
+@pytest.mark.parametrize("light_count", [1, 2, 7])
+@pytest.mark.parametrize(("gap_rounds", "is_dial_only", "size"), [(4, False, 8), (0, False, 8), (4, True, 400)])
+def test_the_join_of_far_heavier_peers_keeps_the_mass_of_light_ones(
+    settings, light_count, gap_rounds, is_dial_only, size
+):
+    swarm = create_swarm("", workload=FixedWorkload({"w": np.zeros(size)}), **settings)
+    for index in range(light_count + 2):
+        is_light = index < light_count
+        value, weight = (-1e8 * 2**29, 2**-29) if is_light else (0.0, 1e8)
+        add_peer(swarm, f"p{index}", value, weight=weight, is_dial_only=is_dial_only and not is_light)
+        swarm.run_rounds(gap_rounds)
+    swarm.run_rounds(50)
+    for device in swarm.devices.values():
+        assert device.get_estimate().tensors["w"].mean() == pytest.approx(-light_count / 2, rel=1e-3)

@@ -7,22 +7,34 @@
 """
 
 import math
+from collections.abc import Iterator
 from dataclasses import replace
 
 from pushsum.base import tuning
+from pushsum.base.arrays import Float64Array
 from pushsum.codec.vectors import decode_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger.records import StripeRebased
+from pushsum.ledger.state import PeerState
 from pushsum.mixing.provisional_weight import drop_provisional_weight, has_provisional_updates
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
+from pushsum.tensors.stripes import Stripe
 from pushsum.wire.messages import NewerEstimateReply, NewerEstimateRequest, Shuffle
 
 _REQUEST = "newer estimate"
 # Members date one publish a little differently.
 MIN_LEAD_ROUNDS = 0.5
 _SAMPLE_INTERVAL_ROUNDS = 0.25
+
+
+def decode_estimate(state: PeerState, reply: NewerEstimateReply) -> Iterator[tuple[Stripe, Float64Array]]:
+    """Yield each stripe of `state` with its values in `reply`. Raise ProtocolError if `reply` is malformed."""
+    if len(reply.stripes) != state.stripe_count:
+        raise ProtocolError(f"expected an estimate of {state.stripe_count} stripes, got {len(reply.stripes)}")
+    for stripe, data in zip(state.stripes, reply.stripes, strict=True):
+        yield stripe, decode_vector(data, stripe.bounds)
 
 
 class Freshness(Component):
@@ -101,11 +113,9 @@ class Freshness(Component):
         state, clock = self._state, self._clock
         if self._connections.complete_request(connection, _REQUEST) is None or not (reply.stripes and is_needed):
             return False
-        if len(reply.stripes) != state.stripe_count:
-            raise ProtocolError(f"expected an estimate of {state.stripe_count} stripes, got {len(reply.stripes)}")
         # A malformed stripe must raise before any is replaced.
-        for stripe, data in zip(state.stripes, reply.stripes, strict=True):
-            decode_vector(data, stripe.bounds)
+        for _ in decode_estimate(state, reply):
+            pass
         if not has_provisional_updates(state):
             drop_provisional_weight(self._writer)
         for index, data in enumerate(reply.stripes):

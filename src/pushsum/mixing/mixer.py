@@ -32,6 +32,7 @@ from pushsum.mixing.events import MixingEvent, Rebased, Released, Reported, SumF
 from pushsum.mixing.freshness import Freshness
 from pushsum.mixing.gate import MixingGate, Wait
 from pushsum.mixing.group_view import GroupState
+from pushsum.mixing.heavy_joins import HeavyJoins
 from pushsum.mixing.heavy_shares import HeavyShares
 from pushsum.mixing.interface import MixerStatus, Withdrawal
 from pushsum.mixing.late_mass import LateMass
@@ -105,6 +106,7 @@ class GroupMixer(Component):
         self._is_busy_relay = False
         self.slowness = SlownessDetector(self._clock)
         self._freshness = Freshness(context, membership)
+        self._heavy_joins = HeavyJoins(context)
         self._drain = Drain(context, transfers)
         self._merge_stage = _MergeStage.MERGED
         self._has_stale_mass = False
@@ -341,17 +343,29 @@ class GroupMixer(Component):
         if self._needs_estimate(connection, report.mixed_round):
             self._freshness.request_estimate(connection)
             self._connections.send(connection, messages.Redirect(None))
+        elif self.formation.role is Role.COORDINATOR and self._heavy_joins.needs_comparison(
+            report.member, self.configuration
+        ):
+            self._heavy_joins.request_estimate(connection)
+            self._connections.send(connection, messages.Redirect(None))
         else:
             self.formation.handle_member_report(connection, report)
 
     def _handle_newer_estimate(self, connection: Connection, reply: messages.NewerEstimateReply) -> None:
         is_needed, was_stale = self._needs_estimate(connection, reply.mixed_round), self._clock.is_stale
         if self._freshness.handle_reply(connection, reply, is_needed=is_needed):
-            indexes = range(self._state.stripe_count)
-            self.replica.record_mix(indexes, None)
-            self.formation.restart_group(self._describe_self())
-            self._apply_configuration()
-            self._route_events(Rebased(index, was_stale and not self._clock.is_stale) for index in indexes)
+            self._restart_group(range(self._state.stripe_count), was_stale=was_stale and not self._clock.is_stale)
+        elif indexes := self._heavy_joins.handle_reply(
+            connection, reply, is_needed=self.formation.role is Role.COORDINATOR
+        ):
+            self._restart_group(indexes, was_stale=False)
+
+    def _restart_group(self, indexes: list[int] | range, *, was_stale: bool) -> None:
+        """Make the members fetch the stripes `indexes`, which this coordinator has just rebased."""
+        self.replica.record_mix(indexes, None)
+        self.formation.restart_group(self._describe_self())
+        self._apply_configuration()
+        self._route_events(Rebased(index, was_stale) for index in indexes)
 
     def _handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
         self.gate.detect_pause()
