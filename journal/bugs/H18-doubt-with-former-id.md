@@ -7,7 +7,8 @@
 **Cause.** The backup named the peer itself as the holder of its update. The rollback changed its id, and nobody
 answered for the old one.
 
-**Fix.** A rollback renames the peer in its saved publications.
+**Fix.** A rollback renames the peer in its saved publications. A wait for an update that was in the restored sum raises,
+since the original may not have published it ([W2](W2-wait-returns-early.md)).
 
 **Test.** `tests/protocol/test_doubt_release.py`: `test_a_restored_owner_does_not_wait_for_its_former_id`.
 

@@ -10,7 +10,8 @@
 2. The member had yet to ask, and had told the holder that it was idle.
 3. Another former owner named it as the receiver of a forwarded sum, after it had gone.
 
-**Fix.** The answer is saved. A member is not idle towards a holder. A peer that has passed on its last sum tells its partners,
+**Fix.** The answer is saved. A member is not idle towards a holder, which therefore names a successor. That successor answers
+for any incarnation whose inbox it has; it had answered only for a peer that never restarted. A peer that has passed on its last sum tells its partners,
 which then name its receivers instead. A partner that is not connected at that time still names the suspended peer.
 
 **Test.** `tests/protocol/test_doubts_after_suspend.py`. Its schedule left doubts with 12 of 24 seeds before, and with none of 28 after.

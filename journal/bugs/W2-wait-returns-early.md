@@ -10,7 +10,9 @@
 
 The oracle now checks every published update against each estimate that is served, also on copied disks. It requires a tenth of the final coefficient, where any past nonzero value used to pass.
 
-Three cases remain. A backup taken while the update was in the peer's own sum reports it as published, although the original may have died before that publish. An owner of another group that stops with its gossiped sum dilutes the update until it returns, to 0.03 in one run; the oracle exempts that. And a correction for under an eighth of the group's weight does not make a publish incomplete.
+A rollback also writes off the updates in the peer's own sum, since the original may have died before that publish. A publish is not complete while a member's stale mass enters in installments or by halves: a doubt had ended with half of the sum still deferred.
+
+Two cases remain. An owner of another group that stops with its gossiped sum dilutes the update until it returns, to 0.03 in one run; the oracle exempts that. And a correction for under an eighth of the group's weight does not make a publish incomplete.
 
 **Test.** `tests/protocol/test_published_after_faults.py`.
 

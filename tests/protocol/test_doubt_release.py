@@ -59,5 +59,9 @@ def test_a_restored_owner_does_not_wait_for_its_former_id():
     assert_converges_to(swarm, 2.0)
     device = swarm.restore_backup(backup, name)
     device.start()
-    wait_until(swarm, lambda: is_published(device, receipt), 20)
     assert_converges_to(swarm, 2.0)
+    wait_until(swarm, lambda: not device.state.list_updates_in_doubt())
+    # The restored disk cannot tell whether its original published that sum, so a wait raises.
+    assert device.state.written_off_updates == ((0, receipt.update_index),)
+    later = submit_update(swarm, name, 3.0)
+    wait_until(swarm, lambda: is_published(device, later))

@@ -1,5 +1,7 @@
 """What a peer says about its updates: published, in doubt or settled."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -7,7 +9,7 @@ from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.sum_release import SumRelease
 from pushsum.testing.simulator.fault_search import run_seed
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
-from pushsum.wire.messages import OwnerReport, ReleaseRequest, UploadInvitation, UploadOutcome
+from pushsum.wire.messages import IdleReply, OwnerReport, ReleaseRequest, UploadInvitation, UploadOutcome
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
@@ -191,7 +193,12 @@ def test_a_member_contacts_a_former_owner_that_it_has_no_share_for(monkeypatch):
         outboxes = member.state.outboxes.values()
         return sum(each.last_number - max(each.acknowledged_number, each.first_number - 1) for each in outboxes)
 
+    def report_idle(sender, receiver, message):
+        """Otherwise the owner names a successor, which answers for it."""
+        return replace(message, is_idle=True) if sender == member.name and isinstance(message, IdleReply) else message
+
     swarm, member, receipt, owner = stop_owner_before_publish("plain")
+    swarm.network.intercept = report_idle
     with monkeypatch.context() as patch:
         patch.setattr(SumRelease, "advance", lambda self: [])
         owner.start()
@@ -203,6 +210,18 @@ def test_a_member_contacts_a_former_owner_that_it_has_no_share_for(monkeypatch):
     assert count_unacknowledged() == 1
     owner.start()
     wait_until(swarm, lambda: is_published(member, receipt))
+
+
+def test_the_successor_of_a_suspended_former_owner_ends_a_doubt(monkeypatch):
+    swarm, member, receipt, owner = stop_owner_before_publish("plain")
+    with monkeypatch.context() as patch:
+        patch.setattr(SumRelease, "advance", lambda self: [])
+        owner.start()
+        wait_for_convergence(swarm)
+        complete_handover(swarm, owner.name, is_permanent=False)
+        assert not is_published(member, receipt)
+    wait_until(swarm, lambda: is_published(member, receipt))
+    assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
 def test_a_second_doubt_with_the_same_owner_leaves_the_updates_between_them_published():

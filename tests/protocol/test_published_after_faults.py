@@ -120,7 +120,7 @@ def test_an_update_that_was_lost_in_the_sum_of_a_restored_owner_is_not_published
     swarm = create_swarm("abc", stripe_count=1)
     (name,) = list_owners(swarm)
     receipt = submit_update(swarm, name, 3.0)
-    wait_until(swarm, lambda: swarm.devices[name].state.find_unsent_updates() is None)
+    wait_until(swarm, lambda: any(each.sent_count for each in swarm.devices[name].state.publications.values()))
     backup = swarm.take_backup(name)
     submit_update(swarm, name, 0.0)
     swarm.run_rounds(0.3)

@@ -123,7 +123,7 @@ BUGS = {
     "processor returns a receipt, then syncs": (send_before_sync(records.UpdateSaved), CRASHES, "saved"),
     "step scaled for absent weight": (
         wrap_function(updates, "_scale_step", inflate_scale),
-        ("training",),
+        ("update",),
         "update scale",
     ),
     "outbox ignored after restart": (

@@ -16,6 +16,7 @@ from pushsum.overlay.context import Component, PeerContext
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.wire.configuration import GroupConfiguration, Member
 from pushsum.wire.messages import NewerEstimateReply, NewerEstimateRequest
+from pushsum.wire.versions import Feature
 
 _REQUEST = "heavy joiner's estimate"
 # This many times the float64 rounding error is below the 1e-12 to which mass is conserved.
@@ -27,9 +28,8 @@ class HeavyJoins(Component):
         super().__init__(context)
         self._compared_incarnations = BoundedDict[int, None](tuning.VIEW_SIZE)
 
-    def needs_comparison(self, joiner: Member, group: GroupConfiguration) -> bool:
-        # Release 0.3 reports no `provisional_weight`, and ignores the request.
-        if joiner.contact.peer_id in group.by_peer_id or joiner.provisional_weight is None:
+    def needs_comparison(self, connection: Connection, joiner: Member, group: GroupConfiguration) -> bool:
+        if joiner.contact.peer_id in group.by_peer_id or Feature.NEWER_ESTIMATE not in connection.features:
             return False
         merged = (each for index, each in enumerate(group.members) if each.is_merged or index == 0)
         weight = sum(max(each.weight, each.joined_weight) for each in merged)

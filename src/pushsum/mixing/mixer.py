@@ -344,7 +344,7 @@ class GroupMixer(Component):
             self._freshness.request_estimate(connection)
             self._connections.send(connection, messages.Redirect(None))
         elif self.formation.role is Role.COORDINATOR and self._heavy_joins.needs_comparison(
-            report.member, self.configuration
+            connection, report.member, self.configuration
         ):
             self._heavy_joins.request_estimate(connection)
             self._connections.send(connection, messages.Redirect(None))

@@ -17,6 +17,8 @@ class Feature(enum.IntFlag):
     FLEET_METRICS = 1
     # `MetricHandover`, for the same reason.
     METRIC_HANDOVER = 2
+    # `NewerEstimateRequest` is answered, so a coordinator can make a join wait for the reply.
+    NEWER_ESTIMATE = 4
 
 
 SUPPORTED_FEATURES = ~Feature(0)

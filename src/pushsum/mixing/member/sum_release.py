@@ -58,7 +58,9 @@ class SumRelease(MixingComponent):
         """Keep `request` until `advance` can answer it, if this peer answers for its former owner."""
         ledger = self._state.ledger
         # The member asks this peer in place of an owner only if it has inherited that owner's last known inbox.
-        has_inherited = request.owner_id in ledger.inboxes or request.owner_id in ledger.inbox_successors
+        known = ledger.observations.get(request.owner_id)
+        incarnations = {request.owner_id, *(each.incarnation for each in (known.lineage.entries if known else ()))}
+        has_inherited = any(each in ledger.inboxes or each in ledger.inbox_successors for each in incarnations)
         if has_inherited or self._follow_successors(request.owner_id) == ledger.peer_id:
             self._open_requests[connection, request.owner_id] = request
 
@@ -218,7 +220,7 @@ class SumRelease(MixingComponent):
         known = ledger.observations.get(peer_id)
         # A peer id is the peer's first incarnation, whose inbox a successor inherits even if it misses the notice.
         incarnation = known.contact.incarnation if known else peer_id
-        if peer_id in ledger.inboxes and incarnation in ledger.inboxes:
+        if incarnation in ledger.inboxes:
             return ledger.peer_id
         for channel, outbox in self._state.outboxes.items():
             if channel.receiver == incarnation and outbox.receiver.peer_id != peer_id:
