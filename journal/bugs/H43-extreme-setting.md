@@ -13,3 +13,5 @@ checked.
 **Test.** `tests/cli/test_refused_operator_input.py`.
 
 **Cost.** None.
+
+A later check signed an integer of 309 digits, which no float holds, and which then stopped a peer at every start. Such a value is refused.

@@ -8,7 +8,8 @@ was forked while metrics were being sent hung in `Peer.close`.
 **Cause.** Stopping a peer sends the trainer's buffered metrics, which needed locks that the interrupted or missing thread
 held.
 
-**Fix.** Recording appends to a queue with no lock, and a forked child runs no stop callbacks.
+**Fix.** Recording appends to a queue with no lock, and a forked child runs no stop callbacks. A later check hung a
+handler that had interrupted `close` itself. A flush now waits at most 2 s for another, and every `close` schedules the cleanup.
 
 **Test.** `tests/training/test_metric_interrupts.py`.
 

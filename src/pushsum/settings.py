@@ -1,6 +1,6 @@
 """Settings that all peers of one swarm share."""
 
-import math
+import sys
 from dataclasses import dataclass, field, fields
 from typing import Literal, TypeVar
 
@@ -10,6 +10,7 @@ T = TypeVar("T")
 # Above the rounding error of a float32 estimate and of a sketch.
 MIN_AGREEMENT_TOLERANCE = 2.0**-21
 _MIN_SIGNED_VALUES = {"round_period_s": 1e-3, "agreement_tolerance": MIN_AGREEMENT_TOLERANCE}
+_MAX_VALUE = sys.float_info.max
 # Products of settings up to this value, with each other or with a parameter count, cannot overflow.
 _MAX_FACTOR = 1e9
 # With this `coarse_step_ratio`, peers of release 0.3 round plain uploads and publishes as finely as later ones.
@@ -111,9 +112,9 @@ class SwarmSettings:
             if value is None and setting.default is None:
                 continue
             expected_types = int if setting.type is int else (int, float)
-            if isinstance(value, bool) or not isinstance(value, expected_types) or not 0 < value < math.inf:
+            if isinstance(value, bool) or not isinstance(value, expected_types) or not 0 < value <= _MAX_VALUE:
                 kind = "integer" if setting.type is int else "finite number"
-                raise InvalidInputError(f"{setting.name} must be a positive {kind}, got {value!r}")
+                raise InvalidInputError(f"{setting.name} must be a positive {kind}, got {value!r:.400}")
         if self.coarse_step_ratio > 2.5:
             raise InvalidInputError(f"coarse_step_ratio must be at most 2.5, got {self.coarse_step_ratio}")
         if self.min_aggregation_count < 3:

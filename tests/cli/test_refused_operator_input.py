@@ -81,7 +81,14 @@ def test_install_keeps_the_credentials_if_a_document_is_damaged(run_command, key
 
 
 @pytest.mark.parametrize(
-    ("name", "value"), [("agreement_tolerance", 1e-9), ("round_period_s", 1e-300), ("round_period_s", 1e308)]
+    ("name", "value"),
+    [
+        ("agreement_tolerance", 1e-9),
+        ("round_period_s", 1e-300),
+        ("round_period_s", 1e308),
+        pytest.param("group_size", 10**309, id="group_size"),
+        pytest.param("metrics_window_s", 10**309, id="metrics_window_s"),
+    ],
 )
 def test_a_setting_that_peers_cannot_honor_is_not_signed(run_command, name, value):
     assert f"{name} must be" in str(run_command("init", "swarm", f"--{name.replace('_', '-')}", value, exit_code=1))

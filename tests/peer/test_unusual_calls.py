@@ -101,12 +101,14 @@ def test_a_signal_handler_can_suspend_the_peer_during_a_log_call(credentials_pat
     assert run_with_peer(program, credentials_path, tmp_path).split() == ["True"]
 
 
-def test_a_handler_can_close_the_peer_at_any_line_of_a_call(credentials_path, tmp_path):
-    program = """
+@pytest.mark.parametrize("method_name", ["get_checkpoint", "close"])
+def test_a_handler_can_close_the_peer_at_any_line_of_a_call(credentials_path, tmp_path, method_name):
+    program = f"""
         import contextlib, itertools
         def handle_line(frame, event, argument):
             if event == "line" and next(line_indexes) == target_index:
-                peer.get_status()
+                with contextlib.suppress(pushsum.PeerUnavailableError):
+                    peer.get_status()
                 peer.close()
             return handle_line
         for target_index in itertools.count():
@@ -114,7 +116,7 @@ def test_a_handler_can_close_the_peer_at_any_line_of_a_call(credentials_path, tm
                 line_indexes = itertools.count()
                 sys.settrace(handle_line)
                 try:
-                    peer.get_checkpoint()
+                    peer.{method_name}()
                 finally:
                     sys.settrace(None)
             if next(line_indexes) <= target_index:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from pushsum.node.dispatch import Dispatcher
 from pushsum.node.life_cycle import State
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_protocol, submit_update, wait_until
@@ -36,3 +37,12 @@ def test_the_last_peer_is_current_although_a_leaver_had_another_address_before(m
     complete_handover(swarm, "moved", is_permanent=True)
     submit_update(swarm, "a", 2.0)
     assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.xfail(reason="H99", strict=True, raises=AssertionError)
+def test_the_last_peer_is_current_although_the_departure_notice_was_lost(mixing, monkeypatch):
+    monkeypatch.setattr(Dispatcher, "_handle_departure_notice", lambda *_: None)
+    swarm = create_swarm("ab", mixing=mixing)
+    complete_handover(swarm, "b", is_permanent=True)
+    swarm.run_rounds(60)
+    assert swarm.devices["a"].get_estimate().is_current

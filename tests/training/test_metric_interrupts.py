@@ -26,6 +26,15 @@ MetricRecorder.record_value = raise_signal
 trainer.record_metric("loss", 1.0)
 sys.exit("the handler did not run")
 """,
+    "signal during close": """
+trainer._monitor.metrics._flush_at = float("inf")
+pushsum.training.metric_buffer._FLUSH_DELAY_ROUNDS = 1e6
+trainer.record_metric("loss", 1.0)
+trainer.peer.record_metric = lambda *_: signal.raise_signal(signal.SIGUSR1)
+signal.signal(signal.SIGUSR1, lambda *_: (trainer.close(), os._exit(0)))
+trainer.peer.close()
+sys.exit("the handler did not run")
+""",
     "fork": """
 is_sending = threading.Event()
 trainer.peer.record_metric = lambda *_: (is_sending.set(), threading.Event().wait())

@@ -28,6 +28,7 @@ from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import TensorSchema
 
 T = TypeVar("T")
+_THREAD_EXIT_TIMEOUT_S = 10.0
 _INTERRUPT_CHECK_INTERVAL_S = 0.2
 
 
@@ -149,7 +150,8 @@ class _LoopThread:
         self._process_id = os.getpid()
         # The loop references its tasks only weakly.
         self._tasks: set[asyncio.Task[Any]] = set()
-        self._is_stopping = False
+        self._is_stopping = self._is_finished = False
+        self._finish_task: asyncio.Task[None] | None = None
         self._log_relay = LogRelay()
         self._thread = threading.Thread(target=self._run_loop, name="pushsum-loop", daemon=True)
         self._thread.start()
@@ -191,11 +193,18 @@ class _LoopThread:
         """Run the cleanup, which ends all calls in progress, or else cancel them. Then join the thread."""
         if self.is_forked:
             return
-        with self._lock:
-            if not self._is_stopping:
-                self._is_stopping = True
-                asyncio.run_coroutine_threadsafe(self._finish_tasks(create_cleanup), self._loop)
-        self._thread.join()
+
+        def start_finishing() -> None:
+            self._finish_task = self._finish_task or self._loop.create_task(self._finish_tasks(create_cleanup))
+
+        # Every call schedules it, since a signal handler's call may have interrupted the first one.
+        with self._lock, contextlib.suppress(RuntimeError):
+            self._is_stopping = True
+            self._loop.call_soon_threadsafe(start_finishing)
+        # The interrupted call may also hold the lock for which `join` waits.
+        while not self._is_finished:
+            self._thread.join(_INTERRUPT_CHECK_INTERVAL_S)
+        self._thread.join(_THREAD_EXIT_TIMEOUT_S)
 
     def _run_loop(self) -> None:
         set_thread_relay(self._log_relay)
@@ -204,6 +213,7 @@ class _LoopThread:
         finally:
             self._loop.close()
             self._log_relay.stop()
+            self._is_finished = True
 
     async def _finish_tasks(self, create_cleanup: Callable[[], Coroutine[Any, Any, None]] | None) -> None:
         tasks = asyncio.all_tasks() - {asyncio.current_task()}

@@ -16,6 +16,8 @@ from pushsum.training.interruption import Waiter, start_thread
 _logger = logging.getLogger(__name__)
 
 _FLUSH_DELAY_ROUNDS = 0.1
+# A signal handler may have interrupted the thread that is sending.
+_SEND_LOCK_TIMEOUT_S = 2.0
 
 
 class MetricBuffer:
@@ -60,7 +62,9 @@ class MetricBuffer:
         self._flush_at = self._waiter.read_clock() + self.round_period_s
 
     def _send_values(self) -> None:
-        with self._send_lock:
+        with contextlib.ExitStack() as stack:
+            if self._send_lock.acquire(timeout=_SEND_LOCK_TIMEOUT_S):
+                stack.callback(self._send_lock.release)
             timer, self._timer = self._timer, None
             if timer:
                 timer.cancel()

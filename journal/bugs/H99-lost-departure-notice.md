@@ -1,0 +1,13 @@
+# H99: the last peer waits if its leaver dies before the notice (open)
+
+**Found by.** A language model's independent check of the core under load. Release 0.3 has it too.
+
+**Symptom.** In a swarm of two, one was killed between saving its departure and sending its notice. The other held all weight, but was not current, and could not suspend, until another peer joined.
+
+**Cause.** Only that unacknowledged notice shows that a leave has finished.
+
+**Fix.** None. The last peer has received the same messages as when the leaver was killed just before its departure, and can still restart. `is_current` must be false then. An acknowledgment would only move that interval. Nothing is lost or wrong meanwhile.
+
+**Test.** `test_the_last_peer_is_current_although_the_departure_notice_was_lost`, expected to fail.
+
+**Cost.** None.
