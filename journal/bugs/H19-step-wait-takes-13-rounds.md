@@ -14,3 +14,6 @@
 training for at least 7. That minimum is now 4 (`test_the_last_step_of_a_run_is_published_within_the_default_timeout`). An owner cannot tell a stop
 from a pause, so a pause of over 4 rounds and 2.5 intervals can now expose a step. After steps that are several rounds apart, the last
 wait still exceeds 6 rounds.
+
+**After idle time** that wait took 31 rounds, as a later check found. The time before a peer's first step counted as an interval for four steps.
+It, and a pause of over K rounds, now count only while no other is known (`test_idle_time_before_a_run_does_not_delay_its_last_step`).

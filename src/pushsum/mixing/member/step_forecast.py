@@ -12,7 +12,6 @@ _INTERVAL_COUNT = 4
 class StepForecast:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        # The first interval counts from the start of mixing.
         self._stepped_at = clock.now
         self._intervals_s: deque[float] = deque(maxlen=_INTERVAL_COUNT)
         self._expected_until = -math.inf
@@ -23,7 +22,11 @@ class StepForecast:
 
     def record_step(self, *, is_slow: bool) -> None:
         clock = self._clock
-        self._intervals_s.append(clock.now - self._stepped_at)
+        interval_s = clock.now - self._stepped_at
+        # The time since the start of mixing, or a long pause, is used only while no interval is known.
+        if self._expected_until > -math.inf and interval_s <= clock.staleness_limit_s:
+            self._intervals_s.append(interval_s)
+        interval_s = max(self._intervals_s, default=interval_s)
         self._stepped_at = clock.now
         min_duration_s = clock.staleness_limit_s if is_slow else tuning.MIN_STEP_EXPECTATION_ROUNDS * clock.period_s
-        self._expected_until = clock.now + max(min_duration_s, tuning.STEP_INTERVAL_FACTOR * max(self._intervals_s))
+        self._expected_until = clock.now + max(min_duration_s, tuning.STEP_INTERVAL_FACTOR * interval_s)
