@@ -55,6 +55,17 @@ def test_a_schedule_free_optimizer_keeps_what_the_trainer_loads(swarm, join_trai
     assert actual[0] == pytest.approx(0, abs=1e-3) if is_rollback else actual[0] < -0.5
 
 
+def test_the_schedule_free_state_of_a_personal_head_is_accepted(join_trainer):
+    optimizer, head = optax.contrib.schedule_free_sgd(0.1), (jnp.ones((2, 2)), jnp.ones(2))
+    state = optimizer.init(head)
+    trainer = join_trainer({"kernel": jnp.ones((3, 2)), "bias": jnp.ones(2)}, trainer_class=pushsum.JaxTrainer)
+    _, state = optimizer.update(head, state, head)
+    trainer.params = jax.tree.map(lambda leaf: leaf + 1, trainer.params)
+    trainer.step()
+    assert trainer.synchronize()
+    assert trainer.mixed_estimate.tensors["bias"] == pytest.approx(2)
+
+
 @pytest.mark.parametrize("method", ["step", "synchronize"])
 def test_schedule_free_state_outside_the_tree_is_refused(join_trainer, method):
     optimizer = optax.contrib.schedule_free_sgd(0.1)

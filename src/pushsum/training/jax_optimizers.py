@@ -1,5 +1,6 @@
 """Finds Optax state that has a copy of the weights, but is outside the pytree, where the trainer cannot move it."""
 
+import math
 import sys
 from typing import Any
 
@@ -34,10 +35,14 @@ class ExternalStateCheck:
         return [
             counter
             for state in find_instances(contrib.ScheduleFreeState)
-            if not self._shapes.isdisjoint(getattr(leaf, "shape", None) for leaf in jax.tree.leaves(state.z))
+            if self._is_of_model({getattr(leaf, "shape", ()) for leaf in jax.tree.leaves(state.z)})
             for counter in jax.tree.leaves(state.step_count)
             if isinstance(counter, jax.Array) and not isinstance(counter, jax.core.Tracer) and not counter.is_deleted()
         ]
+
+    def _is_of_model(self, shapes: set[tuple[int, ...]]) -> bool:
+        """Return whether a state with `shapes` has the model's largest shape, or the model has the state's."""
+        return any(max(each, key=math.prod, default=None) in shapes & self._shapes for each in (shapes, self._shapes))
 
 
 def _is_schedule_free(node: object) -> bool:
