@@ -33,7 +33,8 @@ MEMBER_NAMES = {
         ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage
         ReleaseRequest ReleaseReply PairOffer PairReply Keepalive KeepaliveReply DocumentInventory DocumentDelivery
         DistanceReport RebaseRequest RebaseReply NewerEstimateRequest NewerEstimateReply
-        IdleRequest IdleReply MetricHandover MetricHandoverReply JoinCopies""",
+        IdleRequest IdleReply MetricHandover MetricHandoverReply JoinCopies
+        CheckpointReport RecoveryRequest RecoveryReply""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged

@@ -158,6 +158,7 @@ def test_refund_by_a_clone_of_the_owner_is_reversed():
 
 
 @pytest.mark.parametrize("lost_type", [MaskedUpload, UploadOutcome])
+@pytest.mark.usefixtures("without_sum_recovery")
 def test_successor_cannot_read_an_upload_in_doubt_and_still_settles_it(lost_type):
     swarm, owner, members = create_masked_swarm()
     sent = update_until(swarm, lost_type, is_lost=True)

@@ -14,6 +14,7 @@ def seal_without_tag(number, share, sealing_key):
 
 
 @pytest.mark.parametrize("is_old_inbox", [False, True])
+@pytest.mark.usefixtures("without_sum_recovery")
 def test_an_upload_without_a_tag_is_unsealed_only_for_the_inbox_of_an_earlier_release(monkeypatch, is_old_inbox):
     monkeypatch.setattr("pushsum.ledger.masked_uploads.seal_share", seal_without_tag)
     if is_old_inbox:

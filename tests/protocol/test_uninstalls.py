@@ -12,9 +12,7 @@ def compute_min_estimate(swarm):
     return min(device.get_estimate().tensors["w"].min() for device in swarm.devices.values())
 
 
-@pytest.mark.parametrize(
-    "is_publish_lost", [False, pytest.param(True, marks=pytest.mark.xfail(reason="L1", strict=True))]
-)
+@pytest.mark.parametrize("is_publish_lost", [False, True])
 def test_the_uninstall_of_an_owner_loses_no_update_of_a_member(is_publish_lost):
     swarm = create_swarm("abcd", stripe_count=1)
     (owner,) = list_owners(swarm)

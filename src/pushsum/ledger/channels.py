@@ -10,6 +10,8 @@ from typing import NamedTuple
 # Incarnations are below 2^64, so the bits above are free for the stripe. This encoding is part of disk format 2, and of
 # the derivation of sealing keys.
 _STRIPE_OFFSET = 1 << 64
+# Above every stripe index.
+_COMPENSATION_INDEX = 254
 
 
 class Channel(NamedTuple):
@@ -23,6 +25,11 @@ class Channel(NamedTuple):
     def for_upload(cls, member: int, owner: int, stripe_index: int) -> "Channel":
         """Return the upload channel of `stripe_index` from the incarnation `member` to the incarnation `owner`."""
         return cls(member + (stripe_index + 1) * _STRIPE_OFFSET, owner)
+
+    @classmethod
+    def for_compensation(cls, member: int, owner: int) -> "Channel":
+        """Return the upload channel on which `member` commits the negatives of its flows with a lost `owner`."""
+        return cls.for_upload(member, owner, _COMPENSATION_INDEX)
 
     @classmethod
     def from_commit_key(cls, sender: int, commit_key: int) -> "Channel":

@@ -20,7 +20,7 @@ from pushsum.ledger.channels import Channel
 from pushsum.ledger.ledger import Ledger
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.share_transitions import append_share
-from pushsum.ledger.shares import CodedBlock, MassShare, Outbox, Share, read_block
+from pushsum.ledger.shares import CodedBlock, MassShare, Outbox, Share, ShareKind, read_block
 from pushsum.ledger.state import PeerState
 
 # Starts a sealed upload, unless pushsum 0.2 sealed it. The two formats use different keystreams, so an upload whose
@@ -37,7 +37,9 @@ def get_cursor(ledger: Ledger, channel: Channel) -> int | None:
 def commit_upload(state: PeerState, record: records.UploadCommitted) -> None:
     stripe, values, scale = read_block(record.share.block, state.stripes)
     state.holding.add_pending(stripe, values, -scale)
-    channel = Channel.for_upload(state.ledger.head.incarnation, record.receiver.incarnation, stripe.index)
+    if record.is_compensation and record.share.kind.has_update:
+        state.holding.set_private_bit(stripe.index)
+    channel = record.get_channel(state.ledger.head.incarnation)
     append_share(state, record.receiver, record.share, channel)
     state.outboxes[channel].sealing_key = record.sealing_key
 
@@ -102,7 +104,9 @@ def refund_upload(state: PeerState, record: records.UploadRefunded) -> None:
     if isinstance(share := outbox.shares[record.number - outbox.first_number], MassShare):
         stripe, values, scale = read_block(share.block, state.stripes)
         state.holding.add_pending(stripe, values, -scale if record.is_reversal else scale)
-        state.holding.private_stripe_bits |= 1 << stripe.index
+        # Only the compensation of a flow without an update has this kind.
+        if share.kind is not ShareKind.RETURN:
+            state.holding.set_private_bit(stripe.index)
     state.ledger.inboxes[refunds.receiver].cursors[refunds.cursor_key] = record.number - record.is_reversal
     state.ledger.head.sequence += SHARE_INCREMENT
 

@@ -39,6 +39,13 @@ class Released:
 
 
 @dataclass(frozen=True, slots=True)
+class Recovered:
+    """The compensation of a flow with a lost owner has changed the stripe's pending mass."""
+
+    stripe_index: int
+
+
+@dataclass(frozen=True, slots=True)
 class SumForwarded:
     """This peer has committed its sum of the stripe to the next owner."""
 
@@ -54,4 +61,4 @@ class UploadedToSelf:
 
 
 # An offer or an invitation is an event if this peer is its own receiver.
-MixingEvent = Rebased | Reported | Released | SumForwarded | UploadedToSelf | UploadOffer | UploadInvitation
+MixingEvent = Rebased | Reported | Released | Recovered | SumForwarded | UploadedToSelf | UploadOffer | UploadInvitation

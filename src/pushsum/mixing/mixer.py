@@ -28,7 +28,7 @@ from pushsum.mixing.coordinator.formation import Formation
 from pushsum.mixing.coordinator.role import Role
 from pushsum.mixing.coordinator.weight_sender import WeightSender
 from pushsum.mixing.discovery import GroupDiscovery
-from pushsum.mixing.events import MixingEvent, Rebased, Released, Reported, SumForwarded, UploadedToSelf
+from pushsum.mixing.events import MixingEvent, Rebased, Recovered, Released, Reported, SumForwarded, UploadedToSelf
 from pushsum.mixing.freshness import Freshness
 from pushsum.mixing.gate import MixingGate, Wait
 from pushsum.mixing.group_view import GroupState
@@ -50,6 +50,7 @@ from pushsum.mixing.owner.masked_batches import BatchCollector
 from pushsum.mixing.owner.publish import Publisher
 from pushsum.mixing.precision import Precision
 from pushsum.mixing.provisional_weight import drop_provisional_weight, has_provisional_updates, release_provisional_mass
+from pushsum.mixing.recovery.sum_recovery import SumRecovery
 from pushsum.mixing.share_router import ShareRouter
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
@@ -124,6 +125,7 @@ class GroupMixer(Component):
         """Create the components. Each may call those before it, and reaches later ones only by returning an event."""
         self.heavy_shares = HeavyShares(context)
         self._late_mass = late_mass = LateMass(context)
+        self.recovery = SumRecovery(context, late_mass)
         self.publication = PublicationTracker(context)
         self.pending_weight = pending_weight = PendingWeight(context, self.publication)
         self.gate = gate = MixingGate(context, self.formation, pending_weight, late_mass, self.heavy_shares)
@@ -221,7 +223,9 @@ class GroupMixer(Component):
             drop_provisional_weight(self._writer)
         self.publish_if_alone()
         self.replica.advance()
-        self._route_events(self.publisher.advance())
+        self._route_events(events := self.publisher.advance())
+        published_count = sum(isinstance(each, Reported) and each.is_published for each in events)
+        self._route_events(self.recovery.advance(has_published=0 < published_count == len(self._group.owned_stripes)))
         if self.gate.check_upload(is_leaving=self._drain.is_leaving) is None:
             self._route_events(self.uploader.advance())
         self._route_events(self.batches.advance())
@@ -229,6 +233,7 @@ class GroupMixer(Component):
         self.gate.track_staleness()
         if self.gate.check_gossip() is None:
             self.gossip.advance()
+        self.recovery.record_commits()
 
     def send_reports(self) -> None:
         self.publisher.send_reports()
@@ -241,6 +246,7 @@ class GroupMixer(Component):
             self._apply_configuration()
 
     def handle_departure(self, peer_id: int) -> None:
+        self.recovery.record_departure(peer_id)
         self.formation.remove_member(peer_id)
 
     def record_adoption(self, mixed_at: float | None) -> None:
@@ -269,7 +275,8 @@ class GroupMixer(Component):
             self._drain.start()
             self.uploader.start_flush()
         self.masking.set_handover_deadline(deadline)
-        return self._drain.finish_flush(
+        is_recovered = self.recovery.confirm_idle()
+        blocker = self._drain.finish_flush(
             self.configuration,
             is_flushed=self.uploader.is_idle and self.settled_update_index == self._state.receipts.count,
             is_waiting_for_weight=self.gate.is_waiting_for_weight,
@@ -277,6 +284,7 @@ class GroupMixer(Component):
         ) or self._drain.finish_release(
             self.configuration, self.uploader, self.replica, is_waiting_for_weight=self.gate.is_waiting_for_weight
         )
+        return blocker or (None if is_recovered else "the sums of a failed owner are being recovered")
 
     def withdraw(self, *, is_permanent: bool) -> Withdrawal:
         staying, connections = self._drain.list_staying_members(self.configuration), self._connections
@@ -293,6 +301,7 @@ class GroupMixer(Component):
 
     def cancel_handover(self) -> None:
         self._drain.cancel()
+        self.recovery.cancel_handover()
         self.uploader.stop_flush()
 
     def _may_send_weight(self) -> bool:
@@ -369,7 +378,12 @@ class GroupMixer(Component):
 
     def _handle_gossip_offer(self, connection: Connection, offer: GossipOffer) -> None:
         self.gate.detect_pause()
+        self.recovery.checkpointer.send_report(connection)
         self.gossip.handle_offer(connection, offer, may_gossip=self.gate.check_gossip() is None)
+
+    def _handle_sync_request(self, connection: Connection, request: messages.SyncRequest) -> None:
+        self.recovery.checkpointer.send_report(connection)
+        self.publisher.handle_sync_request(connection, request)
 
     def _handle_owner_report(self, connection: Connection, report: OwnerReport) -> None:
         self._late_mass.observe_heaviest(report.heaviest)
@@ -378,6 +392,7 @@ class GroupMixer(Component):
         self._route_events(self.replica.handle_report(connection, report))
 
     def _handle_masked_upload(self, connection: Connection, upload: MaskedUpload) -> None:
+        self.recovery.checkpointer.record_masked_upload(connection.contact, upload.stripe_index)
         self._route_events(self.batches.handle_upload(connection, upload))
 
     def _handle_release_reply(self, _: Connection, reply: ReleaseReply) -> None:
@@ -404,6 +419,7 @@ class GroupMixer(Component):
         self._share_router.route_share(
             origin, share, is_leaving=self._drain.is_leaving, is_releasing=self._drain.is_releasing
         )
+        self.recovery.record_credit(origin, share)
 
     def _handle_coordinator_report(self, connection: Connection, report: messages.CoordinatorReport) -> None:
         if report.mixed_round and report.estimate_digest == self._weight_sender.compute_digest():
@@ -419,9 +435,9 @@ class GroupMixer(Component):
             messages.NewerEstimateReply: self._handle_newer_estimate,
             messages.CoordinatorReport: self._handle_coordinator_report,
             messages.Redirect: self._handle_redirect,
-            messages.LeaveGroup: lambda connection, _: self.handle_departure(connection.contact.peer_id),
+            messages.LeaveGroup: lambda connection, _: self.formation.remove_member(connection.contact.peer_id),
             messages.OwnerReport: self._handle_owner_report,
-            messages.SyncRequest: self.publisher.handle_sync_request,
+            messages.SyncRequest: self._handle_sync_request,
             messages.GossipOffer: self._handle_gossip_offer,
             messages.GossipDecline: self.gossip.handle_decline,
             messages.GossipMean: self.gossip.handle_mean,
@@ -432,6 +448,9 @@ class GroupMixer(Component):
             messages.UploadOutcome: self._handle_upload_outcome,
             messages.ReleaseRequest: self.sum_release.handle_request,
             messages.ReleaseReply: self._handle_release_reply,
+            messages.CheckpointReport: self.recovery.handle_report,
+            messages.RecoveryRequest: self.recovery.handle_request,
+            messages.RecoveryReply: self.recovery.handle_reply,
         }
 
     def _handle_upload_outcome(self, connection: Connection, outcome: messages.UploadOutcome) -> None:
@@ -445,6 +464,7 @@ class GroupMixer(Component):
         return self.batches.is_in_open_batch(channel)
 
     def handle_settlement(self, settlement: Settlement) -> None:
+        self.recovery.record_settlement(settlement)
         self.uploader.record_settlement(settlement)
         if (refund := settlement.refund) is not None and not settlement.is_inherited:
             self._late_mass.add_pending(settlement.stripe_index, refund.correction)
@@ -558,6 +578,8 @@ class GroupMixer(Component):
                 case Released(index, former_owner_id):
                     owner_id, number = self.configuration.owner_ids[index], self.uploader.find_last_number(index)
                     self.publication.record_release(index, former_owner_id, owner_id, number)
+                case Recovered(index):
+                    self.uploader.record_refund(index)
                 case SumForwarded(index, forward):
                     self.publication.record_forward(index, forward)
                 case UploadedToSelf(kind):

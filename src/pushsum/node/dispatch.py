@@ -23,6 +23,7 @@ _BACKGROUND_TYPES = (
     messages.Ping,
     messages.UnknownMessage,
     messages.DistanceReport,
+    messages.CheckpointReport,
     *_DOCUMENT_TYPES,
     *get_args(MetricsMessage),
 )
@@ -109,7 +110,8 @@ class Dispatcher:
         if (handler := self._handlers.get(type(message))) is not None:
             handler(connection, message)
         elif protocol.mixer is not None:
-            protocol.senders.add_sender(connection.contact.peer_id)
+            if not isinstance(message, messages.RecoveryMessage):
+                protocol.senders.add_sender(connection.contact.peer_id)
             protocol.mixer.handle_message(connection, message)
 
     def _dispatch_unidentified(self, connection: Connection, message: messages.Message) -> None:

@@ -13,6 +13,7 @@ cause no dials until a neighbor reports the receiver or its successor. A peer pr
 from collections import deque
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field, replace
+from typing import NamedTuple
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Buffer
@@ -94,6 +95,13 @@ class LocalDelivery:
     mass_shares: set[tuple[ShareKind, float]] | None
 
 
+class Commit(NamedTuple):
+    receiver: Contact
+    channel: Channel
+    number: int
+    share: Share
+
+
 class Transfers(Component):
     def __init__(self, context: PeerContext, departure_timeout_s: float) -> None:
         super().__init__(context)
@@ -111,6 +119,7 @@ class Transfers(Component):
         self._earlier_durations_s: dict[int, float] = {}
         self._reviewed_round = self._clock.swarm_round
         self._probed_at = self._clock.now
+        self._commits: list[Commit] = []
 
     @property
     def is_delivering(self) -> bool:
@@ -145,6 +154,19 @@ class Transfers(Component):
         """Save a record that commits shares to `receivers`. The next `deliver_outboxes` sends them."""
         self._writer.write(record, sync=True)
         self._active.update((self._get_channel(receiver), None) for receiver in receivers)
+        for receiver in () if isinstance(record, records.PendingCommitted) else receivers:
+            self.record_commit(receiver, self._get_channel(receiver))
+
+    def record_commit(self, receiver: Contact, channel: Channel) -> None:
+        """Keep the share that has just been committed on `channel` for `take_commits`."""
+        outbox = self._state.outboxes.get(channel)
+        if outbox is not None and outbox.shares and receiver.peer_id != self._state.ledger.peer_id:
+            self._commits.append(Commit(receiver, channel, outbox.last_number, outbox.shares[-1]))
+
+    def take_commits(self) -> list[Commit]:
+        """Return the commits to other peers since the previous call, or since `deliver_outboxes` if that is later."""
+        commits, self._commits = self._commits, []
+        return commits
 
     def attach_residues(self, receiver: Contact, residues: dict[int, Buffer]) -> None:
         """Send `residues` with the next delivery to `receiver`, whose only unacknowledged share they encode."""
@@ -177,6 +199,7 @@ class Transfers(Component):
 
     def deliver_outboxes(self) -> Iterator[LocalDelivery]:
         """Send each outbox that is due. Yield those for this disk, which the caller credits or leaves for a retry."""
+        self._commits.clear()
         # A slow device starts its rounds too rarely to find a leaver's successor in time.
         if self._clock.swarm_round != self._reviewed_round:
             self._reviewed_round = self._clock.swarm_round

@@ -19,6 +19,8 @@ class Feature(enum.IntFlag):
     METRIC_HANDOVER = 2
     # `NewerEstimateRequest` is answered, so a coordinator can make a join wait for the reply.
     NEWER_ESTIMATE = 4
+    # Compensation of flows with a lost owner, which counts mass twice unless every neighbor takes part.
+    SUM_RECOVERY = 8
 
 
 SUPPORTED_FEATURES = ~Feature(0)

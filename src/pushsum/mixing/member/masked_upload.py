@@ -209,6 +209,7 @@ class MaskedSender(MixingComponent):
         block = CodedBlock(stripe.index, scale, codec.encode_plain(indexes, 1 / scale))
         share = MassShare(ShareKind.UPDATE, block, correction)
         self._writer.write(UploadCommitted(connection.contact, share, invitation.sealing_key), sync=True)
+        self._transfers.record_commit(connection.contact, self.get_channel(stripe.index, connection.contact))
         seeds = self._keys.derive_seeds(batch_id, invitation.previous_key, invitation.next_key)
         data = codec.encode_masked(indexes, seeds)
         number = self._state.outboxes[self.get_channel(stripe.index, connection.contact)].last_number

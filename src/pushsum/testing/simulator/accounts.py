@@ -70,7 +70,8 @@ class BatchAccountant:
                 handover = self._remove_records(share) if isinstance(share, RecordsShare) and share.data else None
                 self._debit_share(receiver.incarnation, self._measure_share(share), handover)
             case records.UploadCommitted(receiver=receiver, share=share):
-                self._debit_share(receiver.incarnation, self._measure_share(share), None, share.block.stripe_index)
+                channel = record.get_channel(version.chain[-1].incarnation)
+                self._debit_share(receiver.incarnation, self._measure_share(share), None, channel)
             case records.BatchSummed():
                 self._credit_batch(record)
             case records.UploadRefunded():
@@ -176,10 +177,8 @@ class BatchAccountant:
         self._oracle.stability_bound = None
         self._obligations.join_ids |= {peer_id}
 
-    def _get_next_id(self, receiver: int, masked_stripe_index: int | None = None) -> ShareId:
-        channel = Channel(self._version.chain[-1].incarnation, receiver)
-        if masked_stripe_index is not None:
-            channel = Channel.for_upload(*channel, masked_stripe_index)
+    def _get_next_id(self, receiver: int, upload_channel: Channel | None = None) -> ShareId:
+        channel = upload_channel or Channel(self._version.chain[-1].incarnation, receiver)
         return channel, self._version.committed_counts.get(channel, 0) + 1
 
     def _find_next_share(self, receiver: int) -> Share | None:
@@ -206,9 +205,9 @@ class BatchAccountant:
         return _NOTHING
 
     def _debit_share(
-        self, receiver: int, amount: Amount, handover: Obligations | None = None, masked_stripe_index: int | None = None
+        self, receiver: int, amount: Amount, handover: Obligations | None = None, upload_channel: Channel | None = None
     ) -> None:
-        channel, number = share_id = self._get_next_id(receiver, masked_stripe_index)
+        channel, number = share_id = self._get_next_id(receiver, upload_channel)
         amount = replace(amount, generation=self._version.held.generation)
         self._oracle.shares[share_id] = CommittedShare(amount, self._oracle.scheduler.now, handover)
         self._version.committed_counts[channel] = number

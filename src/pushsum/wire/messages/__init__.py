@@ -58,6 +58,7 @@ from pushsum.wire.messages.queries import (
     NewerEstimateRequest,
 )
 from pushsum.wire.messages.rebase import DistanceReport, RebaseReply, RebaseRequest
+from pushsum.wire.messages.recovery import CheckpointReport, RecoveryMessage, RecoveryReply, RecoveryRequest
 from pushsum.wire.messages.routing import (
     MAX_CHAIN_VISIT_COUNT,
     DialBackRequest,
@@ -149,6 +150,7 @@ Message = (
     | IdleReply
     | MetricHandoverMessage
     | JoinCopies
+    | RecoveryMessage
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 # For a client that has asked for an `ExportReply`, which has a schema.

@@ -1,0 +1,83 @@
+"""One neighbor's record of its flows with one owner, and the choice of the checkpoint to which all neighbors revert."""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from pushsum.ledger.channels import Channel
+from pushsum.ledger.records import Location
+from pushsum.ledger.shares import CodedBlock
+from pushsum.wire.messages.recovery import MAX_CHECKPOINT_COUNT, RecoveryReply, SumCheckpoint
+
+
+class Flow(NamedTuple):
+    """A share that has entered or left an owner's sum, or may yet enter it."""
+
+    channel: Channel
+    number: int
+    # The mass that the neighbor has given up. Its scale is negated for a share that the neighbor has received.
+    block: CodedBlock
+    # Where that mass was on the neighbor's disk: PENDING or SUM.
+    location: Location
+    # The owner's sequence number after it has delivered or acknowledged the share, and infinity until then.
+    owner_sequence: float
+    has_update: bool = False
+
+
+@dataclass(slots=True)
+class FlowLog:
+    own_incarnation: int
+    # Those that the confirmed checkpoint does not include.
+    flows: list[Flow] = field(default_factory=list)
+    # By sequence number, from the confirmed one on.
+    checkpoints: dict[int, SumCheckpoint] = field(default_factory=dict)
+    confirmed_sequence: int = 0
+
+    def add_checkpoints(self, checkpoints: Iterable[SumCheckpoint]) -> None:
+        """Keep the `checkpoints` that the owner has sent to this peer."""
+        self.checkpoints.update((each.sequence, each) for each in checkpoints)
+        self.checkpoints = dict(sorted(self.checkpoints.items())[-MAX_CHECKPOINT_COUNT:])
+
+    def confirm_checkpoint(self, sequence: int, copies: Iterable[SumCheckpoint] = ()) -> None:
+        """Drop the flows that the checkpoint `sequence` includes. Another peer's `copies` replace a missing one."""
+        known = {each.sequence: each for each in copies if each.sequence == sequence} | self.checkpoints
+        if sequence >= self.confirmed_sequence and sequence in known:
+            self.confirmed_sequence, self.checkpoints = sequence, {}
+            self.add_checkpoints(each for each in known.values() if each.sequence >= sequence)
+            self.flows = [each for each in self.flows if not self._is_included(each, known[sequence])]
+
+    def find_complete_sequence(self, credited_number: int) -> int:
+        """Return the last checkpoint whose shares for this peer end by `credited_number`, or 0."""
+        return max(
+            (
+                sequence
+                for sequence, each in self.checkpoints.items()
+                if (cursors := each.cursors.get(self.own_incarnation)) is None
+                or cursors.committed_number <= credited_number
+            ),
+            default=0,
+        )
+
+    def _is_included(self, flow: Flow, checkpoint: SumCheckpoint) -> bool:
+        if (cursors := checkpoint.cursors.get(self.own_incarnation)) is None:
+            is_voter = self.own_incarnation in checkpoint.voters
+            return flow.owner_sequence <= (checkpoint.sequence if is_voter else checkpoint.base_sequence)
+        if flow.channel.is_upload:
+            return flow.number <= cursors.summed_numbers.get(flow.block.stripe_index, 0)
+        is_received = flow.channel.receiver == self.own_incarnation
+        return flow.number <= (cursors.committed_number if is_received else cursors.credited_number)
+
+
+def choose_checkpoint(votes: dict[int, RecoveryReply]) -> SumCheckpoint | None:
+    """Return the last checkpoint that is confirmed, or complete on each of its voters in `votes`, by incarnation.
+
+    Return None if there is none, or if a later flow cannot be compensated.
+    """
+    replies: Collection[RecoveryReply] = votes.values()
+    confirmed_sequence = max(each.confirmed_sequence for each in replies)
+    checkpoints = {each.sequence: each for reply in replies for each in reply.checkpoints}
+    for sequence, checkpoint in sorted(checkpoints.items(), reverse=True):
+        is_complete = all(votes[each].complete_sequence >= sequence for each in checkpoint.voters if each in votes)
+        if is_complete or sequence <= confirmed_sequence:
+            return checkpoint if all(each.untracked_sequence <= sequence for each in replies) else None
+    return None

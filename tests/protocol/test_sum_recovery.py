@@ -1,0 +1,218 @@
+"""The neighbors of a lost owner recover the updates in its sums, and give them up again if it returns."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from pushsum.base.tuning import MAX_WITHHOLDING_ROUNDS
+from pushsum.testing.simulator.swarm_checks import complete_handover
+from pushsum.testing.simulator.traffic import list_payloads
+from pushsum.wire.messages import Delivery, Hello
+from pushsum.wire.versions import Feature
+from tests.protocol.support import (
+    add_peer,
+    assert_converges_to,
+    create_swarm,
+    get_protocol,
+    list_owners,
+    restart_peer,
+    submit_update,
+    sum_counter,
+    wait_until,
+)
+
+_RECOVERY_ROUNDS = 8
+_DELAYED_RECOVERY_ROUNDS = _RECOVERY_ROUNDS + MAX_WITHHOLDING_ROUNDS
+
+
+def start_updates(names="abcde", *, min_aggregation_count=3, **settings):
+    """Return a swarm in which each peer but one owner has just saved an update of 10, that owner, and the others."""
+    swarm = create_swarm(names, stripe_count=1, min_aggregation_count=min_aggregation_count, **settings)
+    return swarm, *submit_updates(swarm, names)
+
+
+def submit_updates(swarm, names):
+    clock = get_protocol(swarm, "a").clock
+    swarm.run_rounds(4.05 - clock.swarm_time / clock.period_s % 1)
+    owner = list_owners(swarm)[0]
+    survivors = [name for name in names if name != owner]
+    for name in survivors:
+        submit_update(swarm, name, 10.0 * (np.arange(8) == names.index(name)))
+    return owner, survivors
+
+
+def assert_has_updates(swarm, updaters, names="abcde"):
+    """The owner's weight may have departed before an update or after it."""
+    for device in (swarm.devices[name] for name in updaters if name in swarm.devices):
+        changes = device.get_estimate().tensors["w"][[names.index(name) for name in updaters]] - 1
+        assert changes.min() > 0.99 * 10 / len(names)
+        assert changes.max() < 1.01 * 10 / (len(names) - 1)
+
+
+def assert_counts_once(swarm, updaters, names="abcde"):
+    swarm.run_rounds(16)
+    expected = [10 / len(names) * (name in updaters) for name in names]
+    for device in swarm.devices.values():
+        if device.node is not None:
+            np.testing.assert_allclose(device.get_estimate().tensors["w"][: len(names)] - 1, expected, atol=0.01)
+
+
+@pytest.mark.parametrize("upload_mode", ["masked", "plain"])
+@pytest.mark.parametrize("delay_rounds", [0.01, 0.02, 0.5, 0.951, 0.96, 1.5])
+def test_an_uninstall_at_any_phase_loses_no_update(delay_rounds, upload_mode):
+    swarm, owner, survivors = start_updates(upload_mode=upload_mode)
+    swarm.run_rounds(delay_rounds)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors)
+
+
+@pytest.mark.parametrize("delay_rounds", [0.45, 0.56, 0.9])
+def test_gossip_partners_revert_to_the_same_checkpoint(delay_rounds):
+    swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
+    assert len(list_owners(swarm)) > 1
+    swarm.run_rounds(delay_rounds)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors, "abcdefgh")
+
+
+def test_a_publish_that_has_missed_one_member_is_reverted():
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    swarm.network.intercept = lambda sender, receiver, message: (
+        None if (sender, receiver) == (owner, survivors[0]) and list_payloads(message) else message
+    )
+    wait_until(swarm, lambda: swarm.devices[survivors[1]].get_estimate().tensors["w"].max() > 2)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors)
+
+
+def test_a_publish_that_all_members_have_is_kept():
+    swarm = create_swarm("abcd", stripe_count=1)
+    (owner,) = list_owners(swarm)
+    submit_update(swarm, owner, 100.0)
+    wait_until(swarm, lambda: all(each.state.holding.estimate.max() > 25 for each in swarm.devices.values()))
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert_converges_to(swarm, 26.0)
+
+
+def test_a_restore_of_the_owner_loses_no_update():
+    swarm, owner, survivors = start_updates()
+    backup = swarm.take_backup(owner)
+    swarm.run_rounds(0.6)
+    swarm.restore_backup(backup, owner).start()
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert swarm.devices[owner].get_status().rollback_count == 1
+    assert_has_updates(swarm, survivors)
+
+
+@pytest.mark.parametrize("fault", ["kill", "partition"])
+@pytest.mark.parametrize(("names", "group_size"), [("abcde", 48), ("abcdefgh", 5)])
+def test_an_owner_that_returns_reads_no_update_and_none_counts_twice(fault, names, group_size):
+    swarm, owner, survivors = start_updates(names, group_size=group_size)
+    swarm.run_rounds(0.7)
+    swarm.devices[owner].stop() if fault == "kill" else swarm.network.set_partition([owner])
+    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors, names)
+    swarm.devices[owner].start() if fault == "kill" else swarm.network.heal()
+    deliveries = []
+
+    def record_delivery(sender, receiver, message):
+        if isinstance(message, Delivery) and message.channel.is_upload:
+            deliveries.append(message)
+        return message
+
+    swarm.network.intercept = record_delivery
+    assert_counts_once(swarm, survivors, names)
+    assert deliveries
+    assert not any(each.shares for each in deliveries)
+    assert len(names) > 5 or sum_counter(swarm, "exposed_uploads") == 0
+
+
+@pytest.mark.parametrize("change", ["restart", "suspend", "leave"])
+def test_a_compensation_outlasts_its_peer(change):
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    swarm.devices[owner].stop()
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    if change == "restart":
+        swarm.devices[survivors[-1]].stop(is_power_lost=True)
+        swarm.devices[survivors[-1]].start()
+    else:
+        complete_handover(swarm, survivors[-1], is_permanent=change == "leave")
+    swarm.devices[owner].start()
+    assert_counts_once(swarm, survivors)
+
+
+def test_a_member_that_leaves_during_the_recovery_takes_part_in_it():
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    swarm.destroy_disk(owner)
+    complete_handover(swarm, survivors[-1], is_permanent=True)
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors)
+
+
+def test_a_successor_cannot_read_a_compensation_while_the_owner_is_absent():
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    swarm.devices[owner].stop()
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    (outbox,) = (each for key, each in swarm.devices[survivors[-1]].state.outboxes.items() if key.is_upload)
+    secrets = bytes(outbox.shares[0].block.data), outbox.sealing_key
+    complete_handover(swarm, survivors[-1], is_permanent=True)
+    for name in survivors[:-1]:
+        assert not any(each in data for data in swarm.devices[name].disk.get_contents().values() for each in secrets)
+
+
+@pytest.mark.parametrize("min_aggregation_count", [3, 4])
+def test_hold_exposes_no_update_in_a_recovery_or_after_it(min_aggregation_count):
+    swarm, owner, survivors = start_updates(small_batch_policy="hold", min_aggregation_count=min_aggregation_count)
+    swarm.run_rounds(0.7)
+    swarm.devices[owner].stop()
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors)
+    swarm.devices[owner].start()
+    assert_counts_once(swarm, survivors)
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_a_short_outage_in_a_swarm_of_several_groups_causes_no_compensation():
+    swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
+    swarm.run_rounds(0.7)
+    swarm.devices[owner].stop()
+    swarm.run_rounds(MAX_WITHHOLDING_ROUNDS - 5)
+    swarm.devices[owner].start()
+    assert_counts_once(swarm, survivors, "abcdefgh")
+    assert sum_counter(swarm, "shares_compensated") == 0
+
+
+@pytest.mark.parametrize("delay_rounds", [0.6, 0.955, 1.5])
+def test_no_update_counts_twice_if_one_member_lacks_the_feature(delay_rounds):
+    swarm = create_swarm("abcd", stripe_count=1, min_aggregation_count=3)
+
+    def remove_feature(sender, receiver, message):
+        is_changed = isinstance(message, Hello) and "e" in (sender, receiver)
+        return replace(message, features=message.features & ~Feature.SUM_RECOVERY.value) if is_changed else message
+
+    swarm.network.intercept = remove_feature
+    add_peer(swarm, "e")
+    owner, survivors = submit_updates(swarm, "abcde")
+    swarm.run_rounds(delay_rounds)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, [name for name in survivors if name != "e"])
+
+
+@pytest.mark.xfail(reason="L60", strict=True, raises=AssertionError)
+def test_a_member_that_restarts_before_the_recovery_loses_no_update():
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    swarm.destroy_disk(owner)
+    restart_peer(swarm, survivors[-1])
+    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors)
