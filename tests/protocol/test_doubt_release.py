@@ -33,6 +33,7 @@ def test_a_successor_that_missed_the_departure_notice_answers_for_the_owner():
     assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
+@pytest.mark.usefixtures("without_sum_recovery")
 def test_a_doubt_ends_in_pairs_once_its_owner_has_returned():
     swarm, member, receipt, owner = stop_owner_before_publish("plain")
     swarm.run_rounds(4)

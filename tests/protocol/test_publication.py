@@ -40,6 +40,7 @@ def stop_owner_before_publish(upload_mode):
 
 @pytest.mark.parametrize("upload_mode", ["plain", "masked"])
 @pytest.mark.parametrize("restarts_member", [False, True])
+@pytest.mark.usefixtures("without_sum_recovery")
 def test_an_update_is_in_doubt_until_its_stopped_owner_returns(upload_mode, restarts_member):
     swarm, member, receipt, owner = stop_owner_before_publish(upload_mode)
     if restarts_member:
