@@ -86,7 +86,6 @@ class Checkpointer(MixingComponent):
     def reconfigure(self) -> None:
         members = {each.contact.incarnation: each.contact for each in self._group.configuration.members}
         del members[self._incarnation]
-        self._queue_reports()
         self._members = members
         self._queue_reports()
 

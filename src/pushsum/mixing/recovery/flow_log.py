@@ -22,6 +22,7 @@ class Flow(NamedTuple):
     # The owner's sequence number after it has delivered or acknowledged the share, and infinity until then.
     owner_sequence: float
     has_update: bool = False
+    is_publish: bool = False
 
 
 @dataclass(slots=True)

@@ -125,7 +125,8 @@ class SumRecovery(MixingComponent):
             location = Location.SUM if is_heavy or kind in _SUM_KINDS else Location.PENDING
             if owner is not None:
                 number, negated = get_cursor(state.ledger, channel) or 0, replace(block, scale=-block.scale)
-                self._add_flow(owner, Flow(channel, number, negated, location, self._find_sequence(owner)))
+                flow = Flow(channel, number, negated, location, self._find_sequence(owner))
+                self._add_flow(owner, flow._replace(is_publish=isinstance(share, PublishShare)))
 
     def record_settlement(self, settlement: Settlement) -> None:
         """Forget the masked upload of `settlement` if it has been refunded."""
@@ -237,6 +238,8 @@ class SumRecovery(MixingComponent):
                 owner.log.flows[index] = flow._replace(owner_sequence=self._find_sequence(owner))
 
     def _add_flow(self, owner: _Owner, flow: Flow) -> None:
+        if not flow.block.scale:
+            return
         if not owner.log.flows:
             owner.waiting_since = self._clock.now
         owner.log.flows.append(flow)
@@ -284,21 +287,26 @@ class SumRecovery(MixingComponent):
         flows, owner.log.flows = owner.log.flows, []
         if outage.result is RecoveryStatus.CANCELED or owner.report is None:
             return []
+        # Only a handover gets here early. Reverting its publishes would remove updates that nobody has recovered yet.
+        flows = [each for each in flows if not (each.is_publish and self._is_awaiting_return(owner, outage))]
         return [event for each in flows for event in self._compensate(owner.contact, each, owner.report.sealing_key)]
 
-    def _must_delay_compensation(self, owner: _Owner, outage: _Outage) -> bool:
-        """Return whether the flows with `owner` wait for its return, or for a round in which gossip can spread them.
+    def _is_awaiting_return(self, owner: _Owner, outage: _Outage) -> bool:
+        """Return whether the neighbors of `owner` still delay their compensations, in case it returns.
 
-        If `owner` returns, its sums and the compensations cancel only once both have reached the same mean.
+        Its sums would cancel them only in the same mean. Between groups, or with a dominant peer, that is slow.
         """
+        is_early = self._clock.now < outage.started_at + tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
+        return is_early and (self._late_mass.has_dominant_peer or not owner.is_in_only_group)
+
+    def _must_delay_compensation(self, owner: _Owner, outage: _Outage) -> bool:
+        """Return whether the flows with `owner` wait for its return, or for a round in which gossip can spread them."""
         clock, flows = self._clock, owner.log.flows
         if not flows or self._handover_at < math.inf:
             return False
-        is_early = clock.now < outage.started_at + tuning.MAX_WITHHOLDING_ROUNDS * clock.period_s
-        if is_early and (self._late_mass.has_dominant_peer or not owner.is_in_only_group):
-            return True
         is_late = clock.now > clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE)
-        return is_late and any(each.location is Location.SUM for each in flows)
+        has_sum_flow = any(each.location is Location.SUM for each in flows)
+        return self._is_awaiting_return(owner, outage) or (is_late and has_sum_flow)
 
     def _poll_witnesses(self, owner: _Owner, outage: _Outage) -> None:
         """Dial `owner`. Once it has had the time to answer, ask each witness for its vote or decision."""
