@@ -260,7 +260,10 @@ def test_tunnels_move_to_a_public_peer_that_joins_later():
     relay_count = swarm.devices["public"].get_status().relay_count
     add_peer(swarm, "second")
     swarm.run_rounds(30)
-    assert all(swarm.devices[name].get_status().relay_count >= relay_count / 4 > 0 for name in ("public", "second"))
+    relay_counts = [swarm.devices[name].get_status().relay_count for name in ("public", "second")]
+    # A quarter of the first tunnels were idle, and have been closed.
+    assert sum(relay_counts) >= 0.75 * relay_count > 0
+    assert min(relay_counts) >= 0.31 * sum(relay_counts)
 
 
 def test_symmetric_nats_spread_over_the_groups_of_public_peers_and_then_stay():
