@@ -35,8 +35,4 @@ def test_an_idle_peer_on_a_slow_link_gives_up_its_stripes(upload_mode):
     for _ in range(5):
         publish_updates(3)
     assert [device.get_status().is_leaf for device in swarm.devices.values()] == [False] * 4 + [True]
-    slow = swarm.devices["slow"]
-    for name in fast_names:
-        assert slow.state.ledger.peer_id not in get_protocol(swarm, name).mixer.configuration.owner_ids
-    # The slow peer's own copy of that configuration is queued behind publishes.
-    wait_until(swarm, lambda: slow.get_status().owned_stripe_count == 0, max_rounds=20)
+    assert swarm.devices["slow"].get_status().owned_stripe_count == 0

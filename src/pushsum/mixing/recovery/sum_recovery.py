@@ -171,6 +171,7 @@ class SumRecovery(MixingComponent):
         self._connections.send(connection, reply)
 
     def handle_reply(self, connection: Connection, reply: RecoveryReply) -> None:
+        self._connections.complete_request(connection, RecoveryRequest(reply.owner_incarnation))
         owner = self._owners.get(reply.owner_incarnation)
         if owner is None or (outage := owner.outage) is None or outage.result is not None:
             return
@@ -317,12 +318,12 @@ class SumRecovery(MixingComponent):
         if not is_urgent and clock.now < outage.started_at + connections.timeouts.owner_unreachable_s:
             return
         outage.polled_at, outage.is_requested = min(outage.polled_at, clock.now), False
+        request = RecoveryRequest(owner.contact.incarnation)
         for contact in owner.list_witnesses():
             if contact.peer_id != self._state.ledger.peer_id:
                 connection = connections.connect(contact)
-                if connection is not None and Feature.SUM_RECOVERY in connection.features:
-                    connections.send(connection, RecoveryRequest(owner.contact.incarnation))
-                    connections.confirm_alive(connection)
+                if connection and Feature.SUM_RECOVERY in connection.features and request not in connection.requests:
+                    connections.send_request(connection, request, request)
         self._count_votes(owner, outage)
 
     def _count_votes(self, owner: _Owner, outage: _Outage) -> None:
