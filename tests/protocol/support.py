@@ -130,3 +130,12 @@ def start_group(mixer, others=(), owner_ids=()):
     """Make the peer of `mixer` the coordinator of `others`, whatever its role."""
     mixer.formation.role = Role.COORDINATOR
     mixer.formation._start_group(mixer._describe_self(), others, owner_ids)
+
+
+def set_owner(swarm, name):
+    """Make the coordinator of `name` assign all stripes to it."""
+    coordinator, state = find_coordinator(swarm, name), swarm.devices[name].state
+    role_state = get_protocol(swarm, coordinator).mixer.formation._role_state
+    role_state._owner_ids, role_state._is_changed = [state.ledger.peer_id] * state.stripe_count, True
+    wait_until(swarm, lambda: swarm.devices[name].get_status().owned_stripe_count)
+    swarm.run_rounds(2)

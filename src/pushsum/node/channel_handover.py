@@ -17,6 +17,7 @@ from pushsum.ledger.handover_records import HandoverRecords, encode_handover_rec
 from pushsum.ledger.masked_uploads import seal_outbox
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Contact, Inbox, MassShare, Outbox, ShareKind
+from pushsum.mixing.member.inherited_shares import record_inheritance
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
@@ -26,14 +27,15 @@ from pushsum.transfer.transfers import Transfers
 from pushsum.wire.messages import IdleReply
 
 
-def detach_outboxes(context: PeerContext, channels: Sequence[Channel]) -> list[HandoverRecords]:
-    """Return the records that pass the outboxes of `channels` to a successor."""
+def detach_outboxes(context: PeerContext, channels: Sequence[Channel], successor: Contact) -> list[HandoverRecords]:
+    """Return the records that pass the outboxes of `channels` to `successor`, which the caller must commit."""
     state, handovers = context.writer.state, list[HandoverRecords]()
     for channel in channels:
         outbox = state.outboxes[channel]
         shares = detach_shares(state, outbox, context.writer.archive.load_blob)
         waiting_since = outbox.waiting_since - context.clock.local_time
         detached = replace(outbox, shares=shares, archived=None, waiting_since=waiting_since)
+        record_inheritance(context, channel, detached, successor)
         handovers += split_outbox(state, channel, seal_outbox(detached))
     return handovers
 
@@ -173,9 +175,9 @@ class ChannelHandover(Component):
         if not (self._senders or channels):
             # Only inherited inboxes are open. A new one would make the successor's own suspend pass them on again.
             inboxes.pop(self._state.ledger.head.incarnation, None)
-        handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload])
+        handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload], successor)
         handovers += split_inboxes(self._state, inboxes, self._writer.archive.load_blob)
-        handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload])
+        handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload], successor)
         for handover in handovers:
             self._transfers.commit(successor, encode_handover_records(handover))
         self._counters["channel_handovers"] += 1

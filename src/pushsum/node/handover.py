@@ -148,7 +148,7 @@ class Handover(Component):
     def _commit_records(self, successor: Contact) -> None:
         state, ledger = self._state, self._state.ledger
         channels = [each for each in state.outboxes if each != (ledger.head.incarnation, successor.incarnation)]
-        handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload])
+        handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload], successor)
         liabilities = dict(ledger.liabilities)
         if any(entry.resumed for entry in ledger.chain):
             liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
@@ -158,7 +158,7 @@ class Handover(Component):
         # The inboxes follow all evidence of forks, which decides between two copies of one.
         handovers += split_inboxes(state, ledger.inboxes, load_blob)
         # A masked upload is refunded through its sender's inbox.
-        handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload])
+        handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload], successor)
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         handovers.append(HandoverRecords(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
         self._transfers.write_commits(PendingCommitted(successor, self._withdrawal.pending_scale), [successor])

@@ -154,7 +154,7 @@ class PublicationTracker(MixingComponent):
             if doubt.holder_id == holder_id and doubt.sent_at < forward.sent_at and is_unpublished:
                 saved = replace(saved, doubts=tuple(each for each in saved.doubts if each != doubt))
                 moved = replace(doubt, holder_id=forward.receiver.peer_id, sent_at=forward.sent_at)
-                saved = self._add_doubt(saved, moved)
+                saved = add_doubt(saved, moved)
                 receivers.append(forward.receiver)
         self._save(index, saved)
         return receivers
@@ -248,7 +248,7 @@ class PublicationTracker(MixingComponent):
             owner_id = saved.owner_id or self._state.ledger.peer_id
             for start, end in ((saved.published_count, saved.sent_count), *released):
                 doubt = Doubt(owner_id, start, end, saved.sent_at, self._has_counted_weight)
-                saved = self._add_doubt(saved, doubt)
+                saved = add_doubt(saved, doubt)
             self._save(index, _remove_doubts(saved, {RELEASED_ID}))
 
     @property
@@ -269,28 +269,13 @@ class PublicationTracker(MixingComponent):
     def _add_own_doubts(self, index: int, ranges: Iterable[UpdateRange]) -> None:
         saved, own_id = self._get_saved(index), self._state.ledger.peer_id
         for start, end in ranges:
-            saved = self._add_doubt(saved, Doubt(own_id, start, end, self._clock.swarm_time, has_weight=True))
+            saved = add_doubt(saved, Doubt(own_id, start, end, self._clock.swarm_time, has_weight=True))
         self._save(index, saved)
 
     def _replace_holder(self, saved: StripePublication, old_id: int, new_id: int) -> StripePublication:
         for doubt in [each for each in saved.doubts if each.holder_id == old_id]:
-            saved = self._add_doubt(saved, replace(doubt, holder_id=new_id))
+            saved = add_doubt(saved, replace(doubt, holder_id=new_id))
         return _remove_doubts(saved, {old_id})
-
-    def _add_doubt(self, saved: StripePublication, doubt: Doubt) -> StripePublication:
-        """Return `saved` with `doubt`, which absorbs its holder's adjoining ranges."""
-        if doubt.start >= doubt.end:
-            return saved
-        kept = []
-        for each in saved.doubts:
-            if each.holder_id == doubt.holder_id and each.start <= doubt.end and doubt.start <= each.end:
-                start, end = min(each.start, doubt.start), max(each.end, doubt.end)
-                sent_at, has_weight = min(each.sent_at, doubt.sent_at), each.has_weight and doubt.has_weight
-                doubt = Doubt(doubt.holder_id, start, end, sent_at, has_weight)
-            # An uninstalled owner never answers. Its entry outlasts the receipts that it is about.
-            elif each.end > doubt.end - 2 * MAX_RECEIPT_COUNT:
-                kept.append(each)
-        return replace(saved, doubts=(*kept, doubt))
 
     def _get_saved(self, index: int) -> StripePublication:
         return self._state.publications.get(index, _NOTHING_SENT)
@@ -298,6 +283,22 @@ class PublicationTracker(MixingComponent):
     def _save(self, index: int, publication: StripePublication) -> None:
         if publication != self._get_saved(index):
             self._writer.write(PublicationNoted(index, publication))
+
+
+def add_doubt(saved: StripePublication, doubt: Doubt) -> StripePublication:
+    """Return `saved` with `doubt`, which absorbs its holder's adjoining ranges."""
+    if doubt.start >= doubt.end:
+        return saved
+    kept = []
+    for each in saved.doubts:
+        if each.holder_id == doubt.holder_id and each.start <= doubt.end and doubt.start <= each.end:
+            start, end = min(each.start, doubt.start), max(each.end, doubt.end)
+            sent_at, has_weight = min(each.sent_at, doubt.sent_at), each.has_weight and doubt.has_weight
+            doubt = Doubt(doubt.holder_id, start, end, sent_at, has_weight)
+        # An uninstalled owner never answers. Its entry outlasts the receipts that it is about.
+        elif each.end > doubt.end - 2 * MAX_RECEIPT_COUNT:
+            kept.append(each)
+    return replace(saved, doubts=(*kept, doubt))
 
 
 def _remove_doubts(saved: StripePublication, holder_ids: Container[int]) -> StripePublication:

@@ -11,6 +11,7 @@ its partners, which then name that peer's receivers in place of it.
 """
 
 import itertools
+from collections.abc import Set
 from dataclasses import dataclass, replace
 
 from pushsum.base import tuning
@@ -19,6 +20,7 @@ from pushsum.ledger.shares import EMPTY_SHARE, Contact, MassShare, Outbox, Share
 from pushsum.ledger.state import Doubt
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.events import Released
+from pushsum.mixing.member.inherited_shares import list_incarnations, list_update_stripes
 from pushsum.mixing.member.publication import PublicationTracker
 from pushsum.overlay.connections import Connection
 from pushsum.wire.messages import ReleaseReply, ReleaseRequest
@@ -57,9 +59,7 @@ class SumRelease(MixingComponent):
     def handle_request(self, connection: Connection, request: ReleaseRequest) -> None:
         """Keep `request` until `advance` can answer it, if this peer answers for its former owner."""
         ledger = self._state.ledger
-        # The member asks this peer in place of an owner only if it has inherited that owner's last known inbox.
-        known = ledger.observations.get(request.owner_id)
-        incarnations = {request.owner_id, *(each.incarnation for each in (known.lineage.entries if known else ()))}
+        incarnations = (request.owner_id, request.inherited_incarnation)
         has_inherited = any(each in ledger.inboxes or each in ledger.inbox_successors for each in incarnations)
         if has_inherited or self._follow_successors(request.owner_id) == ledger.peer_id:
             self._open_requests[connection, request.owner_id] = request
@@ -131,7 +131,7 @@ class SumRelease(MixingComponent):
     def _send_request(self, owner_id: int, doubts: dict[int, list[Doubt]]) -> ReleaseReply | None:
         """Ask whoever answers for `owner_id` about `doubts`, by stripe index. Return any reply of this peer itself."""
         ledger, clock, attempts = self._state.ledger, self._clock, self._attempts[owner_id]
-        holder_id = self._find_holder(owner_id)
+        holder_id, inherited_incarnation = self._find_holder(owner_id)
         if attempts.request_id is None:
             attempts.request_id = next(self._request_ids)
         request = ReleaseRequest(
@@ -140,6 +140,7 @@ class SumRelease(MixingComponent):
             sent_times={index: min(doubt.sent_at for doubt in each) for index, each in doubts.items()},
             moved_stripes=tuple(index for index in doubts if self._group.configuration.owner_ids[index] != holder_id),
             has_weight=all(doubt.has_weight for each in doubts.values() for doubt in each),
+            inherited_incarnation=inherited_incarnation,
         )
         if holder_id == ledger.peer_id:
             return self._build_reply(request) if self._has_released(holder_id, request) else None
@@ -193,6 +194,8 @@ class SumRelease(MixingComponent):
         # A rollback turns the sums into pending mass, which is released only by its upload.
         if state.ledger.rollback_count and not state.holding.changed_stripes.isdisjoint(request.moved_stripes):
             return False
+        if self._has_inherited_update(member_id, indexes):
+            return False
         sent_at, forwards = min(request.sent_times.values(), default=0), self._build_reply(request).forwards
         receiver_ids = {each.receiver.peer_id for each in itertools.chain(*forwards.values())}
         for channel, outbox in state.outboxes.items():
@@ -210,22 +213,38 @@ class SumRelease(MixingComponent):
                 return False
         return True
 
-    def _find_holder(self, owner_id: int) -> int:
-        """Return the id of the peer that answers for `owner_id`.
+    def _has_inherited_update(self, member_id: int, indexes: Set[int]) -> bool:
+        """Return whether an update of `member_id` that this peer has inherited may still be on this disk."""
+        state, incarnations = self._state, list_incarnations(self._state, member_id)
+        inherited = {channel for channel in state.outboxes if channel.sender in incarnations}
+        if member_id == state.ledger.peer_id or (not inherited and incarnations.isdisjoint(state.ledger.inboxes)):
+            return False
+        # A refunded or credited share becomes pending mass, or a share to this peer itself.
+        held = set(state.holding.changed_stripes)
+        for channel, outbox in state.outboxes.items():
+            is_local = channel.receiver in state.ledger.inboxes
+            if is_local or channel in inherited:
+                held |= list_update_stripes(state, channel, outbox, includes_sums=is_local)
+        return not held.isdisjoint(indexes)
 
-        A peer that has missed a departure learns of the successor only as the new receiver of its shares to the leaver.
+    def _find_holder(self, owner_id: int) -> tuple[int, int]:
+        """Return the id of the peer that answers for `owner_id`, and an incarnation whose inbox it has inherited, or 0.
+
+        A peer that has missed a handover learns of the successor only as the new receiver of its shares.
         """
-        peer_id = self._follow_successors(owner_id)
-        ledger = self._state.ledger
-        known = ledger.observations.get(peer_id)
-        # A peer id is the peer's first incarnation, whose inbox a successor inherits even if it misses the notice.
-        incarnation = known.contact.incarnation if known else peer_id
-        if incarnation in ledger.inboxes:
-            return ledger.peer_id
-        for channel, outbox in self._state.outboxes.items():
-            if channel.receiver == incarnation and outbox.receiver.peer_id != peer_id:
-                return self._follow_successors(outbox.receiver.peer_id)
-        return peer_id
+        ledger, visited_ids = self._state.ledger, set()
+        peer_id, inherited_incarnation = self._follow_successors(owner_id), 0
+        receiver_ids = {channel.receiver: each.receiver.peer_id for channel, each in self._state.outboxes.items()}
+        while peer_id not in visited_ids:
+            visited_ids.add(peer_id)
+            known = ledger.observations.get(peer_id)
+            # A peer id is the peer's first incarnation.
+            incarnation = known.contact.incarnation if known else peer_id
+            if incarnation in ledger.inboxes:
+                return ledger.peer_id, incarnation
+            if (receiver_id := receiver_ids.get(incarnation, peer_id)) != peer_id:
+                peer_id, inherited_incarnation = self._follow_successors(receiver_id), incarnation
+        return peer_id, inherited_incarnation
 
     def _follow_successors(self, peer_id: int) -> int:
         observations, visited_ids = self._state.ledger.observations, set()

@@ -119,6 +119,8 @@ class ReleaseRequest:
     moved_stripes: tuple[StripeIndex, ...]
     # False if the sender may have got no part of a returned sum.
     has_weight: bool
+    # An incarnation whose inbox the receiver is known to have inherited, or 0.
+    inherited_incarnation: int = 0
 
 
 @dataclass(frozen=True, slots=True)
