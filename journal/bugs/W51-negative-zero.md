@@ -11,3 +11,5 @@
 **Test.** `test_a_generation_keeps_its_negative_zeros` in `tests/protocol/test_extreme_values.py`.
 
 **Cost.** One bit a parameter in the snapshot and one copy for each read, only for a model with -0.0.
+
+A later check found that `export --seed` still lost the sign. It now keeps it (`test_an_export_from_a_seed_keeps_negative_zeros`).

@@ -7,7 +7,7 @@ import string
 import numpy as np
 import pytest
 
-from pushsum import CredentialsError, sign_generation
+from pushsum import CredentialsError, fetch_estimate, sign_generation
 from pushsum.fleet.document_gossip import DocumentGossip
 from pushsum.tensors.schema import MAX_TENSOR_COUNT
 from tests.peer.support import create_model, is_near, wait_until
@@ -36,3 +36,13 @@ def test_peers_that_send_no_digests_do_not_mix_two_generations_of_one_number(swa
     open_peer("phone", seeds=[seed.address])
     wait_until(lambda: seed.get_status().last_refusal or not is_near(seed.get_estimate().tensors, 2))
     assert is_near(seed.get_estimate().tensors, 2)
+
+
+def test_an_export_from_a_seed_keeps_negative_zeros(swarm, open_peer, credentials_path):
+    model = {"w": np.array([-0.0, 1, 0, 2], np.float32)}
+    seed = open_peer(model=model)
+    seed.install_generation(sign_generation(swarm.directory, model))
+    assert (
+        fetch_estimate(credentials=credentials_path, seeds=[seed.address]).tensors["w"].tobytes()
+        == model["w"].tobytes()
+    )

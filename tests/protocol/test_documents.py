@@ -109,3 +109,13 @@ def test_invalid_message_closes_the_connection_and_installs_nothing(message, exp
     device.node.handle_message(socket, message)
     assert expected_refusal in device.get_status().last_refusal
     assert socket.connection_id not in device.node.sockets and not device.documents.newest
+
+
+def test_a_message_that_arrives_before_a_hello_keeps_its_connection():
+    core = create_swarm("a").devices["a"].node.core
+    now = core._protocol.clock.now
+    core.handle_connected(-1000, "192.0.2.1", now)
+    for second in range(60):
+        core.handle_progress(-1000, now + second)
+        core.advance(now + second)
+    assert core._protocol.connections.get(-1000) is not None

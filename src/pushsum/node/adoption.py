@@ -4,7 +4,7 @@ import numpy as np
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Array
-from pushsum.codec.vectors import decode_vector, encode_exact
+from pushsum.codec.vectors import decode_vector, encode_bit_exact, encode_exact
 from pushsum.errors import ProtocolError
 from pushsum.ledger.records import Adopted, StripeRebased
 from pushsum.ledger.state import ADOPTED_BLOB_NAME
@@ -135,7 +135,7 @@ class Adoption(Component):
 
     def handle_export_request(self, connection: Connection, refusal: str | None) -> None:
         """Send the estimate on `connection`, or else `refusal`, which says why the estimate is not current."""
-        clock, stripes = self._clock, () if refusal else self.copy_estimate()
+        clock, stripes = self._clock, () if refusal else self.copy_estimate(is_export=True)
         if not (stripes or refusal):
             refusal = "it has reached its limit of copies for this round"
         round_index = int(clock.to_swarm_time(clock.mixed_at or 0.0) / clock.period_s)
@@ -173,11 +173,13 @@ class Adoption(Component):
         self._writer.write(Adopted(has_estimate=True), sync=True)
         self.adopted_mixed_at = reply.mixed_at
 
-    def copy_estimate(self) -> tuple[bytes, ...]:
+    def copy_estimate(self, *, is_export: bool = False) -> tuple[bytes, ...]:
         state = self._state
         if self._copy_count >= max(
             tuning.MAX_COPIES_PER_ROUND, tuning.MIN_COPIED_VALUES_PER_ROUND // state.schema.size
         ):
             return ()
         self._copy_count += 1
-        return tuple(encode_exact(stripe.select(state.holding.estimate), stripe.bounds) for stripe in state.stripes)
+        values = state.restore_negative_zeros(state.holding.estimate) if is_export else state.holding.estimate
+        encode = encode_bit_exact if is_export else encode_exact
+        return tuple(encode(stripe.select(values), stripe.bounds) for stripe in state.stripes)

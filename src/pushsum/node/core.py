@@ -175,6 +175,9 @@ class PeerCore:
         connections = self._set_time(now).connections
         if (connection := connections.get(connection_id)) is not None and connection.remote is not None:
             connections.record_progress(connection, is_inbound=True)
+        elif connection is not None and connection.remote_host:
+            # A revocation list can arrive in place of a Hello.
+            connections.record_message(connection, resets_idle_time=False)
         elif connection is not None:
             connection.record_dial_progress()
 
