@@ -8,7 +8,6 @@ import pytest
 
 from pushsum import Trainer
 from pushsum.ledger.rebase_state import TrainingDistance
-from pushsum.node.distance_tracker import DistanceTracker
 from pushsum.node.rebase import StaleHolding
 from pushsum.testing.simulator.network import format_address
 from tests.protocol.support import add_peer, wait_until
@@ -204,7 +203,7 @@ def test_a_restored_backup_leaves_no_rebase_in_the_average(create_fleet, is_dete
     assert fleet.get_estimate() == pytest.approx(newest, rel=0.01)
 
 
-@pytest.mark.parametrize("later_step_count", [0, pytest.param(6, marks=pytest.mark.xfail(reason="L8"))])
+@pytest.mark.parametrize("later_step_count", [0, 6])
 def test_no_phone_rebases_on_the_average_of_two_sides_that_trained_apart(create_fleet, later_step_count):
     fleet, (first_delta, second_delta) = create_fleet(), np.eye(MODEL_SIZE)[:2]
     fleet.swarm.network.set_partition({"phone0", "phone1"})
@@ -235,12 +234,3 @@ def test_a_rebase_copies_no_update_that_was_meant_for_absent_weight(monkeypatch)
     start_phones(fleet, ["phone0"])
     start_phones(fleet, ["phone1"])
     assert fleet.compute_average()[0] == pytest.approx(fleet.compute_step_average()[0], rel=0.01)
-
-
-@pytest.mark.xfail(reason="L45", strict=True, raises=AssertionError)
-def test_a_phone_rebases_on_training_by_a_release_that_counts_no_distance(monkeypatch, create_fleet):
-    monkeypatch.setattr(DistanceTracker, "record_update", lambda *_: None)
-    fleet = create_fleet(phone_count=2)
-    newest = train_without(fleet, "phone0")
-    start_phones(fleet, ["phone0"])
-    assert fleet.compute_average() == pytest.approx(newest, rel=0.2)

@@ -3,11 +3,12 @@
 from dataclasses import dataclass
 from typing import Annotated
 
-from pushsum.base.constraints import Range
+from pushsum.base.constraints import MaxLength, Range, SwarmRound
 from pushsum.results import Receipt
 
 REBASE_ID_PREFIX = "rebase-"
 Distance = Annotated[float, Range(0, 1e100)]
+_MAX_PUBLISHER_COUNT = 4
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,11 +21,28 @@ class TrainingDistance:
     saved: Distance = 0.0
     # Backward, by outdated mass that has entered without a rebase.
     reverted: Distance = 0.0
+    # The value of `published` at the last mix with weight that lacked some of that training.
+    diluted: Distance = 0.0
+    # The last swarm round in which a release that counts no distance may have moved the estimate.
+    uncounted_round: SwarmRound = 0.0
+    # For the last periods with training, in order: the first swarm round, and the largest id of a peer that published.
+    publishers: Annotated[tuple[tuple[int, int], ...], MaxLength(_MAX_PUBLISHER_COUNT)] = ()
 
     def merge(self, other: "TrainingDistance") -> "TrainingDistance":
+        publishers = dict(sorted(self.publishers + other.publishers))
         return TrainingDistance(
-            max(self.published, other.published), max(self.saved, other.saved), max(self.reverted, other.reverted)
+            max(self.published, other.published),
+            max(self.saved, other.saved),
+            max(self.reverted, other.reverted),
+            max(self.diluted, other.diluted),
+            max(self.uncounted_round, other.uncounted_round),
+            tuple(publishers.items())[-_MAX_PUBLISHER_COUNT:],
         )
+
+    def has_different_training(self, other: "TrainingDistance", max_round: int) -> bool:
+        """Return whether only one of the two estimates has an update from a period that began by `max_round`."""
+        differences = set(self.merge(other).publishers) - (set(self.publishers) & set(other.publishers))
+        return any(first_round <= max_round for first_round, _ in differences)
 
     def compute_lead(self, other: "TrainingDistance") -> float:
         """Return how far training has moved this estimate beyond `other`. It is positive only if this one is newer."""

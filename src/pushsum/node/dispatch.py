@@ -58,7 +58,7 @@ class Dispatcher:
             messages.IdleRequest: self._handle_idle_request,
             messages.IdleReply: protocol.handover.channels.handle_reply,
             messages.EstimateRequest: self._handle_estimate_request,
-            messages.EstimateReply: protocol.adoption.handle_reply,
+            messages.EstimateReply: self._handle_estimate_reply,
             messages.DistanceReport: self._handle_distance_report,
             messages.RebaseRequest: self._handle_rebase_request,
             messages.RebaseReply: protocol.rebaser.handle_reply,
@@ -168,6 +168,7 @@ class Dispatcher:
             if connection.can_mix:
                 protocol.clock.observe(hello.swarm_time)
                 protocol.distances.handle_connected(connection)
+                protocol.stop_mixer_for_rebase()
             elif hello.settings_version > protocol.settings_version:
                 protocol.clock.observe_other_period(hello.swarm_time, hello.round_period_s)
             protocol.traversal.targets.record_connection(connection)
@@ -239,6 +240,10 @@ class Dispatcher:
         protocol.adoption.handle_request(
             connection, is_suitable=is_suitable, is_current=is_current, is_active=is_active
         )
+
+    def _handle_estimate_reply(self, connection: Connection, reply: messages.EstimateReply) -> None:
+        self._protocol.adoption.handle_reply(connection, reply)
+        self._protocol.rebaser.handle_estimate_reply(connection, reply)
 
     def _handle_distance_report(self, connection: Connection, report: messages.DistanceReport) -> None:
         self._protocol.distances.handle_report(connection, report)

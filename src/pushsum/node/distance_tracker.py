@@ -16,12 +16,16 @@ from pushsum.node.jump_detector import JumpDetector
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.wire.messages import DistanceReport
+from pushsum.wire.versions import Feature
 
 # The receivers of one announcement, and the announcements a round that only pass on another peer's change.
 _FANOUT = 8
 _MAX_RELAY_COUNT = 2
 # Two peers that become current together exchange their reports within this time.
 _RETURN_ROUNDS = 4
+# The length of a period of `TrainingDistance.publishers`, and the age from which all connected peers agree on one.
+_PERIOD_ROUNDS = 2
+_SETTLED_PERIOD_AGE_ROUNDS = 4
 
 
 class _UnpublishedUpdate(NamedTuple):
@@ -41,7 +45,7 @@ class _Return:
 
 
 class DistanceTracker(Component):
-    def __init__(self, context: PeerContext) -> None:
+    def __init__(self, context: PeerContext, *, is_upgrade: bool) -> None:
         super().__init__(context)
         self._received: dict[Connection, DistanceReport] = {}
         self._sent: dict[Connection, DistanceReport] = {}
@@ -50,6 +54,10 @@ class DistanceTracker(Component):
         self._is_current = False
         self._jumps = JumpDetector()
         self._relay_count = 0
+        # Whether a peer that counts no distance has been connected in this round.
+        self._has_legacy_partner = False
+        if is_upgrade:
+            self._merge_distance(TrainingDistance(uncounted_round=self._clock.mixed_round))
 
     @property
     def distance(self) -> TrainingDistance:
@@ -103,7 +111,9 @@ class DistanceTracker(Component):
             self._writer.write(replace(saved, concurrent_range=(start, published)))
 
     def handle_connected(self, connection: Connection) -> None:
-        if self.distance.saved:
+        if is_legacy_peer(connection):
+            self._has_legacy_partner = True
+        elif self.distance != TrainingDistance():
             self._send_report(connection, self.build_report())
 
     def handle_report(self, connection: Connection, report: DistanceReport) -> None:
@@ -112,6 +122,7 @@ class DistanceTracker(Component):
             self._return.lead = max(self._return.lead, report.distance.compute_lead(self.distance))
         self._record_concurrent_training(report.distance.published)
         self._received[connection], previous = report, self.distance
+        self._record_dilution(report)
         self._merge_reports([report])
         if connection not in self._sent:
             self._send_report(connection, self.build_report())
@@ -121,6 +132,9 @@ class DistanceTracker(Component):
 
     def start_round(self) -> None:
         self._relay_count = 0
+        if self._has_legacy_partner:
+            self._merge_distance(TrainingDistance(uncounted_round=self._clock.mixed_round))
+            self._has_legacy_partner = any(map(is_legacy_peer, self._connections))
         while self._unpublished and not self._clock.is_recent(self._unpublished[0].saved_at):
             self._unpublished.popleft()
         if self.distance.published and self._is_current and self._return is None:
@@ -143,7 +157,8 @@ class DistanceTracker(Component):
             while self._unpublished and self._unpublished[0].update_index <= settled_index:
                 update = self._unpublished.popleft()
                 if self._clock.is_recent(update.saved_at) and not self._is_provisional:
-                    self._merge_distance(TrainingDistance(update.distance, update.distance))
+                    publisher = self._clock.swarm_round // _PERIOD_ROUNDS * _PERIOD_ROUNDS, self._state.ledger.peer_id
+                    self._merge_distance(TrainingDistance(update.distance, update.distance, publishers=(publisher,)))
         if is_current and (self.distance != previous or not was_current):
             self._announce_distance()
 
@@ -157,6 +172,15 @@ class DistanceTracker(Component):
             self._return.ends_at = min(self._return.ends_at, clock.now + _RETURN_ROUNDS * clock.period_s)
         if clock.now >= self._return.ends_at:
             self._return = None
+
+    def _record_dilution(self, report: DistanceReport) -> None:
+        """Note if this peer or the sender of `report` has missed training, in a partition or a short absence."""
+        if self._return is not None or report.is_returning:
+            return
+        own, other = self.distance, report.distance
+        min_age_rounds = _SETTLED_PERIOD_AGE_ROUNDS if self._is_current and report.is_current else 0
+        if own.has_different_training(other, self._clock.swarm_round - min_age_rounds):
+            self._merge_distance(TrainingDistance(diluted=max(own.published, other.published)))
 
     def _merge_reports(self, reports: list[DistanceReport]) -> None:
         """Merge the furthest current one of `reports`, and count what mixing with it reverts of the newer estimate."""
@@ -176,6 +200,8 @@ class DistanceTracker(Component):
             weight, lead, self._return.lead = self._return.weight, self._return.lead, 0.0
             total_weight = weight + sum(each.weight for _, each in self.list_reports())
             reverted += max(0.0, min(lead, other.compute_lead(own))) * weight / max(1, total_weight)
+            if weight:
+                other = replace(other, diluted=other.published)
         elif gap > 0 and report.age_s > self._clock.staleness_limit_s:
             # The peers that this one mixes with have all lacked that training.
             reverted = max(reverted, own.reverted + gap)
@@ -183,13 +209,14 @@ class DistanceTracker(Component):
 
     def _announce_distance(self) -> None:
         """Send a report to at most `_FANOUT` of the peers that lack it, starting with those that know the least."""
-        if not self.distance.saved:
+        if self.distance == TrainingDistance():
             return
         report, known_distances = self.build_report(), dict[Connection, float]()
         for connection in self._connections:
             sent, received = self._sent.get(connection), self._received.get(connection)
             known = sent.distance.merge((received or sent).distance) if sent and sent.is_current else TrainingDistance()
-            if connection.can_mix and report.is_current and known.merge(report.distance) != known:
+            is_receiver = connection.can_mix and not is_legacy_peer(connection)
+            if is_receiver and report.is_current and known.merge(report.distance) != known:
                 known_distances[connection] = known.published
         for connection in sorted(known_distances, key=known_distances.__getitem__)[:_FANOUT]:
             self._send_report(connection, report)
@@ -197,6 +224,11 @@ class DistanceTracker(Component):
     def _send_report(self, connection: Connection, report: DistanceReport) -> None:
         self._sent[connection] = report
         self._connections.send(connection, report, resets_idle_time=False)
+
+
+def is_legacy_peer(connection: Connection) -> bool:
+    """Return whether `connection` is to a mixing partner of a release that counts no distance."""
+    return connection.can_mix and Feature.TRAINING_DISTANCE not in connection.features
 
 
 def _get_published(report: DistanceReport) -> float:

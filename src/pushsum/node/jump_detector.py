@@ -33,7 +33,7 @@ class JumpDetector:
         """Record one round. Return the least `distance.reverted` that includes a jump in the window, or 0."""
         samples = self._samples
         samples.append(_Sample(_compute_sketch(estimate), distance))
-        if len(samples) < _WINDOW_ROUNDS:
+        if len(samples) < _WINDOW_ROUNDS or distance.uncounted_round > samples[0].distance.uncounted_round:
             return 0.0
         first, last = samples[0], samples[-1]
         # A move that is undone within the window is only an update that was spreading.

@@ -20,12 +20,12 @@ from pushsum.ledger.state import ADOPTED_BLOB_NAME
 from pushsum.ledger.weights import to_float, to_units
 from pushsum.mixing.interface import Mixer
 from pushsum.mixing.rebase_updates import save_rebase_update
-from pushsum.node.distance_tracker import DistanceTracker
+from pushsum.node.distance_tracker import DistanceTracker, is_legacy_peer
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.results import Rebase
 from pushsum.transfer.share_receiver import Origin
-from pushsum.wire.messages import RebaseReply, RebaseRequest
+from pushsum.wire.messages import DistanceReport, EstimateReply, EstimateRequest, RebaseReply, RebaseRequest
 
 # Each keeps a blob of the model's size. A peer whose application reads none of them stops rebasing.
 MAX_UNACKNOWLEDGED_REBASE_COUNT = 8
@@ -33,6 +33,10 @@ MAX_UNACKNOWLEDGED_REBASE_COUNT = 8
 _TRAILING_FRACTION = 0.2
 # In 5 rounds, it takes this multiple of what it still lacks of an update that has not spread.
 _MAX_TRAILING_RATIO = 2.0
+# Noisy training moves values back, a few of them past the first estimate: by at least this fraction of the norm.
+_MIN_CROSSING_FRACTION = 0.1
+# How long a legacy peer is asked again. Unless it is current, its refusal does not say whether it is only busy.
+_LEGACY_TIMEOUT_ROUNDS = 4
 _REQUEST_KEY = "rebase"
 
 
@@ -48,6 +52,8 @@ class StaleHolding:
     has_uncounted_updates: bool
     # Whether `base` is the trailing estimate, which has a part of the unmixed updates.
     is_base_trailing: bool = False
+    # The peer's `Clock.mixed_round`.
+    mixed_round: float = 0.0
 
     def compute_delta(self, estimate: Array, distance: TrainingDistance) -> Float64Array:
         """Return the change of `mean` that adds the training which `estimate`, at `distance`, has had since.
@@ -58,18 +64,37 @@ class StaleHolding:
         delta: Float64Array = estimate - np.clip(
             estimate, np.minimum(self.mean, self.base), np.maximum(self.mean, self.base)
         )
+        if self.is_base_trailing:
+            unmixed = _MAX_TRAILING_RATIO * (self.mean - self.base) * (delta * (self.mean - self.origin) < 0)
+            delta += np.clip(-delta, np.minimum(unmixed, 0), np.maximum(unmixed, 0))
         # Up to this length, a move toward `origin` may only mean that `estimate` lacks updates that this holding has.
         own = self.distance
         uncertain_norm = abs(distance.reverted - own.reverted) + own.saved - own.published
-        uncertain_norm = math.inf if self.has_uncounted_updates else uncertain_norm
-        is_backward = delta * (self.mean - self.origin) < 0
-        if self.is_base_trailing:
-            unmixed = _MAX_TRAILING_RATIO * (self.mean - self.base) * is_backward
-            delta += np.clip(-delta, np.minimum(unmixed, 0), np.maximum(unmixed, 0))
+        diluted_norm = max(uncertain_norm, self._estimate_dilution(delta))
+        if self.has_uncounted_updates or distance.diluted > own.diluted or distance.diluted >= own.published > 0:
+            uncertain_norm = diluted_norm
+        deltas = [self._limit_delta(delta, uncertain_norm, distance.compute_lead(own))]
+        if distance.uncounted_round > self.mixed_round:
+            deltas.append(self._limit_delta(delta, diluted_norm, math.inf))
+        return max(deltas, key=lambda each: float(np.linalg.norm(each)))
+
+    def _estimate_dilution(self, delta: Float64Array) -> float:
+        """Return the length of the part of `delta` that averaging with less trained estimates can explain.
+
+        That scales earlier steps down, so it moves the model toward `origin` as a whole, and no value past it.
+        """
+        progress = self.mean - self.origin
+        backward = np.where(delta * progress < 0, np.abs(delta), 0)
+        noise_norm = np.linalg.norm(np.maximum(backward - np.abs(progress), 0)) / _MIN_CROSSING_FRACTION
+        return max(math.sqrt(max(0.0, -float(delta @ progress))), float(np.linalg.norm(backward) - noise_norm))
+
+    def _limit_delta(self, delta: Float64Array, uncertain_norm: float, max_norm: float) -> Float64Array:
+        """Return `delta` with its move toward `origin` shorter by `uncertain_norm`, and no longer than `max_norm`."""
+        delta, is_backward = delta.copy(), delta * (self.mean - self.origin) < 0
         if backward_norm := float(np.linalg.norm(delta[is_backward])):
             delta[is_backward] *= max(0.0, 1 - uncertain_norm / backward_norm)
         if norm := float(np.linalg.norm(delta)):
-            delta *= np.clip(distance.compute_lead(own) / norm, 0, 1)
+            delta *= np.clip(max_norm / norm, 0, 1)
         return delta
 
 
@@ -91,6 +116,9 @@ class Rebaser(Component):
         self._retry_at = self._clock.now
         self._proposal: _Proposal | None = None
         self._late_blocks: list[Block] = []
+        # An estimate without a lead is copied only once: from each of these peers, and from one current peer.
+        self._compared_at: dict[Connection, float] = {}
+        self._current_compared_at: float | None = None
         # The saved updates that the mixer knows of. A release of provisional mass can add one.
         self._reported_updates = self._state.rebases.updates
 
@@ -119,6 +147,7 @@ class Rebaser(Component):
 
     def start_round(self, *, is_pairwise: bool, is_current: bool) -> None:
         """Move the trailing estimate. In pairs, the estimate itself has updates that few other peers have yet."""
+        self._compared_at = {key: each for key, each in self._compared_at.items() if self._clock.is_recent(each)}
         if is_pairwise and self._state.rebases.is_enabled:
             if is_current:
                 self._writer.write(TrailingEstimateMoved(_TRAILING_FRACTION))
@@ -146,17 +175,35 @@ class Rebaser(Component):
         if self._connections.complete_request(connection, _REQUEST_KEY) is None:
             return
         self._distances.handle_report(connection, reply.report)
-        if not (reply.stripes and self.is_due and connection in dict(self._list_sources())):
+        self._rebase_on_estimate(connection, reply.stripes, reply.report)
+
+    def handle_estimate_reply(self, connection: Connection, reply: EstimateReply) -> None:
+        """Handle the `reply` of a legacy peer."""
+        if not is_legacy_peer(connection) or self._connections.complete_request(connection, _REQUEST_KEY) is None:
             return
-        estimate, holding = self._decode_estimate(reply.stripes), self._capture_holding()
-        delta = holding.compute_delta(estimate, reply.report.distance)
+        clock, is_current = self._clock, reply.mixed_at is not None
+        self._rebase_on_estimate(connection, reply.stripes, self._build_legacy_report(is_current=is_current))
+        has_timed_out = clock.now > connection.opened_at + _LEGACY_TIMEOUT_ROUNDS * clock.period_s
+        if not is_current and (has_timed_out or not self._is_last_partner(connection)):
+            self._compared_at[connection] = clock.local_time
+
+    def _rebase_on_estimate(self, connection: Connection, stripes: tuple[Buffer, ...], report: DistanceReport) -> None:
+        if not (stripes and self.is_due and connection in dict(self._list_sources())):
+            return
+        estimate, holding = self._decode_estimate(stripes), self._capture_holding()
+        delta = holding.compute_delta(estimate, report.distance)
+        self._compared_at[connection] = self._clock.local_time
+        if report.is_current:
+            self._current_compared_at = self._clock.local_time
+        if not delta.any() and report.distance.compute_lead(holding.distance) <= 0:
+            return
         # What still differs from `estimate` is stale mass, which the mixer lets in at a limited rate.
         rebased = self._state.holding.cast_values(self._state.holding.estimate + delta)
         for stripe in self._state.stripes:
             self._writer.write(StripeRebased(stripe.index, encode_exact(stripe.select(rebased), stripe.bounds)))
         self._counters["stale_shares_limited"] += 1
         self._save_rebase(delta, holding.weight)
-        self._distances.record_rebase(reply.report)
+        self._distances.record_rebase(report)
         if self._state.trailing_estimate is not None:
             self._writer.write(TrailingEstimateMoved(1.0))
 
@@ -172,7 +219,7 @@ class Rebaser(Component):
             self._clock.schedule(self._clock.now)
 
     def _list_sources(self) -> list[tuple[Connection, TrainingDistance]]:
-        """Return the connections to peers with a newer estimate, newest first, if this peer has stale mass."""
+        """Return the connections to peers whose estimate may be newer, by falling lead, if this one has stale mass."""
         clock, own = self._clock, self._distances.distance
         # A peer may have stopped before its first mix.
         if self._state.holding.weight <= 0 or clock.is_recent(clock.mixed_at or 0.0):
@@ -181,18 +228,40 @@ class Rebaser(Component):
         if len(unacknowledged_times) >= MAX_UNACKNOWLEDGED_REBASE_COUNT:
             return []
         reports = self._distances.list_reports()
+        reports += [(each, self._build_legacy_report()) for each in self._connections if is_legacy_peer(each)]
         sources = [(connection, report.distance) for connection, report in reports if not report.is_provisional]
         sources.sort(key=lambda each: -each[1].compute_lead(own))
-        return [each for each in sources if each[1].compute_lead(own) > 0]
+        return [each for each in sources if each[1].compute_lead(own) > 0 or self._needs_comparison(*each)]
+
+    def _needs_comparison(self, connection: Connection, distance: TrainingDistance) -> bool:
+        """Return whether only the values of the estimate at `distance` can show if it is newer."""
+        compared_times = self._compared_at.get(connection), self._current_compared_at
+        is_compared = any(map(self._clock.is_recent, compared_times))
+        return distance.uncounted_round > self._clock.mixed_round and not is_compared
+
+    def _build_legacy_report(self, *, is_current: bool = False) -> DistanceReport:
+        """Return the report that stands in for a legacy peer's: any training since this peer's is uncounted."""
+        report = self._distances.build_report()
+        distance = replace(report.distance, uncounted_round=float(self._clock.swarm_round))
+        return replace(report, distance=distance, is_current=is_current, is_provisional=False)
+
+    def _is_last_partner(self, connection: Connection) -> bool:
+        """Return whether the remote peer was in this one's last mixes, so that its estimate is no older."""
+        member_count = len(self._state.counted)
+        partners = self._state.recent_partners[: member_count - 1 if member_count > 1 else None]
+        return any(each.peer_id == connection.contact.peer_id for each in partners)
 
     def _request_estimate(self) -> None:
         clock, sources, own = self._clock, self._list_sources(), self._distances.distance
         if not any(_REQUEST_KEY in connection.requests for connection, _ in sources) and clock.is_due(self._retry_at):
             self._retry_at = clock.now + clock.poll_s
             # A random choice among nearly equal estimates avoids a peer that has reached its limit of copies.
-            min_lead = 0.95 * sources[0][1].compute_lead(own)
+            max_lead = sources[0][1].compute_lead(own)
+            min_lead = 0.95 * max_lead if max_lead > 0 else -math.inf
             connection = self._rng.choice([each for each, other in sources if other.compute_lead(own) >= min_lead])
-            self._connections.send_request(connection, RebaseRequest(), _REQUEST_KEY)
+            legacy_request = EstimateRequest(needs_current=not self._is_last_partner(connection), accepts_stale=True)
+            request = legacy_request if is_legacy_peer(connection) else RebaseRequest()
+            self._connections.send_request(connection, request, _REQUEST_KEY)
 
     def _decode_estimate(self, stripes: tuple[Buffer, ...]) -> Array:
         state = self._state
@@ -213,7 +282,16 @@ class Rebaser(Component):
         distance = self._distances.distance
         has_uncounted_updates = bool(state.receipts.count and not distance.saved)
         is_base_trailing = state.trailing_estimate is not None
-        return StaleHolding(weight, distance, mean, base.copy(), origin, has_uncounted_updates, is_base_trailing)
+        return StaleHolding(
+            weight,
+            distance,
+            mean,
+            base.copy(),
+            origin,
+            has_uncounted_updates,
+            is_base_trailing,
+            self._clock.mixed_round,
+        )
 
     def _advance_proposal(self, mixer: Mixer) -> None:
         proposal, state = self._proposal, self._state

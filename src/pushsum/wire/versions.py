@@ -21,6 +21,8 @@ class Feature(enum.IntFlag):
     NEWER_ESTIMATE = 4
     # Compensation of flows with a lost owner, which counts mass twice unless every neighbor takes part.
     SUM_RECOVERY = 8
+    # `DistanceReport`. The training of a peer without it counts in no distance.
+    TRAINING_DISTANCE = 16
 
 
 SUPPORTED_FEATURES = ~Feature(0)
