@@ -7,7 +7,14 @@ kept 8.4 of 9.5.
 
 **Cause.** A rebase needs a lead in training distance, which only updates of upgraded peers create.
 
-**Open.** No fix was tried. A 0.3 peer does not say whether a move of the estimate is training or the pull of old mass,
-and rebasing on either is L8. A peer that suspends needs no rebase.
+**Fix.** Peers gossip the last round in which they had a 0.3 partner or ran 0.3. A stale peer that last mixed before it
+copies one current estimate, from a 0.3 peer too, and rebases on all of the difference that dilution cannot explain
+([L8](L8-oldest-phone-first.md)).
 
-**Test.** `tests/training/test_rebase.py`.
+**Test.** `tests/training/test_rebase_upgrade.py`.
+
+**Cost.** A feature bit. Beside 0.3 peers, each long absence costs a download even if nobody trained, and reports flow
+in every round.
+
+**Open.** A new trainer on a 0.3 `pushsum peer` process gets no rebase. A pull back beyond the estimate that a peer
+adopted looks like training, as it did in 0.3.

@@ -24,8 +24,11 @@ about 32 more small messages a round, which reveal its update's norm. In pairs, 
 the estimate. With 12 peers, random steps five times their common drift, and absences of 25 to 30 rounds, a rebase
 cancelled 73 to 93% of the pull (14 returns in the simulator).
 
-**Open.** The distance is one number, so it cannot order two models that were trained apart. A peer that was absent
-from one side of a partition then rebased on the average of both, and erased 13% of that side's training.
-`node/jump_detector.py` now counts a move that recent updates cannot explain as a pull back. It misses a merge that
-is smaller than about 10 rounds of updates. The pull of stale weight in flight, such as a deferred share in pairs, is
-not cancelled.
+**Dilution.** One number cannot order two models that were trained apart, and `node/jump_detector.py` misses small
+merges. So reports also name a publisher of each recent period. Peers that disagree on a settled period have been apart,
+and record a dilution. A rebase across one omits what averaging can explain: a net move toward the first estimate, and
+moves toward it of which none passes it. Training in that direction is then omitted too. The fraction of the pull that
+is cancelled was not measured again. See `tests/training/test_rebase_dilution.py`.
+
+**Open.** A partition of under 4 rounds can go unnoticed. The pull of stale weight in flight, such as a deferred share
+in pairs, is not cancelled.

@@ -15,3 +15,6 @@ recent updates.
 95% of their receipts, in 7 of 8 runs. A rebase now also keeps the part of an unspread update that the trailing estimate
 has followed for up to 5 rounds. After that, 3 of 6 runs still had up to three such steps, the lowest at 44%. Their cause
 was not traced. `tests/training/test_rebase.py` shows one case that remains: an update that stays unspread for longer.
+
+Dilutions by absent peers are now recorded ([L8](L8-oldest-phone-first.md)). With that rule for short absences alone, 1 of
+20 simulated runs of continuous training in pairs left a step at 92% of its receipt.
