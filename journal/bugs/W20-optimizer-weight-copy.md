@@ -22,3 +22,6 @@ and one or two searches of the heap for each trainer.
 
 **Still wrong.** An unreachable copy undoes loads. Refusing a step that undoes a load also refused honest training on
 uneven data ([H50](H50-training-refused-as-overwrite.md)). `tests/training/test_undetected_faults.py` shows it.
+
+A later check found that COCOB's `init_particles` did not move, which is fixed. Still open: a compiled `optimizer.step` runs no
+hook, and AccSGD keeps a copy under the name `momentum_buffer`.

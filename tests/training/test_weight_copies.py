@@ -139,3 +139,40 @@ def test_other_state_that_resembles_a_copy_does_not_move(join_trainer, name):
     trainer.peer.submit_update({"w": np.array(5.0)}, update_id="remote")
     trainer.synchronize()
     assert model == {"w": 6, name: 0.9}
+
+
+def test_the_gradient_sums_of_ftrl_do_not_move(join_trainer, module):
+    trainer, optimizer = join_trainer(module), torch.optim.SGD(module.parameters(), lr=0)
+    state = optimizer.state[module["w"]] = {"z": -torch.ones(2), "n": torch.zeros(2)}
+    take_steps(trainer, optimizer, 1)
+    add_remote_update(trainer, "remote")
+    trainer.synchronize()
+    take_steps(trainer, optimizer, 1)
+    assert state["z"].tolist() == [-1, -1]
+
+
+def test_a_copy_has_moved_before_a_wrapper_can_swap_it_with_the_weights(join_trainer, module):
+    trainer, optimizer = join_trainer(module), MasterWeightSGD(module.parameters(), "z")
+    take_steps(trainer, optimizer, 1)
+    iterate = optimizer.state[module["w"]]["z"].add_(0.5)
+    add_remote_update(trainer, "remote")
+    trainer.synchronize()
+    assert iterate.tolist() == [1.625, 6.5]
+
+
+def test_the_origin_of_cocob_moves(join_trainer):
+    model = {"w": np.ones(2), "optimizer.init_particles.w": np.zeros(2)}
+    trainer = join_trainer(model, trainer_class=pushsum.Trainer)
+    add_remote_update(trainer, "remote")
+    trainer.synchronize()
+    assert model["optimizer.init_particles.w"].tolist() == [0, 5]
+
+
+@pytest.mark.xfail(reason="W20", strict=True, raises=AssertionError)
+def test_a_copy_follows_a_load_if_the_optimizer_step_is_compiled(monkeypatch, join_trainer, module):
+    trainer, optimizer = join_trainer(module, settings=SETTINGS), MasterWeightSGD(module.parameters(), "master")
+    monkeypatch.setattr(torch.compiler, "is_compiling", lambda: True)
+    take_steps(trainer, optimizer, 4)
+    add_remote_update(trainer, "remote")
+    take_steps(trainer, optimizer, 8)
+    assert trainer.mixed_estimate.tensors["w"][1] == pytest.approx(6)

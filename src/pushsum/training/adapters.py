@@ -67,6 +67,9 @@ class ModelAdapter(abc.ABC):
                     copies[name] = move_weight_copy(key, copy, old_weights, weights[parameter_name], is_new=is_reset)
         return copies
 
+    def finish_load(self) -> None:  # noqa: B027
+        """Call after writing the weights of `prepare_load`."""
+
     def prepare_replacement(self) -> None:  # noqa: B027
         """Call before the application replaces the weights."""
 

@@ -102,6 +102,7 @@ class LocalModel:
             self._origin[name] = self._adapter.read_tensor(name) - values
         self._saved_progress = write.saved_progress
         if write.values:
+            self._adapter.finish_load()
             self.history.end_write()
             self.flags.record_values()
         self.history.start_segment(self._origin, keeps_steps=write.keeps_steps)

@@ -112,8 +112,11 @@ class TorchAdapter(ModelAdapter):
         return (not isinstance(value, torch.Tensor) or value.numel() == 1) and bool(value)
 
     def prepare_load(self, weights: Tensors, *, is_reset: bool) -> Tensors:
-        self.optimizers.prepare_write()
+        self.optimizers.prepare_load()
         return {}
+
+    def finish_load(self) -> None:
+        self.optimizers.finish_load()
 
     def prepare_replacement(self) -> None:
         self.optimizers.prepare_replacement()

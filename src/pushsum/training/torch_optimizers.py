@@ -6,7 +6,7 @@ trainer is open, and among the garbage collector's objects.
 
 import weakref
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -46,6 +46,8 @@ class ModuleOptimizers:
         # The values that each parameter had before the writes that its optimizers have not followed yet.
         self._old_weights: dict[torch.Tensor, Array] = {}
         self._has_new_write = False
+        # Whether the write in progress is a load, and the only one that the optimizers have not followed.
+        self._is_only_write = False
         # Whether a parameter had a gradient when the last replacement began.
         self._had_gradient = False
         self.step_count = 0
@@ -59,6 +61,16 @@ class ModuleOptimizers:
             if each.requires_grad and not describe_unsupported(each)
         }
         self._has_new_write = True
+
+    def prepare_load(self) -> None:
+        self._is_only_write = not self._has_new_write
+        self.prepare_write()
+
+    def finish_load(self) -> None:
+        """Move the copies now: a schedule-free optimizer may swap or mix them with the weights before its next step."""
+        if self._is_only_write and self._states:
+            self._is_only_write = False
+            self._follow_writes(())
 
     def is_optimizer(self, optimizer: Optimizer) -> bool:
         return not self._parameters.isdisjoint(_list_parameters(optimizer))
@@ -79,6 +91,9 @@ class ModuleOptimizers:
         # A wrapper such as Lookahead has state, but may never run the hook.
         found = [optimizer] if self.step_count else filter(self.is_optimizer, _find_optimizers())
         self.step_count += 1
+        self._follow_writes(found)
+
+    def _follow_writes(self, found: Iterable[Optimizer]) -> None:
         optimizers = {*found, *(self._states if self._has_new_write else ())}
         moved_ids: set[int] = set()
         for each in optimizers:
@@ -144,6 +159,9 @@ def _collect_state(optimizer: Optimizer, parameters: set[torch.Tensor]) -> dict[
         is_supported = is_state and not (describe_unsupported(value) or describe_unsupported(parameter))
         if is_supported and value.shape == parameter.shape and key not in _BUILT_IN_KEYS:
             tensors[str(key)][parameter] = value
+    if "n" in tensors:
+        # FTRL's `z` and `n` are sums of gradients.
+        tensors.pop("z", None)
     return tensors
 
 

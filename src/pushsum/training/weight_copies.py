@@ -11,11 +11,11 @@ import numpy as np
 from pushsum.base.arrays import Array
 from pushsum.training.roles import is_moment, split_name
 
-_COPY_KEY_PATTERN = re.compile(r"z|x0|p0|(.*_)?(master|slow|fp32|cached_params?)(_.*)?")
+_COPY_KEY_PATTERN = re.compile(r"z|x0|p0|init_particles|(.*_)?(master|slow|fp32|cached_params?)(_.*)?")
 _CONTAINER_KEY_PATTERN = re.compile(r"\d+|params|parameters|weights|model|value")
 _GRADIENT_KEY_PATTERN = re.compile(r"avg|moment|grad|ema|velocity")
 # The point from which an optimizer measures its accumulated steps, as in MADGRAD. It keeps its offset from the weights.
-_ORIGIN_KEYS = {"x0", "p0"}
+_ORIGIN_KEYS = {"x0", "p0", "init_particles"}
 # State of any other name is a copy if its distance from the weights is under this fraction of their norm.
 _MAX_DISTANCE_RATIO = 0.25
 
