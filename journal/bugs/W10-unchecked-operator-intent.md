@@ -10,3 +10,6 @@
 | `publish` omits an added layer (open). | In a checkpoint, a new layer and a frozen one look the same, and a swarm's schema lists neither. | None. Refusing would refuse every checkpoint with a frozen layer. The omitted tensors are listed. | `test_publish_refuses_an_added_layer` |
 
 **Cost.** After a new generation, a program that passes no `base` must read an estimate before its next update.
+
+That generation is kept for each thread, since a monitoring thread's read admitted another thread's old update. A program that reads
+and submits in a thread pool must therefore pass `base` or `generation`.

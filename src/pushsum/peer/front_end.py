@@ -1,5 +1,7 @@
 """`FrontEnd`: the methods of `PeerInterface`, each as a call of its entry in the table of operations."""
 
+import threading
+import weakref
 from abc import abstractmethod
 from typing import Self, SupportsFloat, TypeVar
 
@@ -17,10 +19,19 @@ from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
 T = TypeVar("T")
 
 
+class _ThreadReads(threading.local):
+    def __init__(self) -> None:
+        # Of the last estimate that each front end has returned to this thread.
+        self.generations: weakref.WeakKeyDictionary[PeerInterface, int | None] = weakref.WeakKeyDictionary()
+
+
+_thread_reads = _ThreadReads()
+
+
 class FrontEnd(PeerInterface):
     """The base class of `Peer` and `Client`, which differ in how they execute an operation."""
 
-    # Of the last estimate that this object has returned. An update that names no generation is taken to be based on it.
+    # Of the last estimate that this object has returned. It is the default for a thread that has read none.
     _read_generation: int | None = None
 
     def __enter__(self) -> Self:
@@ -51,7 +62,7 @@ class FrontEnd(PeerInterface):
             if generation is None and (base.tensors or base.generation):
                 generation = base.generation
         if generation is None:
-            generation = self._read_generation
+            generation = _thread_reads.generations.get(self, self._read_generation)
         return self._call_operation(
             operations.SUBMIT_UPDATE,
             delta=delta,
@@ -121,7 +132,7 @@ class FrontEnd(PeerInterface):
     def install_generation(self, data: bytes, *, allow_schema_change: bool = False) -> int:
         number = self._call_operation(operations.INSTALL_GENERATION, data=data, allow_schema_change=allow_schema_change)
         # The caller has the new model.
-        self._read_generation = None
+        self._read_generation = _thread_reads.generations[self] = None
         return number
 
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
@@ -134,7 +145,7 @@ class FrontEnd(PeerInterface):
         operation.check_types(arguments)
         result = self._execute_operation(operation, operation.convert_arguments(arguments))
         if isinstance(result, Estimate):
-            self._read_generation = result.generation
+            self._read_generation = _thread_reads.generations[self] = result.generation
         return result
 
     @abstractmethod
