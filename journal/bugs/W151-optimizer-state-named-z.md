@@ -1,15 +1,13 @@
-# W151: the trainer corrupts optimizer state named z (open)
+# W151: the trainer corrupted optimizer state named `z`
 
-**Found by.** A language model's independent check of the fix for W20.
+**Found by.** A language model's independent check of about 210 optimizers. It came from the fix for W20.
 
-**Symptom.** With FTRL, another peer's update of 0.05 became -0.5; release 0.3 erased it to 0. With `ScheduleFreeWrapper`, a
-phone's own training ended 17% off, against 0% in 0.3.
+**Symptom.** With FTRL, another peer's 0.05 became -0.5. With `ScheduleFreeWrapper`, a lone peer's training was off by 15 to 19%.
 
-**Cause.** The state key `z` is taken for a copy of the weights without a check of its values. Copies move in the optimizer's
-hook, and not when the weights are written.
+**Cause.** FTRL's `z` is a sum of gradients. The wrapper swaps `z` with the weights before the step hook, which moved the copies.
 
-**Fix.** None yet.
+**Fix.** A `z` beside an `n` is no copy. Copies move when an estimate is loaded.
 
-**Test.** None yet.
+**Test.** `tests/training/test_weight_copies.py`.
 
-**Cost.** None.
+**Open.** From reading: after a replacement of the weights, copies still move in the step hook, which is wrong for that wrapper.
