@@ -6,8 +6,6 @@
 
 **Cause.** FTRL's `z` is a sum of gradients. The wrapper swaps `z` with the weights before the step hook, which moved the copies.
 
-**Fix.** A `z` beside an `n` is no copy. Copies move when an estimate is loaded.
+**Fix.** FTRL is refused. Copies move together with the write ([W110](W110-refreshed-copy-moved.md)).
 
 **Test.** `tests/training/test_weight_copies.py`.
-
-**Open.** From reading: after a replacement of the weights, copies still move in the step hook, which is wrong for that wrapper.

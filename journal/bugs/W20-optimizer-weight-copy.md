@@ -23,5 +23,15 @@ and one or two searches of the heap for each trainer.
 **Still wrong.** An unreachable copy undoes loads. Refusing a step that undoes a load also refused honest training on
 uneven data ([H50](H50-training-refused-as-overwrite.md)). `tests/training/test_undetected_faults.py` shows it.
 
-A later check found that COCOB's `init_particles` did not move, which is fixed. Still open: a compiled `optimizer.step` runs no
-hook, and AccSGD keeps a copy under the name `momentum_buffer`.
+**Other optimizers.** A later check by a language model found more cases.
+
+| Case | Fix |
+|---|---|
+| A compiled `optimizer.step` ran no hook | The hook breaks the graph, for the module's own optimizers only. PyTorch then refuses `fullgraph=True`. |
+| COCOB's `init_particles`, AccSGD's `momentum_buffer` | They count as copies. |
+| TRAC's origin is in a nested dict, and the weights leave it | Nested state is listed after the first step, and a copy stays one. |
+| FTRL computes the weights from sums of gradients | It is refused. |
+| A reset deleted state that only the constructor creates, and the next step raised an error | Such entries return to their first values. State that was loaded from a checkpoint before the first step is still deleted. |
+
+Which state is a copy is still inferred from keys and values. Probing an optimizer would need a second instance of it, and
+judging its steps refused honest training (H50).

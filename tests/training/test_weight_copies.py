@@ -141,14 +141,18 @@ def test_other_state_that_resembles_a_copy_does_not_move(join_trainer, name):
     assert model == {"w": 6, name: 0.9}
 
 
-def test_the_gradient_sums_of_ftrl_do_not_move(join_trainer, module):
-    trainer, optimizer = join_trainer(module), torch.optim.SGD(module.parameters(), lr=0)
-    state = optimizer.state[module["w"]] = {"z": -torch.ones(2), "n": torch.zeros(2)}
-    take_steps(trainer, optimizer, 1)
-    add_remote_update(trainer, "remote")
-    trainer.synchronize()
-    take_steps(trainer, optimizer, 1)
-    assert state["z"].tolist() == [-1, -1]
+@pytest.mark.parametrize("is_torch", [False, True])
+def test_ftrl_is_refused(join_trainer, module, is_torch):
+    if is_torch:
+        trainer, optimizer = join_trainer(module), torch.optim.SGD(module.parameters(), lr=1)
+        optimizer.state[module["w"]] = {"z": -torch.ones(2), "n": torch.zeros(2)}
+        optimizer.step()
+    else:
+        model = {"w": np.ones(2), "optimizer.z.w": -np.ones(2), "optimizer.n.w": np.zeros(2)}
+        trainer = join_trainer(model, trainer_class=pushsum.Trainer)
+    with pytest.raises(pushsum.InvalidInputError, match="FTRL"):
+        trainer.synchronize()
+    assert trainer.peer.get_status().update_count == 0
 
 
 def test_a_copy_has_moved_before_a_wrapper_can_swap_it_with_the_weights(join_trainer, module):
@@ -168,11 +172,117 @@ def test_the_origin_of_cocob_moves(join_trainer):
     assert model["optimizer.init_particles.w"].tolist() == [0, 5]
 
 
-@pytest.mark.xfail(reason="W20", strict=True, raises=AssertionError)
-def test_a_copy_follows_a_load_if_the_optimizer_step_is_compiled(monkeypatch, join_trainer, module):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_copy_follows_a_load_if_the_optimizer_step_is_compiled(join_trainer, module, is_restored):
     trainer, optimizer = join_trainer(module, settings=SETTINGS), MasterWeightSGD(module.parameters(), "master")
-    monkeypatch.setattr(torch.compiler, "is_compiling", lambda: True)
+    optimizer.step = torch.compile(optimizer.step, backend="eager")
     take_steps(trainer, optimizer, 4)
+    saved_state = copy.deepcopy(optimizer.state_dict())
     add_remote_update(trainer, "remote")
-    take_steps(trainer, optimizer, 8)
-    assert trainer.mixed_estimate.tensors["w"][1] == pytest.approx(6)
+    take_steps(trainer, optimizer, 4)
+    if is_restored:
+        optimizer.load_state_dict(saved_state)
+    take_steps(trainer, optimizer, 4)
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx([2.5, 6])
+
+
+def test_the_optimizer_of_another_module_compiles_to_one_graph(join_trainer, module):
+    class PlainSGD(torch.optim.Optimizer):
+        @torch.no_grad()
+        def step(self):
+            other_module["w"].add_(1)
+
+    other_module = copy.deepcopy(module)
+    join_trainer(module)
+    torch.compile(PlainSGD(other_module.parameters(), {}).step, backend="eager", fullgraph=True)()
+    assert other_module["w"].tolist() == [2, 2]
+
+
+@pytest.mark.parametrize("is_created_late", [False, True])
+def test_a_copy_that_each_step_refreshes_before_the_hook_is_not_moved(join_trainer, module, is_created_late):
+    class SAM(torch.optim.Optimizer):
+        @torch.no_grad()
+        def perturb_weights(self):
+            self.state[module["w"]]["old_p"] = module["w"].clone()
+            module["w"].add_(0.125)
+
+        @torch.no_grad()
+        def step(self):
+            module["w"].copy_(self.state[module["w"]]["old_p"] - module["w"].grad)
+
+    optimizer = None if is_created_late else SAM(module.parameters(), {})
+    trainer = join_trainer(module, settings=SETTINGS)
+    optimizer = optimizer or SAM(module.parameters(), {})
+    for index in range(16):
+        if index == 6:
+            add_remote_update(trainer, "remote")
+        optimizer.perturb_weights()
+        take_steps(trainer, optimizer, 1)
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx([3, 6])
+
+
+@pytest.mark.parametrize("is_load", [False, True])
+def test_a_copy_moves_with_a_replacement(join_trainer, module, is_load):
+    trainer, optimizer = join_trainer(module), MasterWeightSGD(module.parameters(), "z")
+    take_steps(trainer, optimizer, 1)
+    iterate = optimizer.state[module["w"]]["z"].add_(0.5)
+    if is_load:
+        module.load_state_dict({"w": torch.full((2,), 4)})
+    else:
+        with trainer.replace_weights():
+            module["w"].data.fill_(4)
+    assert iterate.tolist() == [4.5, 4.5]
+
+
+def test_a_copy_follows_an_unreported_reversal_of_a_replacement(join_trainer, module):
+    trainer, optimizer = join_trainer(module, settings=SETTINGS), MasterWeightSGD(module.parameters(), "master")
+    take_steps(trainer, optimizer, 2)
+    weights = module["w"].detach().clone()
+    module.load_state_dict({"w": torch.full((2,), 4)})
+    module["w"].data.copy_(weights)
+    take_steps(trainer, optimizer, 2)
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx([1.5, 1])
+
+
+def test_a_copy_stays_while_its_optimizer_is_in_evaluation_mode(join_trainer, module):
+    trainer, optimizer = join_trainer(module), MasterWeightSGD(module.parameters(), "z")
+    optimizer.train_mode = True
+    take_steps(trainer, optimizer, 1)
+    with trainer.replace_weights():
+        optimizer.train_mode = False
+        module["w"].data.add_(1)
+    assert optimizer.state[module["w"]]["z"].tolist() == [1.125, 1]
+
+
+def test_the_second_iterate_of_accsgd_moves(join_trainer, module):
+    trainer, optimizer = join_trainer(module), MasterWeightSGD(module.parameters(), "momentum_buffer")
+    optimizer.defaults |= {"kappa": 1000, "xi": 10}
+    take_steps(trainer, optimizer, 1)
+    add_remote_update(trainer, "remote")
+    trainer.synchronize()
+    assert optimizer.state[module["w"]]["momentum_buffer"].tolist() == [1.125, 6]
+
+
+def test_a_nested_origin_moves_after_the_weights_have_left_it(join_trainer, module):
+    trainer, optimizer = join_trainer(module), torch.optim.SGD(module.parameters(), lr=1)
+    optimizer.step()
+    optimizer.state["trac"] = {"step": 1, module["w"]: (origin := torch.ones(2))}
+    trainer.step()
+    take_steps(trainer, optimizer, 15)
+    add_remote_update(trainer, "remote")
+    trainer.synchronize()
+    assert origin.tolist() == [1, 6]
+
+
+def test_a_reset_keeps_the_entries_that_the_constructor_created(join_trainer, module):
+    optimizer = MasterWeightSGD(module.parameters(), "master")
+    entries = {"master": torch.ones(2), "squares": torch.full((2,), 0.5), "mask": torch.tensor([True, False]), "k": 0}
+    optimizer.state[module["w"]] = entries
+    trainer = join_trainer(module)
+    entries |= {"k": 1, "later": torch.zeros(2)}
+    entries["squares"].add_(1)
+    module["w"].grad = torch.full((2,), 1e9)
+    optimizer.step()
+    assert not trainer.synchronize()
+    values = {key: torch.as_tensor(each).tolist() for key, each in optimizer.state[module["w"]].items()}
+    assert values == {"master": [1, 1], "squares": [0.5, 0.5], "mask": [True, False], "k": 0}

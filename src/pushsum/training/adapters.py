@@ -10,7 +10,7 @@ from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.roles import TensorRole, create_initial_state, infer_roles
 from pushsum.training.selection import TensorSelection
-from pushsum.training.weight_copies import is_weight_copy, match_state_names, move_weight_copy
+from pushsum.training.weight_copies import check_state_keys, is_weight_copy, match_state_names, move_weight_copy
 
 
 class ModelAdapter(abc.ABC):
@@ -57,10 +57,8 @@ class ModelAdapter(abc.ABC):
 
         If `is_reset`, a copy does not keep its offset from the weights.
         """
-        roles, copies = self.get_roles(), {}
-        state_shapes = {name: self.get_shape(name) for name in roles if roles[name] is TensorRole.OPTIMIZER_STATE}
-        parameter_shapes = {name: self.get_shape(name) for name in weights if roles[name] is TensorRole.PARAMETER}
-        for key, names in match_state_names(state_shapes, parameter_shapes).items():
+        copies = {}
+        for key, names in self._match_optimizer_state(weights).items():
             if is_weight_copy(key, ((self.read_tensor(name), self.read_tensor(names[name])) for name in names)):
                 for name, parameter_name in names.items():
                     copy, old_weights = self.read_tensor(name), self.read_tensor(parameter_name)
@@ -72,6 +70,19 @@ class ModelAdapter(abc.ABC):
 
     def prepare_replacement(self) -> None:  # noqa: B027
         """Call before the application replaces the weights."""
+
+    def finish_replacement(self) -> None:  # noqa: B027
+        """Call after the application has replaced the weights."""
+
+    def check_optimizers(self, names: Collection[str]) -> None:
+        """Raise InvalidInputError if an optimizer of the parameters `names` cannot follow a load."""
+        check_state_keys(self._match_optimizer_state(names), "the model's optimizer")
+
+    def _match_optimizer_state(self, names: Collection[str]) -> dict[str, dict[str, str]]:
+        roles = self.get_roles()
+        state_shapes = {name: self.get_shape(name) for name in roles if roles[name] is TensorRole.OPTIMIZER_STATE}
+        parameter_shapes = {name: self.get_shape(name) for name in names if roles[name] is TensorRole.PARAMETER}
+        return match_state_names(state_shapes, parameter_shapes)
 
     def set_peer_names(self, names: Collection[str]) -> None:  # noqa: B027
         """Record the tensors that the peer has. A buffer among them is averaged even if its values are not finite."""

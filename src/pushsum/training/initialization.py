@@ -72,6 +72,7 @@ class InitializationFlags:
             self._adapter.prepare_replacement()
             for name, values in self._overwritten_values.items():
                 self._adapter.write_tensor(name, values)
+            self._adapter.finish_replacement()
             self._overwritten_values = {}
         return names
 

@@ -121,9 +121,10 @@ class LocalModel:
         self._guard.check_structure()
 
     def check_model(self) -> None:
-        """Raise InvalidInputError if a tensor that is not averaged is being trained. Call it before each update."""
+        """Raise InvalidInputError if the model or its optimizer cannot train with the swarm. Call it before updates."""
         self._guard.check_structure()
         self._guard.check_constants()
+        self._adapter.check_optimizers(self.parameter_names)
 
     def compute_progress(self) -> Tensors:
         self.finish_write()
@@ -171,6 +172,7 @@ class LocalModel:
         self._adapter.reset_optimizer_state()
         for name, values in copies.items():
             self._adapter.write_tensor(name, values)
+        self._adapter.finish_load()
         self.optimizer_reset_count += 1
 
     def mark_progress_saved(self) -> Tensors:

@@ -243,6 +243,7 @@ class ReplacementTracker:
             for name in set(_list_changed_names(replacement.replaced, progress)) - self._local_model.parameter_names:
                 replacement.trained[name] = progress[name]
         replacement.replaced = progress
+        self._adapter.finish_replacement()
         self._history.end_write()
         self._local_model.flags.record_values()
         names = _list_changed_names(replacement.trained, progress)

@@ -7,7 +7,7 @@ import itertools
 import math
 import zlib
 from collections import defaultdict, deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -75,6 +75,17 @@ class StepHistory:
     def is_trained(self) -> bool:
         """Return whether the sample has changed since the last step or write."""
         return not np.array_equal(self.read_sample(), self.start.written, equal_nan=True)
+
+    def has_start_values(self, name: str, sample_tensor: Callable[[Array], Array]) -> bool:
+        """Return whether the parameter `name` has changed since the last step or write, from a tensor's values.
+
+        `sample_tensor(indexes)` reads that tensor.
+        """
+        if (indexes := self._indexes.get(name)) is None:
+            return False
+        start_hash = self._compute_hashes(self.start.written)[name]
+        samples = sample_tensor(indexes), self._adapter.sample_tensor(name, indexes)
+        return [hash(each.astype(np.float64).tobytes()) == start_hash for each in samples] == [True, False]
 
     def begin_write(self) -> bool:
         """Call before a change that is not training. Return whether there was training since the last step or write."""

@@ -112,7 +112,7 @@ class TorchAdapter(ModelAdapter):
         return (not isinstance(value, torch.Tensor) or value.numel() == 1) and bool(value)
 
     def prepare_load(self, weights: Tensors, *, is_reset: bool) -> Tensors:
-        self.optimizers.prepare_load()
+        self.optimizers.prepare_load(is_reset=is_reset)
         return {}
 
     def finish_load(self) -> None:
@@ -120,6 +120,15 @@ class TorchAdapter(ModelAdapter):
 
     def prepare_replacement(self) -> None:
         self.optimizers.prepare_replacement()
+
+    def finish_replacement(self) -> None:
+        self.optimizers.finish_replacement()
+
+    def check_optimizers(self, names: Collection[str]) -> None:
+        self.optimizers.check_state()
+
+    def list_tensor_names(self, tensor: torch.Tensor) -> list[str]:
+        return [name for name in self._paths if self._get_value(name) is tensor]
 
     def _scan_module(self) -> None:
         module = self.module

@@ -7,6 +7,8 @@ import contextlib
 import logging
 import threading
 import weakref
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import torch
@@ -18,6 +20,7 @@ from pushsum.errors import InvalidInputError
 from pushsum.training.local_model import LocalModel
 from pushsum.training.replacement import ReplacementTracker
 from pushsum.training.torch_adapter import TorchAdapter
+from pushsum.training.torch_tensors import read_sample
 
 # `torch.distributed.checkpoint.load` overwrites tensors in place. It has no hook, but logs its start and its end here.
 _checkpoint_logger = logging.getLogger("c10d-NullHandler-dcp_logger")
@@ -30,6 +33,7 @@ class LoadHooks:
         self._adapter = adapter
         self._tracker = tracker
         self._flags = local_model.flags
+        self._history = local_model.history
         # The source of the outermost open load: `_checkpoint_logger`, or the module of a `load_state_dict` call.
         self._load_source: object = None
         # The module of the outermost open forward pass.
@@ -106,7 +110,7 @@ class LoadHooks:
     def prepare_step(self, optimizer: torch.optim.Optimizer) -> None:
         optimizers = self._adapter.optimizers
         if self._is_latest() and optimizers.is_optimizer(optimizer):
-            optimizers.prepare_step(optimizer)
+            optimizers.prepare_step(optimizer, self._is_fresh_copy)
             self.end_pending_calls()
             self._tracker.cancel_reversed_replacement(allows_step=False)
             # A compiled forward pass, or a method other than `forward`, runs no hook.
@@ -116,6 +120,15 @@ class LoadHooks:
         if self._is_latest() and self._adapter.optimizers.is_optimizer(optimizer):
             self._tracker.undo_initialization()
             self._flags.record_step()
+
+    def is_optimizer(self, optimizer: torch.optim.Optimizer) -> bool:
+        """`torch.compile` can trace this without a graph break."""
+        parameter_ids = self._adapter.optimizers.parameter_ids
+        return any(id(each) in parameter_ids for group in optimizer.param_groups for each in group["params"])
+
+    def _is_fresh_copy(self, parameter: torch.Tensor, copy: torch.Tensor) -> bool:
+        names = self._adapter.list_tensor_names(parameter)
+        return any(self._history.has_start_values(name, partial(read_sample, copy)) for name in names)
 
     def _is_latest(self) -> bool:
         return _hooks_by_module_id.get(id(self._adapter.module)) is self
@@ -157,17 +170,23 @@ class _StepHook:
         return True
 
     def _prepare_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
-        for hooks in self._list_listeners():
-            hooks.prepare_step(optimizer)
+        self._call_listeners(LoadHooks.prepare_step, optimizer)
 
     def _finish_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
+        self._call_listeners(LoadHooks.finish_step, optimizer)
+
+    def _call_listeners(
+        self, method: Callable[[LoadHooks, torch.optim.Optimizer], None], optimizer: torch.optim.Optimizer
+    ) -> None:
         for hooks in self._list_listeners():
-            hooks.finish_step(optimizer)
+            if not torch.compiler.is_compiling():
+                method(hooks, optimizer)
+            elif hooks.is_optimizer(optimizer):
+                # A graph break, as the optimizers in `torch.optim` have at this point too.
+                torch.compiler.disable(method)(hooks, optimizer)  # type: ignore[no-untyped-call]
 
     def _list_listeners(self) -> list[LoadHooks]:
-        if torch.compiler.is_compiling():
-            return []
-        return [hooks for reference in self._listeners if (hooks := reference())]
+        return [hooks for reference in self._listeners if (hooks := reference()) is not None]
 
 
 _step_hook = _StepHook()

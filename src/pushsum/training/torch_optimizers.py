@@ -1,13 +1,15 @@
-"""Keeps the optimizers of a PyTorch module consistent with the weights that the trainer writes.
+"""Keeps the optimizers of a PyTorch module consistent with the writes of the trainer and with replacements.
+
+A copy of the weights moves together with the write, and only if nothing else has changed it since the write began.
+By the time of its next step, an optimizer may have refreshed the copy, swapped it, or perturbed the weights.
 
 A module has no reference to its optimizers. They are found by PyTorch's global step hook, which is registered while any
 trainer is open, and among the garbage collector's objects.
 """
 
 import weakref
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from typing import Any
+from collections.abc import Callable
+from dataclasses import dataclass
 
 import numpy as np
 import torch
@@ -15,172 +17,155 @@ from torch.optim import Optimizer
 
 from pushsum.base.arrays import Array
 from pushsum.training.instances import find_instances
-from pushsum.training.torch_tensors import describe_unsupported, read_values, write_values
-from pushsum.training.weight_copies import is_weight_copy, move_weight_copy
-
-# State of the optimizers in `torch.optim` that is neither a moment nor a copy, whatever its values are.
-_BUILT_IN_KEYS = {
-    "step",
-    "sum",
-    "square_avg",
-    "grad_avg",
-    "acc_delta",
-    "exp_inf",
-    "prev",
-    "step_size",
-    "variance",
-    "ax",
-}
-_BUILT_IN_KEYS |= {"row_var", "col_var", "mu_product", "eta", "d", "t", "H_diag", "prev_flat_grad", "lr", "initial_lr"}
+from pushsum.training.torch_optimizer_state import OptimizerState, collect_state, list_mode_flags, list_parameters
+from pushsum.training.torch_tensors import compute_digest, read_values, write_values
+from pushsum.training.weight_copies import check_state_keys, move_weight_copy
 
 # Unlike `find_instances`, it also has those that `gc.freeze()` has hidden.
 _stepped_optimizers: weakref.WeakSet[Optimizer] = weakref.WeakSet()
+
+
+@dataclass(slots=True)
+class _WeightCopy:
+    key: str
+    parameter: torch.Tensor
+    tensor: torch.Tensor
+    # While `tensor` has `digest`, it belongs to these values of `parameter`.
+    weights: Array
+    digest: str
+    # Whether it drops its offset from the weights.
+    is_reset: bool
+
+    def is_unchanged(self) -> bool:
+        return compute_digest(self.tensor) == self.digest
+
+    def follow_parameter(self) -> None:
+        """Idempotent, also if it is interrupted."""
+        weights = np.array(read_values(self.parameter))
+        has_moved = self.is_reset or not np.array_equal(weights, self.weights)
+        if has_moved and weights.shape == self.weights.shape and self.is_unchanged():
+            values = move_weight_copy(self.key, read_values(self.tensor), self.weights, weights, is_new=self.is_reset)
+            write_values(self.tensor, values)
+            self.weights, self.is_reset, self.digest = weights, False, compute_digest(self.tensor)
 
 
 class ModuleOptimizers:
     def __init__(self, module: torch.nn.Module) -> None:
         self._module = module
         self._parameters: set[torch.Tensor] = set(module.parameters())
-        # The `state` that each optimizer had in its last step. `Optimizer.load_state_dict` replaces that object.
-        self._states: weakref.WeakKeyDictionary[Optimizer, object] = weakref.WeakKeyDictionary()
-        # The values that each parameter had before the writes that its optimizers have not followed yet.
-        self._old_weights: dict[torch.Tensor, Array] = {}
-        self._has_new_write = False
-        # Whether the write in progress is a load, and the only one that the optimizers have not followed.
-        self._is_only_write = False
-        # Whether a parameter had a gradient when the last replacement began.
+        self.parameter_ids = set(map(id, self._parameters))
+        self._states: weakref.WeakKeyDictionary[Optimizer, OptimizerState] = weakref.WeakKeyDictionary()
+        # By the tensor's `id`, since a wrapper may share its optimizer's state. From a replacement until the next step,
+        # since the application may reverse it without a report. Otherwise only during a load.
+        self._copies: dict[int, _WeightCopy] = {}
+        self._has_replacement = False
+        # `list_mode_flags` and whether a parameter had a gradient, when the last replacement began.
+        self._mode_flags: list[list[bool]] = []
         self._had_gradient = False
+        # Whether there may be an optimizer that is not in `_states`, and one whose first step is not yet reported.
+        self._needs_search = self._has_new_optimizer = True
+        self._has_reported_step = False
         self.step_count = 0
 
-    def prepare_write(self) -> None:
+    def prepare_load(self, *, is_reset: bool) -> None:
         """Call before the parameters are changed other than by training."""
         self._parameters = set(self._module.parameters())
-        self._old_weights = {
-            each: self._old_weights[each] if each in self._old_weights else np.array(read_values(each))
-            for each in self._parameters
-            if each.requires_grad and not describe_unsupported(each)
-        }
-        self._has_new_write = True
-
-    def prepare_load(self) -> None:
-        self._is_only_write = not self._has_new_write
-        self.prepare_write()
+        self.parameter_ids = set(map(id, self._parameters))
+        found = self._find_optimizers() if self._needs_search else ()
+        self._needs_search = not self._has_reported_step
+        if not self._has_replacement:
+            self._copies = {}
+        for optimizer in {*found, *self._states}:
+            self._record_copies(optimizer, is_reset=self._add_optimizer(optimizer) or is_reset)
 
     def finish_load(self) -> None:
-        """Move the copies now: a schedule-free optimizer may swap or mix them with the weights before its next step."""
-        if self._is_only_write and self._states:
-            self._is_only_write = False
-            self._follow_writes(())
-
-    def is_optimizer(self, optimizer: Optimizer) -> bool:
-        return not self._parameters.isdisjoint(_list_parameters(optimizer))
+        self._move_copies()
+        if not self._has_replacement:
+            self._copies = {}
 
     def prepare_replacement(self) -> None:
-        self.prepare_write()
-        self._had_gradient = self._has_gradient()
+        self.prepare_load(is_reset=False)
+        self._has_replacement, self._had_gradient = True, self._has_gradient()
+        self._mode_flags = list(map(list_mode_flags, self._states))
+
+    def finish_replacement(self) -> None:
+        # Otherwise an optimizer has made the change, as in a schedule-free `eval()`, and needs its state to reverse it.
+        if self._mode_flags == list(map(list_mode_flags, self._states)):
+            self._move_copies()
+
+    def is_optimizer(self, optimizer: Optimizer) -> bool:
+        return not self._parameters.isdisjoint(list_parameters(optimizer))
 
     def is_active(self) -> bool:
         """A first gradient since the last replacement also counts, since the loop may apply it itself."""
         if self.step_count:
             return True
-        return self._has_gradient() and (not self._had_gradient or any(map(self.is_optimizer, _find_optimizers())))
+        return self._has_gradient() and (not self._had_gradient or bool(self._find_optimizers()))
 
-    def prepare_step(self, optimizer: Optimizer) -> None:
-        """Move the optimizers' copies of the weights by the writes since the last step."""
+    def prepare_step(self, optimizer: Optimizer, is_fresh_copy: Callable[[torch.Tensor, torch.Tensor], bool]) -> None:
+        """Set the copies in new state, which may be from a checkpoint, to the weights.
+
+        `is_fresh_copy(parameter, tensor)` returns whether `tensor` has the values of `parameter` when this step began.
+        """
         _stepped_optimizers.add(optimizer)
         # A wrapper such as Lookahead has state, but may never run the hook.
-        found = [optimizer] if self.step_count else filter(self.is_optimizer, _find_optimizers())
+        self._needs_search |= optimizer not in self._states
+        found = {optimizer, *self._states} if self.step_count else {optimizer, *self._find_optimizers()}
+        self._has_new_optimizer |= not self.step_count
         self.step_count += 1
-        self._follow_writes(found)
+        for each in filter(self._add_optimizer, found):
+            self._record_copies(each, is_reset=True)
+        for copy in self._copies.values():
+            copy.is_reset = copy.is_reset and not is_fresh_copy(copy.parameter, copy.tensor)
+        self._has_replacement = False
+        self.finish_load()
 
-    def _follow_writes(self, found: Iterable[Optimizer]) -> None:
-        optimizers = {*found, *(self._states if self._has_new_write else ())}
-        moved_ids: set[int] = set()
-        for each in optimizers:
-            is_new = each not in self._states or self._states[each] is not vars(each).get("state")
-            if is_new or self._has_new_write:
-                self._move_copies(each, moved_ids, is_new=is_new)
-            self._states[each] = vars(each).get("state")
-        if self._old_weights:
-            for parameter in (parameter for each in optimizers for parameter in _list_parameters(each)):
-                self._old_weights.pop(parameter, None)
-        self._has_new_write = False
+    def record_step(self) -> None:
+        """Call when the application reports a step."""
+        self._has_reported_step = True
+        if not self.step_count:
+            # No hook has separated the replacement from the training that followed it.
+            self._copies, self._has_replacement = {}, False
+        if self._has_new_optimizer:
+            # An origin that the first step has created is still close to the weights.
+            for optimizer, state in self._states.items():
+                state.list_copies(optimizer, self._parameters)
+            self._has_new_optimizer = False
+
+    def check_state(self) -> None:
+        for optimizer in self._states:
+            check_state_keys(collect_state(optimizer, self._parameters), type(optimizer).__name__)
 
     def reset_state(self) -> None:
         """Reset the state that any optimizer in this process holds for a parameter of the module."""
-        parameters = set(self._module.parameters())
-        for optimizer in _find_optimizers():
-            # A wrapper, such as that of Accelerate, has no state of its own.
-            state = vars(optimizer).get("state", {})
-            for parameter in parameters.intersection(state):
-                if isinstance(optimizer, torch.optim.Adagrad) and state[parameter]:
-                    # It creates its state in the constructor. The others do so in the first step without one.
-                    state[parameter]["step"].zero_()
-                    state[parameter]["sum"].fill_(optimizer.defaults["initial_accumulator_value"])
-                else:
-                    del state[parameter]
+        for optimizer in self._find_optimizers():
+            self._add_optimizer(optimizer)
+            self._states[optimizer].reset_entries(optimizer, self._parameters)
 
     def _has_gradient(self) -> bool:
         return any(each.grad is not None for each in self._parameters)
 
-    def _move_copies(self, optimizer: Optimizer, moved_ids: set[int], *, is_new: bool) -> None:
-        """`moved_ids` has the `id` of each copy that has moved, since a wrapper may share its optimizer's state."""
-        for key, tensors in _collect_state(optimizer, self._parameters).items():
-            if not any(
-                is_weight_copy(key, ((read_values(copy), read(parameter)) for parameter, copy in tensors.items()))
-                for read in (self._read_old_weights, read_values)
-            ):
-                continue
-            for parameter, copy in tensors.items():
-                values, weights = read_values(copy), read_values(parameter)
-                # The application may have refreshed the copy itself.
-                if id(copy) not in moved_ids and not np.array_equal(values, weights):
-                    old_weights = self._read_old_weights(parameter)
-                    write_values(copy, move_weight_copy(key, values, old_weights, weights, is_new=is_new))
-                moved_ids.add(id(copy))
+    def _find_optimizers(self) -> set[Optimizer]:
+        return set(filter(self.is_optimizer, {*_stepped_optimizers, *find_instances(Optimizer)}))
 
-    def _read_old_weights(self, parameter: torch.Tensor) -> Array:
-        return self._old_weights[parameter] if parameter in self._old_weights else read_values(parameter)
+    def _add_optimizer(self, optimizer: Optimizer) -> bool:
+        """Return whether `optimizer` is new, or has loaded a checkpoint."""
+        state_object = vars(optimizer).get("state")
+        if optimizer not in self._states:
+            self._states[optimizer] = OptimizerState(optimizer, self._parameters)
+        elif self._states[optimizer].state_object is state_object:
+            return False
+        self._states[optimizer].state_object, self._has_new_optimizer = state_object, True
+        return True
 
-
-def _find_optimizers() -> set[Optimizer]:
-    return {*_stepped_optimizers, *find_instances(Optimizer)}
-
-
-def _list_parameters(optimizer: Optimizer) -> list[torch.Tensor]:
-    return [parameter for group in getattr(optimizer, "param_groups", ()) for parameter in group.get("params", ())]
-
-
-def _collect_state(optimizer: Optimizer, parameters: set[torch.Tensor]) -> dict[str, dict[torch.Tensor, torch.Tensor]]:
-    """Return, by key and then by parameter, the tensors of `optimizer` that have the shape of one of `parameters`."""
-    tensors: defaultdict[str, dict[torch.Tensor, torch.Tensor]] = defaultdict(dict)
-    for key, parameter, value in _iterate_state(optimizer):
-        is_state = parameter in parameters and isinstance(value, torch.Tensor) and value not in parameters
-        is_supported = is_state and not (describe_unsupported(value) or describe_unsupported(parameter))
-        if is_supported and value.shape == parameter.shape and key not in _BUILT_IN_KEYS:
-            tensors[str(key)][parameter] = value
-    if "n" in tensors:
-        # FTRL's `z` and `n` are sums of gradients.
-        tensors.pop("z", None)
-    return tensors
-
-
-def _iterate_state(optimizer: Optimizer) -> Iterator[tuple[object, torch.Tensor, Any]]:
-    """Yield the key, parameter and value of each entry in a dict by parameter, or in a list in their order."""
-    groups = getattr(optimizer, "param_groups", ())
-    owners = [(vars(optimizer), _list_parameters(optimizer)), *((group, group.get("params", ())) for group in groups)]
-    for attributes, parameters in owners:
-        for attribute, container in attributes.items():
-            if isinstance(container, dict):
-                by_id = {id(parameter): parameter for parameter in parameters}
-                entries = [(by_id.get(key, key) if type(key) is int else key, each) for key, each in container.items()]
+    def _record_copies(self, optimizer: Optimizer, *, is_reset: bool) -> None:
+        for key, parameter, tensor in self._states[optimizer].list_copies(optimizer, self._parameters):
+            if (copy := self._copies.get(id(tensor))) and copy.is_unchanged():
+                copy.is_reset |= is_reset
             else:
-                values = _flatten_lists(container)
-                entries = list(zip(parameters, values, strict=True)) if len(values) == len(parameters) else []
-            for parameter, entry in entries:
-                for key, value in entry.items() if isinstance(entry, dict) else [(attribute, entry)]:
-                    yield key, parameter, value
+                weights, digest = np.array(read_values(parameter)), compute_digest(tensor)
+                self._copies[id(tensor)] = _WeightCopy(key, parameter, tensor, weights, digest, is_reset)
 
-
-def _flatten_lists(value: object) -> list[object]:
-    return [item for each in value for item in _flatten_lists(each)] if isinstance(value, list | tuple) else [value]
+    def _move_copies(self) -> None:
+        for copy in self._copies.values():
+            copy.follow_parameter()

@@ -4,11 +4,12 @@ Such a copy must move with each load of an estimate. Otherwise later steps retur
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import numpy as np
 
 from pushsum.base.arrays import Array
+from pushsum.errors import InvalidInputError
 from pushsum.training.roles import is_moment, split_name
 
 _COPY_KEY_PATTERN = re.compile(r"z|x0|p0|init_particles|(.*_)?(master|slow|fp32|cached_params?)(_.*)?")
@@ -31,6 +32,16 @@ def is_weight_copy(key: str, pairs: Iterable[tuple[Array, Array]]) -> bool:
     # A scalar, such as a decay rate, can be near a parameter by chance.
     squares = [(_sum_squares(copy - weights), _sum_squares(weights)) for copy, weights in pairs if copy.ndim]
     return sum(each[0] for each in squares) < _MAX_DISTANCE_RATIO**2 * sum(each[1] for each in squares)
+
+
+def check_state_keys(keys: Collection[str], optimizer_name: str) -> None:
+    """Raise InvalidInputError for FTRL, whose weights are a function of the gradient sums `z` and `n` alone."""
+    paths = set(map(split_name, keys))
+    if any(path[-1] == "z" and (*path[:-1], "n") in paths for path in paths):
+        raise InvalidInputError(
+            f"{optimizer_name} has the state z and n of FTRL, and computes the weights from those alone, "
+            "which would undo other peers' updates; use an optimizer that steps from the current weights"
+        )
 
 
 def move_weight_copy(key: str, copy: Array, old_weights: Array, new_weights: Array, *, is_new: bool) -> Array:

@@ -1,0 +1,144 @@
+"""Lists and resets the state of one PyTorch optimizer."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from typing import Any
+
+import numpy as np
+import torch
+from torch.optim import Optimizer
+
+from pushsum.training.roles import is_moment
+from pushsum.training.torch_tensors import describe_unsupported, read_values, write_values
+from pushsum.training.weight_copies import is_weight_copy
+
+# State of the optimizers in `torch.optim` that is neither a moment nor a copy, whatever its values are.
+_BUILT_IN_KEYS = {
+    "step",
+    "sum",
+    "square_avg",
+    "grad_avg",
+    "acc_delta",
+    "exp_inf",
+    "prev",
+    "step_size",
+    "variance",
+    "ax",
+}
+_BUILT_IN_KEYS |= {"row_var", "col_var", "mu_product", "eta", "d", "t", "H_diag", "prev_flat_grad", "lr", "initial_lr"}
+
+
+class OptimizerState:
+    """What is known of one optimizer's state. It holds no reference to the optimizer."""
+
+    def __init__(self, optimizer: Optimizer, parameters: Collection[torch.Tensor]) -> None:
+        # `Optimizer.load_state_dict` replaces this object.
+        self.state_object = vars(optimizer).get("state")
+        # A key stays that of a copy, since the weights can move far from an origin such as TRAC's.
+        self._copy_keys: set[str] = set()
+        if {"kappa", "xi"} <= getattr(optimizer, "defaults", {}).keys():
+            # AccSGD keeps a second iterate under this name.
+            self._copy_keys.add("momentum_buffer")
+        self.list_copies(optimizer, parameters)
+        self._initial_entries = self._read_initial_entries(optimizer, parameters)
+
+    def list_copies(
+        self, optimizer: Optimizer, parameters: Collection[torch.Tensor]
+    ) -> list[tuple[str, torch.Tensor, torch.Tensor]]:
+        """Return the key, the parameter and the tensor of each copy of one of `parameters`."""
+        tensors = collect_state(optimizer, parameters)
+        for key in tensors.keys() - self._copy_keys:
+            if is_weight_copy(key, ((read_values(copy), read_values(each)) for each, copy in tensors[key].items())):
+                self._copy_keys.add(key)
+        return [(key, *each) for key in self._copy_keys & tensors.keys() for each in tensors[key].items()]
+
+    def reset_entries(self, optimizer: Optimizer, parameters: Collection[torch.Tensor]) -> None:
+        """Return the state for `parameters` to what the constructor of `optimizer` created."""
+        # A wrapper, such as that of Accelerate, has no state of its own.
+        state = vars(optimizer).get("state", {})
+        for parameter in [each for each in parameters if each in state]:
+            entries = state[parameter]
+            if isinstance(optimizer, torch.optim.Adagrad) and entries:
+                entries["step"].zero_()
+                entries["sum"].fill_(optimizer.defaults["initial_accumulator_value"])
+            elif initial_entries := self._initial_entries.get(parameter):
+                state[parameter] = {key: entries[key] for key in initial_entries if key in entries}
+                for key, value in state[parameter].items():
+                    if key in self._copy_keys:
+                        write_values(value, read_values(parameter))
+                    elif not isinstance(value, torch.Tensor):
+                        state[parameter][key] = initial_entries[key]
+                    elif initial_entries[key] is not None:
+                        write_values(value, np.array(initial_entries[key]))
+            else:
+                del state[parameter]
+
+    def _read_initial_entries(
+        self, optimizer: Optimizer, parameters: Collection[torch.Tensor]
+    ) -> dict[torch.Tensor, dict[str, Any]]:
+        """Return the entries that the constructor created, or none if a step or a checkpoint has changed any.
+
+        A floating-point tensor stands as the value that fills it, and a copy or any other tensor as None.
+        """
+        state, initial_entries = self.state_object or {}, dict[torch.Tensor, dict[str, Any]]()
+        if type(optimizer).__module__.startswith("torch.optim."):
+            return {}
+        for parameter in [each for each in parameters if each in state and isinstance(state[each], dict)]:
+            entries = initial_entries[parameter] = dict(state[parameter])
+            for key, value in entries.items():
+                if isinstance(value, torch.Tensor):
+                    entries[key] = None
+                    if key not in self._copy_keys and value.numel() and not describe_unsupported(value):
+                        values = read_values(value)
+                        entries[key] = float(values.flat[0])
+                        if (values != entries[key]).any():
+                            return {}
+                if entries[key] and (key == "step" or is_moment(str(key))):
+                    return {}
+        return initial_entries
+
+
+def list_parameters(optimizer: Optimizer) -> list[torch.Tensor]:
+    return [parameter for group in getattr(optimizer, "param_groups", ()) for parameter in group.get("params", ())]
+
+
+def list_mode_flags(optimizer: Optimizer) -> list[bool]:
+    """Return the booleans of `optimizer` and its groups, such as the `train_mode` of a schedule-free one."""
+    containers = [vars(optimizer), *getattr(optimizer, "param_groups", ())]
+    return [value for each in containers for value in each.values() if isinstance(value, bool)]
+
+
+def collect_state(
+    optimizer: Optimizer, parameters: Collection[torch.Tensor]
+) -> dict[str, dict[torch.Tensor, torch.Tensor]]:
+    """Return, by key and then by parameter, the tensors of `optimizer` that have the shape of one of `parameters`."""
+    tensors: defaultdict[str, dict[torch.Tensor, torch.Tensor]] = defaultdict(dict)
+    for key, parameter, value in _iterate_state(optimizer):
+        is_state = parameter in parameters and isinstance(value, torch.Tensor) and value not in parameters
+        is_supported = is_state and not (describe_unsupported(value) or describe_unsupported(parameter))
+        if is_supported and value.shape == parameter.shape and key not in _BUILT_IN_KEYS:
+            tensors[str(key)][parameter] = value
+    return dict(tensors)
+
+
+def _iterate_state(optimizer: Optimizer) -> Iterator[tuple[object, torch.Tensor, Any]]:
+    """Yield the key, parameter and value of each entry in a dict by parameter, or in a list in their order."""
+    groups = getattr(optimizer, "param_groups", ())
+    owners = [(vars(optimizer), list_parameters(optimizer)), *((group, group.get("params", ())) for group in groups)]
+    if isinstance(state := vars(optimizer).get("state"), dict):
+        owners.append(({key: each for key, each in state.items() if isinstance(key, str)}, list_parameters(optimizer)))
+    for attributes, parameters in owners:
+        for attribute, container in attributes.items():
+            if isinstance(container, dict):
+                by_id = {id(parameter): parameter for parameter in parameters}
+                entries = [(by_id.get(key, key) if type(key) is int else key, each) for key, each in container.items()]
+            else:
+                values = _flatten_lists(container)
+                entries = list(zip(parameters, values, strict=True)) if len(values) == len(parameters) else []
+            for parameter, entry in entries:
+                for key, value in entry.items() if isinstance(entry, dict) else [(attribute, entry)]:
+                    yield key, parameter, value
+
+
+def _flatten_lists(value: object) -> list[object]:
+    return [item for each in value for item in _flatten_lists(each)] if isinstance(value, list | tuple) else [value]
