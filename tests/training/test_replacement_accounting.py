@@ -271,3 +271,13 @@ def test_a_single_load_is_training_unless_the_first_gradient_follows_it(trainer,
         function()
     trainer.step()
     assert_submits(trainer, expected)
+
+
+def test_a_first_load_of_clipped_training_is_submitted(trainer, module):
+    module["w"].grad = torch.full((SIZE,), -0.5)
+    module["w"].grad[1:] = -0.001
+    torch.optim.SGD(module.parameters(), lr=1).step()
+    clipped = module["w"].detach().clamp(max=3.01)
+    module.load_state_dict({"w": clipped})
+    trainer.step()
+    assert_submits(trainer, clipped.numpy() - 3)

@@ -286,3 +286,19 @@ def test_a_reset_keeps_the_entries_that_the_constructor_created(join_trainer, mo
     assert not trainer.synchronize()
     values = {key: torch.as_tensor(each).tolist() for key, each in optimizer.state[module["w"]].items()}
     assert values == {"master": [1, 1], "squares": [0.5, 0.5], "mask": [True, False], "k": 0}
+
+
+@pytest.mark.parametrize("location", ["group", "state"])
+@pytest.mark.parametrize("is_refreshed", [False, True])
+def test_the_target_of_a_penalty_is_never_written(join_trainer, module, location, is_refreshed):
+    optimizer, target = torch.optim.SGD(module.parameters(), lr=1), torch.ones(2)
+    if location == "group":
+        optimizer.param_groups[0]["pretrain_params"] = [target]
+    else:
+        optimizer.state[module["w"]]["reference"] = target
+    trainer = join_trainer(module, settings=SETTINGS)
+    add_remote_update(trainer, "remote")
+    take_steps(trainer, optimizer, 4)
+    target += is_refreshed
+    take_steps(trainer, optimizer, 4)
+    assert target.tolist() == [1 + is_refreshed] * 2

@@ -38,7 +38,7 @@ class ModelAdapter(abc.ABC):
         return []
 
     def has_active_optimizer(self) -> bool:
-        """Return whether an optimizer that changes the model in place has stepped, or has gradients for a step."""
+        """Return whether an optimizer that changes the model in place may have stepped since the last replacement."""
         return False
 
     def read_flag(self, name: str) -> bool:

@@ -2,15 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Iterator
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 import torch
 from torch.optim import Optimizer
 
+from pushsum.base.arrays import Array
 from pushsum.training.roles import is_moment
-from pushsum.training.torch_tensors import describe_unsupported, read_values, write_values
-from pushsum.training.weight_copies import is_weight_copy
+from pushsum.training.torch_tensors import describe_unsupported, read_sample, read_values, write_values
+from pushsum.training.weight_copies import is_copy_key, is_weight_copy
 
 # State of the optimizers in `torch.optim` that is neither a moment nor a copy, whatever its values are.
 _BUILT_IN_KEYS = {
@@ -26,6 +28,16 @@ _BUILT_IN_KEYS = {
     "ax",
 }
 _BUILT_IN_KEYS |= {"row_var", "col_var", "mu_product", "eta", "d", "t", "H_diag", "prev_flat_grad", "lr", "initial_lr"}
+_SAMPLE_SIZE = 256
+
+
+@dataclass(slots=True)
+class _Candidate:
+    """State near the weights under an unknown key: a copy if a step writes it, and otherwise a penalty's target."""
+
+    sample: list[bytes]
+    # By parameter, the sum of the moves that it has missed. Applying them late has the same lasting effect.
+    deferred_moves: dict[torch.Tensor, Array] = field(default_factory=dict)
 
 
 class OptimizerState:
@@ -34,7 +46,7 @@ class OptimizerState:
     def __init__(self, optimizer: Optimizer, parameters: Collection[torch.Tensor]) -> None:
         # `Optimizer.load_state_dict` replaces this object.
         self.state_object = vars(optimizer).get("state")
-        # A key stays that of a copy, since the weights can move far from an origin such as TRAC's.
+        self._candidates: dict[str, _Candidate] = {}
         self._copy_keys: set[str] = set()
         if {"kappa", "xi"} <= getattr(optimizer, "defaults", {}).keys():
             # AccSGD keeps a second iterate under this name.
@@ -45,12 +57,38 @@ class OptimizerState:
     def list_copies(
         self, optimizer: Optimizer, parameters: Collection[torch.Tensor]
     ) -> list[tuple[str, torch.Tensor, torch.Tensor]]:
-        """Return the key, the parameter and the tensor of each copy of one of `parameters`."""
+        """Return the key, the parameter and the tensor of each copy or candidate for one of `parameters`."""
         tensors = collect_state(optimizer, parameters)
-        for key in tensors.keys() - self._copy_keys:
-            if is_weight_copy(key, ((read_values(copy), read_values(each)) for each, copy in tensors[key].items())):
+        for key in tensors.keys() - self._list_keys():
+            if is_copy_key(key):
                 self._copy_keys.add(key)
-        return [(key, *each) for key in self._copy_keys & tensors.keys() for each in tensors[key].items()]
+            elif is_weight_copy(key, ((read_values(copy), read_values(each)) for each, copy in tensors[key].items())):
+                self._candidates[key] = _Candidate(_sample_tensors(tensors[key]))
+        return [(key, *each) for key in self._list_keys() & tensors.keys() for each in tensors[key].items()]
+
+    def get_deferred_moves(self, key: str) -> dict[torch.Tensor, Array] | None:
+        """Return where to add the moves of `key` instead of writing it, or None if it is known to be a copy."""
+        return self._candidates[key].deferred_moves if key in self._candidates else None
+
+    def check_candidates(
+        self, optimizer: Optimizer, parameters: Collection[torch.Tensor], *, has_stepped: bool
+    ) -> None:
+        """A candidate that has changed is a copy if the optimizer `has_stepped`, and was otherwise refreshed."""
+        tensors = collect_state(optimizer, parameters) if self._candidates else {}
+        for key, candidate in list(self._candidates.items()):
+            if (sample := _sample_tensors(tensors.get(key, {}))) == candidate.sample:
+                continue
+            if has_stepped and candidate.sample:
+                for parameter, tensor in tensors.get(key, {}).items():
+                    if (move := candidate.deferred_moves.pop(parameter, None)) is not None:
+                        write_values(tensor, read_values(tensor) + move)
+                self._copy_keys.add(key)
+                del self._candidates[key]
+            candidate.sample = sample
+            candidate.deferred_moves.clear()
+
+    def _list_keys(self) -> set[str]:
+        return self._copy_keys | self._candidates.keys()
 
     def reset_entries(self, optimizer: Optimizer, parameters: Collection[torch.Tensor]) -> None:
         """Return the state for `parameters` to what the constructor of `optimizer` created."""
@@ -88,7 +126,7 @@ class OptimizerState:
             for key, value in entries.items():
                 if isinstance(value, torch.Tensor):
                     entries[key] = None
-                    if key not in self._copy_keys and value.numel() and not describe_unsupported(value):
+                    if key not in self._list_keys() and value.numel() and not describe_unsupported(value):
                         values = read_values(value)
                         entries[key] = float(values.flat[0])
                         if (values != entries[key]).any():
@@ -119,6 +157,11 @@ def collect_state(
         if is_supported and value.shape == parameter.shape and key not in _BUILT_IN_KEYS:
             tensors[str(key)][parameter] = value
     return dict(tensors)
+
+
+def _sample_tensors(tensors: dict[torch.Tensor, torch.Tensor]) -> list[bytes]:
+    # The stride is a prime, so that the sample has every row and column alike.
+    return [read_sample(each, 1_000_003 * np.arange(_SAMPLE_SIZE)).tobytes() for each in tensors.values()]
 
 
 def _iterate_state(optimizer: Optimizer) -> Iterator[tuple[object, torch.Tensor, Any]]:

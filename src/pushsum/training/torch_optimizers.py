@@ -35,17 +35,23 @@ class _WeightCopy:
     digest: str
     # Whether it drops its offset from the weights.
     is_reset: bool
+    # That of `OptimizerState.get_deferred_moves`.
+    deferred_moves: dict[torch.Tensor, Array] | None
 
     def is_unchanged(self) -> bool:
         return compute_digest(self.tensor) == self.digest
 
     def follow_parameter(self) -> None:
-        """Idempotent, also if it is interrupted."""
         weights = np.array(read_values(self.parameter))
         has_moved = self.is_reset or not np.array_equal(weights, self.weights)
         if has_moved and weights.shape == self.weights.shape and self.is_unchanged():
-            values = move_weight_copy(self.key, read_values(self.tensor), self.weights, weights, is_new=self.is_reset)
-            write_values(self.tensor, values)
+            values, moves = read_values(self.tensor), self.deferred_moves
+            old_values = values + moves.get(self.parameter, 0) if moves else values
+            new_values = move_weight_copy(self.key, old_values, self.weights, weights, is_new=self.is_reset)
+            if moves is None:
+                write_values(self.tensor, new_values)
+            else:
+                moves[self.parameter] = new_values - values
             self.weights, self.is_reset, self.digest = weights, False, compute_digest(self.tensor)
 
 
@@ -59,18 +65,22 @@ class ModuleOptimizers:
         # since the application may reverse it without a report. Otherwise only during a load.
         self._copies: dict[int, _WeightCopy] = {}
         self._has_replacement = False
-        # `list_mode_flags` and whether a parameter had a gradient, when the last replacement began.
+        # `step_count`, `list_mode_flags` and whether a parameter had a gradient, when the last replacement began.
+        self._replacement_step_count = 0
         self._mode_flags: list[list[bool]] = []
         self._had_gradient = False
         # Whether there may be an optimizer that is not in `_states`, and one whose first step is not yet reported.
         self._needs_search = self._has_new_optimizer = True
         self._has_reported_step = False
+        # Whether a step has begun since `_check_candidates`.
+        self._is_stepping = False
         self.step_count = 0
 
     def prepare_load(self, *, is_reset: bool) -> None:
         """Call before the parameters are changed other than by training."""
         self._parameters = set(self._module.parameters())
         self.parameter_ids = set(map(id, self._parameters))
+        self._check_candidates(has_stepped=self._is_stepping)
         found = self._find_optimizers() if self._needs_search else ()
         self._needs_search = not self._has_reported_step
         if not self._has_replacement:
@@ -86,7 +96,7 @@ class ModuleOptimizers:
     def prepare_replacement(self) -> None:
         self.prepare_load(is_reset=False)
         self._has_replacement, self._had_gradient = True, self._has_gradient()
-        self._mode_flags = list(map(list_mode_flags, self._states))
+        self._replacement_step_count, self._mode_flags = self.step_count, list(map(list_mode_flags, self._states))
 
     def finish_replacement(self) -> None:
         # Otherwise an optimizer has made the change, as in a schedule-free `eval()`, and needs its state to reverse it.
@@ -97,10 +107,11 @@ class ModuleOptimizers:
         return not self._parameters.isdisjoint(list_parameters(optimizer))
 
     def is_active(self) -> bool:
-        """A first gradient since the last replacement also counts, since the loop may apply it itself."""
-        if self.step_count:
+        """Return whether a step may have followed the last replacement: the loop may also apply gradients itself."""
+        if self.step_count > self._replacement_step_count:
             return True
-        return self._has_gradient() and (not self._had_gradient or bool(self._find_optimizers()))
+        is_gradient_unused = not self._had_gradient or (not self.step_count and bool(self._find_optimizers()))
+        return self._has_gradient() and is_gradient_unused
 
     def prepare_step(self, optimizer: Optimizer, is_fresh_copy: Callable[[torch.Tensor, torch.Tensor], bool]) -> None:
         """Set the copies in new state, which may be from a checkpoint, to the weights.
@@ -108,6 +119,8 @@ class ModuleOptimizers:
         `is_fresh_copy(parameter, tensor)` returns whether `tensor` has the values of `parameter` when this step began.
         """
         _stepped_optimizers.add(optimizer)
+        self._check_candidates(has_stepped=self._is_stepping)
+        self._is_stepping = True
         # A wrapper such as Lookahead has state, but may never run the hook.
         self._needs_search |= optimizer not in self._states
         found = {optimizer, *self._states} if self.step_count else {optimizer, *self._find_optimizers()}
@@ -122,12 +135,13 @@ class ModuleOptimizers:
 
     def record_step(self) -> None:
         """Call when the application reports a step."""
+        self._check_candidates(has_stepped=self._is_stepping or not self.step_count)
         self._has_reported_step = True
         if not self.step_count:
             # No hook has separated the replacement from the training that followed it.
             self._copies, self._has_replacement = {}, False
         if self._has_new_optimizer:
-            # An origin that the first step has created is still close to the weights.
+            # A copy that the first step has created is still near the weights.
             for optimizer, state in self._states.items():
                 state.list_copies(optimizer, self._parameters)
             self._has_new_optimizer = False
@@ -141,6 +155,11 @@ class ModuleOptimizers:
         for optimizer in self._find_optimizers():
             self._add_optimizer(optimizer)
             self._states[optimizer].reset_entries(optimizer, self._parameters)
+
+    def _check_candidates(self, *, has_stepped: bool) -> None:
+        for optimizer, state in self._states.items():
+            state.check_candidates(optimizer, self._parameters, has_stepped=has_stepped)
+        self._is_stepping = False
 
     def _has_gradient(self) -> bool:
         return any(each.grad is not None for each in self._parameters)
@@ -159,12 +178,14 @@ class ModuleOptimizers:
         return True
 
     def _record_copies(self, optimizer: Optimizer, *, is_reset: bool) -> None:
-        for key, parameter, tensor in self._states[optimizer].list_copies(optimizer, self._parameters):
+        state = self._states[optimizer]
+        for key, parameter, tensor in state.list_copies(optimizer, self._parameters):
             if (copy := self._copies.get(id(tensor))) and copy.is_unchanged():
                 copy.is_reset |= is_reset
             else:
                 weights, digest = np.array(read_values(parameter)), compute_digest(tensor)
-                self._copies[id(tensor)] = _WeightCopy(key, parameter, tensor, weights, digest, is_reset)
+                moves = state.get_deferred_moves(key)
+                self._copies[id(tensor)] = _WeightCopy(key, parameter, tensor, weights, digest, is_reset, moves)
 
     def _move_copies(self) -> None:
         for copy in self._copies.values():

@@ -12,23 +12,26 @@ from pushsum.base.arrays import Array
 from pushsum.errors import InvalidInputError
 from pushsum.training.roles import is_moment, split_name
 
-_COPY_KEY_PATTERN = re.compile(r"z|x0|p0|init_particles|(.*_)?(master|slow|fp32|cached_params?)(_.*)?")
+_COPY_KEY_PATTERN = re.compile(r"z|x0|p0|init_particles|trac|(.*_)?(master|slow|fp32|cached_params?)(_.*)?")
 _CONTAINER_KEY_PATTERN = re.compile(r"\d+|params|parameters|weights|model|value")
 _GRADIENT_KEY_PATTERN = re.compile(r"avg|moment|grad|ema|velocity")
 # The point from which an optimizer measures its accumulated steps, as in MADGRAD. It keeps its offset from the weights.
-_ORIGIN_KEYS = {"x0", "p0", "init_particles"}
+_ORIGIN_KEYS = {"x0", "p0", "init_particles", "trac"}
 # State of any other name is a copy if its distance from the weights is under this fraction of their norm.
 _MAX_DISTANCE_RATIO = 0.25
 
 
-def is_weight_copy(key: str, pairs: Iterable[tuple[Array, Array]]) -> bool:
-    """Return whether the optimizer state `key` is a copy. `pairs` has its values and the weights, by parameter."""
-    if is_moment(key):
-        return False
+def is_copy_key(key: str) -> bool:
     # Only the innermost name counts. An outer one may be the application's label for a whole optimizer.
     parts = [part for part in split_name(key) if not _CONTAINER_KEY_PATTERN.fullmatch(part)]
-    if parts and _COPY_KEY_PATTERN.fullmatch(parts[-1]) and not _GRADIENT_KEY_PATTERN.search(parts[-1]):
-        return True
+    is_match = parts and _COPY_KEY_PATTERN.fullmatch(parts[-1]) and not _GRADIENT_KEY_PATTERN.search(parts[-1])
+    return bool(is_match) and not is_moment(key)
+
+
+def is_weight_copy(key: str, pairs: Iterable[tuple[Array, Array]]) -> bool:
+    """Return whether the optimizer state `key` is a copy. `pairs` has its values and the weights, by parameter."""
+    if is_moment(key) or is_copy_key(key):
+        return is_copy_key(key)
     # A scalar, such as a decay rate, can be near a parameter by chance.
     squares = [(_sum_squares(copy - weights), _sum_squares(weights)) for copy, weights in pairs if copy.ndim]
     return sum(each[0] for each in squares) < _MAX_DISTANCE_RATIO**2 * sum(each[1] for each in squares)
