@@ -11,10 +11,15 @@ recent updates.
 
 **Test.** `tests/training/test_rebase.py`.
 
-**Open.** In pairs, a language model's check with five trainers and long absences found a few of about 350 steps below
-95% of their receipts, in 7 of 8 runs. A rebase now also keeps the part of an unspread update that the trailing estimate
-has followed for up to 5 rounds. After that, 3 of 6 runs still had up to three such steps, the lowest at 44%. Their cause
-was not traced. `tests/training/test_rebase.py` shows one case that remains: an update that stays unspread for longer.
+**Later finds.** A language model's check with five trainers and long absences found steps at as little as 44% of their receipts.
 
-Dilutions by absent peers are now recorded ([L8](L8-oldest-phone-first.md)). With that rule for short absences alone, 1 of
-20 simulated runs of continuous training in pairs left a step at 92% of its receipt.
+| Cause | Fix |
+|---|---|
+| The trailing estimate had followed a part of an unspread update. | A rebase keeps that part, for up to 5 moves. |
+| The estimate that was copied had been diluted by absent peers. | Dilutions are recorded ([L8](L8-oldest-phone-first.md)). |
+| A peer rebased again before it mixed. The first rebase had set the trailing estimate to the estimate, and taken its source's dilutions. | The trailing estimate moves by the rebase's delta. A second rebase omits what averaging can explain. |
+| The trailing estimate moved in rounds without an exchange, as on a slow link. | It moves only after one. |
+
+**Cost.** In pairs, a rebase writes the estimate twice.
+
+**Open.** An update can stay among a few peers for over 5 exchanges. `tests/training/test_rebase.py` shows that for the rule alone.

@@ -4,8 +4,13 @@
 
 **Symptom.** Four of six peers stop with their weight and restart behind a partition. Both sides train to 10. The healed swarm stays at 13.2 to 14.9.
 
-**Cause.** Traced only in the simulator, where the swarm ends at 10.8, also without rebases or restarts. Two thirds of
-the first two steps after the cut are not published on their side, whose trainers then train that distance again. The
-excess equals that part, which counts after the heal as its receipts require. The larger excess on processes is not traced.
+**Cause.** Until a group notices that members are gone, its steps are scaled and published for their weight too. Those members'
+part waits in shares. They never see it, and train the same distance again. After the heal both count, as their receipts require.
+On processes, the excess was 4.6 to 6.0 if the others were killed just before the first steps, and 0 if they closed or the steps came later.
 
-**Fix.** Open, with no test.
+**Fix.** Open. The excess is at most the steps of the 2 or 3 rounds before the timeout, and further training removes it.
+
+*Rejected.* Cancelling a late share against the receiver's own progress. If both sides' steps are independent, their sum is right,
+and the peers see the same updates in both cases. That would erase saved steps.
+
+**Test.** An expected failure in `tests/training/test_rebase.py`.

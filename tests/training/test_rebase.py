@@ -8,6 +8,7 @@ import pytest
 
 from pushsum import Trainer
 from pushsum.ledger.rebase_state import TrainingDistance
+from pushsum.mixing.pairwise import PairwiseMixer
 from pushsum.node.rebase import StaleHolding
 from pushsum.testing.simulator.network import format_address
 from tests.protocol.support import add_peer, wait_until
@@ -234,3 +235,75 @@ def test_a_rebase_copies_no_update_that_was_meant_for_absent_weight(monkeypatch)
     start_phones(fleet, ["phone0"])
     start_phones(fleet, ["phone1"])
     assert fleet.compute_average()[0] == pytest.approx(fleet.compute_step_average()[0], rel=0.01)
+
+
+def publish_step(fleet, name, delta):
+    """Return after the first exchange with the step, so that it counts as published but has not spread."""
+    phone, state = fleet.phones[name], fleet.swarm.devices[name].state
+    phone.model["w"] += delta
+    phone.trainer.interrupt()
+    assert phone.trainer.synchronize()
+    while not state.training.distance.published:
+        fleet.swarm.run_rounds(0.01)
+
+
+def rebase_twice(fleet, name, later_delta):
+    """Let `name` rebase, stop before it mixes, and rebase again on further training."""
+    device = fleet.swarm.devices[name]
+    for _ in range(2):
+        fleet.phones[fleet.names[-1]].take_steps(10, later_delta)
+        fleet.wait_until_stale()
+        update_count = device.state.receipts.count
+        device.start()
+        while device.state.receipts.count == update_count:
+            fleet.swarm.run_rounds(0.002)
+        fleet.swarm.network.set_partition({name})
+        fleet.swarm.run_rounds(1)
+        device.stop()
+        fleet.swarm.network.heal()
+    start_phones(fleet, [name])
+
+
+def test_a_second_rebase_keeps_an_unspread_update(monkeypatch):
+    fleet, (own_delta, later_delta) = Fleet(monkeypatch, "pairs"), np.eye(MODEL_SIZE)[:2]
+    publish_step(fleet, "phone0", own_delta)
+    fleet.stop_phones("phone0")
+    rebase_twice(fleet, "phone0", later_delta)
+    assert fleet.compute_average()[0] >= 0.99 * fleet.compute_step_average()[0] > 0
+
+
+def test_a_second_rebase_omits_the_dilution_that_the_first_omitted(create_fleet):
+    fleet, (first_delta, later_delta) = create_fleet(phone_count=3), np.eye(MODEL_SIZE)[:2]
+    fleet.stop_phones("phone1")
+    fleet.swarm.run_rounds(3)
+    fleet.phones["phone2"].take_steps(3, first_delta)
+    fleet.swarm.run_rounds(10)
+    fleet.stop_phones("phone0")
+    start_phones(fleet, ["phone1"])
+    rebase_twice(fleet, "phone0", later_delta)
+    assert fleet.compute_average()[0] >= 0.99 * fleet.compute_step_average()[0]
+
+
+def test_a_rebase_keeps_an_update_that_a_connected_phone_could_not_exchange(monkeypatch):
+    fleet, (own_delta, later_delta) = Fleet(monkeypatch, "pairs"), np.eye(MODEL_SIZE)[:2]
+    publish_step(fleet, "phone0", own_delta)
+    with monkeypatch.context() as patch:
+        patch.setattr(PairwiseMixer, "_can_answer", lambda *_: False)
+        fleet.swarm.run_rounds(12)
+        fleet.stop_phones("phone0")
+    fleet.start_phone("phone3").take_steps(10, later_delta)
+    fleet.wait_until_stale()
+    start_phones(fleet, ["phone0"])
+    assert fleet.compute_average()[0] >= 0.99 * fleet.compute_step_average()[0] > 0
+
+
+@pytest.mark.xfail(reason="W90", strict=True, raises=AssertionError)
+def test_training_to_one_optimum_on_both_sides_of_a_partition_does_not_overshoot(monkeypatch):
+    fleet = Fleet(monkeypatch, "groups", phone_count=6)
+    fleet.phones["phone0"].take_steps(4, 0.0)
+    fleet.swarm.network.set_partition(set(fleet.names[2:]))
+    for name in ("phone0", "phone2") * 8:
+        fleet.phones[name].take_steps(1, 0.65 * (10 - fleet.phones[name].model["w"]))
+    fleet.swarm.network.heal()
+    fleet.swarm.run_rounds(40)
+    assert fleet.get_estimate()[0] == pytest.approx(10, rel=0.03)

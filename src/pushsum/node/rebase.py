@@ -29,7 +29,7 @@ from pushsum.wire.messages import DistanceReport, EstimateReply, EstimateRequest
 
 # Each keeps a blob of the model's size. A peer whose application reads none of them stops rebasing.
 MAX_UNACKNOWLEDGED_REBASE_COUNT = 8
-# In each round. The trailing estimate must follow more slowly than an update spreads, which halves it in each exchange.
+# In each round with an exchange. The trailing estimate must follow more slowly than exchanges halve an update.
 _TRAILING_FRACTION = 0.2
 # In 5 rounds, it takes this multiple of what it still lacks of an update that has not spread.
 _MAX_TRAILING_RATIO = 2.0
@@ -54,6 +54,8 @@ class StaleHolding:
     is_base_trailing: bool = False
     # The peer's `Clock.mixed_round`.
     mixed_round: float = 0.0
+    # Whether `distance` is that of an earlier rebase's source, whose dilutions this holding still lacks.
+    is_rebased: bool = False
 
     def compute_delta(self, estimate: Array, distance: TrainingDistance) -> Float64Array:
         """Return the change of `mean` that adds the training which `estimate`, at `distance`, has had since.
@@ -71,7 +73,8 @@ class StaleHolding:
         own = self.distance
         uncertain_norm = abs(distance.reverted - own.reverted) + own.saved - own.published
         diluted_norm = max(uncertain_norm, self._estimate_dilution(delta))
-        if self.has_uncounted_updates or distance.diluted > own.diluted or distance.diluted >= own.published > 0:
+        is_diluted = distance.diluted > own.diluted or distance.diluted >= own.published > 0
+        if is_diluted or self.has_uncounted_updates or self.is_rebased:
             uncertain_norm = diluted_norm
         deltas = [self._limit_delta(delta, uncertain_norm, distance.compute_lead(own))]
         if distance.uncounted_round > self.mixed_round:
@@ -119,6 +122,8 @@ class Rebaser(Component):
         # An estimate without a lead is copied only once: from each of these peers, and from one current peer.
         self._compared_at: dict[Connection, float] = {}
         self._current_compared_at: float | None = None
+        # `Clock.mixed_at` when the trailing estimate last moved.
+        self._trailed_mix_time = self._clock.mixed_at
         # The saved updates that the mixer knows of. A release of provisional mass can add one.
         self._reported_updates = self._state.rebases.updates
 
@@ -149,7 +154,8 @@ class Rebaser(Component):
         """Move the trailing estimate. In pairs, the estimate itself has updates that few other peers have yet."""
         self._compared_at = {key: each for key, each in self._compared_at.items() if self._clock.is_recent(each)}
         if is_pairwise and self._state.rebases.is_enabled:
-            if is_current:
+            if is_current and self._clock.mixed_at != self._trailed_mix_time:
+                self._trailed_mix_time = self._clock.mixed_at
                 self._writer.write(TrailingEstimateMoved(_TRAILING_FRACTION))
         elif self._state.trailing_estimate is not None:
             self._writer.write(TrailingEstimateMoved(None))
@@ -197,15 +203,22 @@ class Rebaser(Component):
             self._current_compared_at = self._clock.local_time
         if not delta.any() and report.distance.compute_lead(holding.distance) <= 0:
             return
+        rebased = self._state.holding.estimate + delta
+        if (trailing := self._state.trailing_estimate) is not None:
+            # It moves by `delta` too, so that it still lacks unspread updates if another rebase follows.
+            self._replace_estimate(trailing + delta)
+            self._writer.write(TrailingEstimateMoved(1.0))
         # What still differs from `estimate` is stale mass, which the mixer lets in at a limited rate.
-        rebased = self._state.holding.cast_values(self._state.holding.estimate + delta)
-        for stripe in self._state.stripes:
-            self._writer.write(StripeRebased(stripe.index, encode_exact(stripe.select(rebased), stripe.bounds)))
+        self._replace_estimate(rebased)
         self._counters["stale_shares_limited"] += 1
         self._save_rebase(delta, holding.weight)
         self._distances.record_rebase(report)
-        if self._state.trailing_estimate is not None:
-            self._writer.write(TrailingEstimateMoved(1.0))
+
+    def _replace_estimate(self, values: Array) -> None:
+        """Change the estimate, but not the mass."""
+        values = self._state.holding.cast_values(values)
+        for stripe in self._state.stripes:
+            self._writer.write(StripeRebased(stripe.index, encode_exact(stripe.select(values), stripe.bounds)))
 
     def record_credit(self, origin: Origin, share: Share) -> None:
         """Note `share` if it was committed before the last rebase, which may already have added the same training."""
@@ -291,6 +304,7 @@ class Rebaser(Component):
             has_uncounted_updates,
             is_base_trailing,
             self._clock.mixed_round,
+            any(each.rebased_at > (self._clock.mixed_at or 0.0) for each in state.rebases.updates),
         )
 
     def _advance_proposal(self, mixer: Mixer) -> None:
