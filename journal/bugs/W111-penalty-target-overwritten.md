@@ -6,12 +6,11 @@
 
 **Cause.** Any optimizer state near the weights counted as a copy of them.
 
-**Fix.** In PyTorch, state under an unknown key is not written until an optimizer step has changed it. The moves that it has missed
+**Fix.** State under an unknown key is not written until training has changed it. The moves that it has missed
 until then are added at that point. Optimizers are nearly linear in their copies, so later steps make up for the delay.
 
-**Test.** `test_the_target_of_a_penalty_is_never_written`.
+**Test.** `tests/training/test_weight_copies.py`.
 
 **Cost.** Such state is sampled twice a step, and its missed moves take one copy of the weights. An origin under an unknown key is not
 moved, as in 0.3. An update that is saved within one step of the first write can hold a return that the next one cancels.
-
-**Open.** In a pytree or a dict, state near the weights still moves at once.
+In a pytree or a dict, that holds for the whole first update after the join.

@@ -137,3 +137,17 @@ def test_a_module_with_a_flag_can_be_scripted_and_traced(join_trainer):
     with pushsum.TorchTrainer(first.peer, module):
         inputs = torch.ones(1)
         assert torch.jit.script(module)(inputs) == torch.jit.trace(module, inputs)(inputs) == module(inputs)
+
+
+@pytest.mark.parametrize("step_count", [pytest.param(0, marks=pytest.mark.xfail(reason="H80", strict=True)), 1])
+def test_global_forward_hooks_end_with_the_first_step(join_trainer, step_count):
+    module = nn.Linear(1, 1)
+    module.zero_init = False
+    first = join_trainer(module)
+    first.step()
+    first.synchronize()
+    hook_ids = set(nn.modules.module._global_forward_hooks)
+    with pushsum.TorchTrainer(first.peer, module) as trainer:
+        for _ in range(step_count):
+            trainer.step()
+        assert set(nn.modules.module._global_forward_hooks) <= hook_ids

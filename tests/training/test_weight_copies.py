@@ -302,3 +302,17 @@ def test_the_target_of_a_penalty_is_never_written(join_trainer, module, location
     target += is_refreshed
     take_steps(trainer, optimizer, 4)
     assert target.tolist() == [1 + is_refreshed] * 2
+
+
+def test_unknown_state_in_a_dict_moves_only_once_training_has_written_it(join_trainer):
+    model = {"w": np.ones(2), "optimizer.target.w": np.ones(2), "optimizer.precise.w": np.ones(2)}
+    trainer = join_trainer(model, trainer_class=pushsum.Trainer)
+    add_remote_update(trainer, "remote")
+    for _ in range(3):
+        trainer.synchronize()
+        model["optimizer.precise.w"] += [0.125, 0]
+        model["w"][...] = model["optimizer.precise.w"]
+        trainer.step()
+    trainer.synchronize()
+    assert model["optimizer.target.w"].tolist() == [1, 1]
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx([1.375, 6])

@@ -2,6 +2,7 @@
 
 import abc
 from collections.abc import Collection, MutableMapping
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -10,7 +11,7 @@ from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.roles import TensorRole, create_initial_state, infer_roles
 from pushsum.training.selection import TensorSelection
-from pushsum.training.weight_copies import check_state_keys, is_weight_copy, match_state_names, move_weight_copy
+from pushsum.training.weight_copies import ModelStateCopies, check_state_keys, match_state_names
 
 
 class ModelAdapter(abc.ABC):
@@ -57,13 +58,17 @@ class ModelAdapter(abc.ABC):
 
         If `is_reset`, a copy does not keep its offset from the weights.
         """
-        copies = {}
+        copies: Tensors = {}
         for key, names in self._match_optimizer_state(weights).items():
-            if is_weight_copy(key, ((self.read_tensor(name), self.read_tensor(names[name])) for name in names)):
-                for name, parameter_name in names.items():
-                    copy, old_weights = self.read_tensor(name), self.read_tensor(parameter_name)
-                    copies[name] = move_weight_copy(key, copy, old_weights, weights[parameter_name], is_new=is_reset)
+            state = {name: self.read_tensor(name) for name in names}
+            old_weights = {name: self.read_tensor(each) for name, each in names.items()}
+            new_weights = {name: weights[each] for name, each in names.items()}
+            copies |= self._state_copies.move_subtree(key, state, old_weights, new_weights, is_reset)
         return copies
+
+    @cached_property
+    def _state_copies(self) -> ModelStateCopies:
+        return ModelStateCopies()
 
     def finish_load(self) -> None:  # noqa: B027
         """Call after writing the weights of `prepare_load`."""

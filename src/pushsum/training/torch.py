@@ -64,7 +64,7 @@ class TorchTrainer(BaseTrainer[torch.nn.Module]):
         self._load_hooks.end_pending_calls()
         if is_step:
             self._reported_step_count = self._adapter.optimizers.step_count
-            self._adapter.optimizers.record_step()
+            self._load_hooks.record_step()
 
     def _convert_mixed_estimate(self, destination: dict[str, Any]) -> dict[str, torch.Tensor]:
         """Return the averaged tensors under each of their plain names, in the dtypes of `destination`."""

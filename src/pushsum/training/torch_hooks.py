@@ -107,6 +107,11 @@ class LoadHooks:
         if not self._flags.trained_names:
             self._remove_forward_hooks()
 
+    def record_step(self) -> None:
+        """Global forward hooks affect other modules, so only the optimizer's hook detects a later initialization."""
+        self._remove_forward_hooks()
+        self._adapter.optimizers.record_step()
+
     def prepare_step(self, optimizer: torch.optim.Optimizer) -> None:
         optimizers = self._adapter.optimizers
         if self._is_latest() and optimizers.is_optimizer(optimizer):

@@ -4,11 +4,12 @@ Such a copy must move with each load of an estimate. Otherwise later steps retur
 """
 
 import re
+import zlib
 from collections.abc import Collection, Iterable
 
 import numpy as np
 
-from pushsum.base.arrays import Array
+from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.roles import is_moment, split_name
 
@@ -19,6 +20,34 @@ _GRADIENT_KEY_PATTERN = re.compile(r"avg|moment|grad|ema|velocity")
 _ORIGIN_KEYS = {"x0", "p0", "init_particles", "trac"}
 # State of any other name is a copy if its distance from the weights is under this fraction of their norm.
 _MAX_DISTANCE_RATIO = 0.25
+
+
+class ModelStateCopies:
+    """Moves the copies in optimizer state that is part of a pytree or a dict.
+
+    State under an unknown key may be the frozen target of a penalty, so its moves wait until training has changed it.
+    """
+
+    def __init__(self) -> None:
+        self._first_checksums: dict[str, list[int]] = {}
+        self._deferred_moves: Tensors = {}
+
+    def move_subtree(self, key: str, state: Tensors, old_weights: Tensors, weights: Tensors, is_reset: bool) -> Tensors:
+        """Return the values to write to the subtree `key`. All three arguments are by the names in `state`."""
+        if is_moment(key):
+            return {}
+        checksums = [zlib.crc32(each.tobytes()) for each in state.values()]
+        is_frozen = self._first_checksums.setdefault(key, checksums) == checksums and not is_copy_key(key)
+        pairs = ((each, old_weights[name]) for name, each in state.items())
+        if self._deferred_moves.keys().isdisjoint(state) and not is_weight_copy(key, pairs):
+            return {}
+        copies = {}
+        for name, values in state.items():
+            old_values = values + self._deferred_moves.pop(name, 0)
+            copies[name] = move_weight_copy(key, old_values, old_weights[name], weights[name], is_new=is_reset)
+        if is_frozen:
+            self._deferred_moves |= {name: copies.pop(name) - values for name, values in state.items()}
+        return copies
 
 
 def is_copy_key(key: str) -> bool:
