@@ -9,6 +9,7 @@ import pytest
 
 from pushsum.identity.authority import create_swarm, enroll_device
 from pushsum.settings import SwarmSettings
+from pushsum.wire.versions import SUPPORTED_FEATURES, Feature
 
 # A shell starts background jobs with SIGINT ignored, and the processes that tests interrupt would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -64,3 +65,9 @@ def restore_training_log_level():
     """`pushsum run` raises this level for the rest of its process, which would hide warnings from later tests."""
     yield
     logging.getLogger("pushsum.training").setLevel(logging.NOTSET)
+
+
+@pytest.fixture
+def without_sum_recovery(monkeypatch):
+    """Make every peer lack `Feature.SUM_RECOVERY`, as release 0.3 does, so that a stopped owner keeps its sums."""
+    monkeypatch.setattr("pushsum.wire.versions.SUPPORTED_FEATURES", SUPPORTED_FEATURES & ~Feature.SUM_RECOVERY)

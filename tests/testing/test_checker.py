@@ -256,8 +256,11 @@ def sum_simulated_disks(devices, projection, directory):
     return accounting.sum_disks(disks, projection.bounds)
 
 
+@pytest.mark.parametrize("has_recovery", [False, True])
 @pytest.mark.parametrize("lost_type", [MaskedUpload, UploadOutcome])
-def test_masked_upload_counts_once_while_open_sealed_and_refunded(tmp_path, lost_type):
+def test_masked_upload_counts_once_while_open_sealed_and_refunded(request, tmp_path, lost_type, has_recovery):
+    if not has_recovery:
+        request.getfixturevalue("without_sum_recovery")
     swarm, owner, members = create_masked_swarm()
     projection = Projection(swarm.workload.get_model(0), 16)
     devices = [swarm.devices[name] for name in (*members, owner)]
@@ -277,7 +280,7 @@ def test_masked_upload_counts_once_while_open_sealed_and_refunded(tmp_path, lost
     check_disks()
     swarm.devices[owner].start()
     wait_for_convergence(swarm)
-    assert bool(swarm.oracle.record_counts["UploadRefunded"]) == (lost_type is MaskedUpload)
+    assert bool(swarm.oracle.record_counts["UploadRefunded"]) == (has_recovery or lost_type is MaskedUpload)
     check_disks()
 
 
