@@ -13,6 +13,10 @@ def get_value(swarm, name):
     return float(swarm.devices[name].get_estimate().tensors["w"].mean())
 
 
+def list_running_names(swarm):
+    return [name for name, device in swarm.devices.items() if device.node]
+
+
 def train_peers(swarm, names, target_value):
     for name in names:
         swarm.devices[name].call(lambda core, now: core.configure_rebase(now, is_enabled=True, acknowledged_index=0))
@@ -23,9 +27,8 @@ def train_peers(swarm, names, target_value):
     np.testing.assert_allclose([get_value(swarm, name) for name in names], target_value, rtol=0.01)
 
 
-@for_each_mixing
-@pytest.mark.parametrize(("trainer_names", "expected_value"), [("abcdef", 10.0), ("cdef", 7.0)])
-def test_training_on_both_sides_of_a_partition_counts_once(mixing, trainer_names, expected_value):
+def create_partitioned_swarm(mixing):
+    """Return a swarm at w = 1, whose phones c to f are cut off from a and b, which hold all weight."""
     swarm = create_swarm("abcdef", mixing=mixing)
     for name in "cdef":
         complete_handover(swarm, name, is_permanent=False)
@@ -33,6 +36,13 @@ def test_training_on_both_sides_of_a_partition_counts_once(mixing, trainer_names
     for name in "cdef":
         swarm.devices[name].start()
     swarm.run_rounds(20)
+    return swarm
+
+
+@for_each_mixing
+@pytest.mark.parametrize(("trainer_names", "expected_value"), [("abcdef", 10.0), ("cdef", 7.0)])
+def test_training_on_both_sides_of_a_partition_counts_once(mixing, trainer_names, expected_value):
+    swarm = create_partitioned_swarm(mixing)
     train_peers(swarm, trainer_names, 10.0)
     swarm.network.heal()
     wait_for_convergence(swarm)
@@ -40,7 +50,20 @@ def test_training_on_both_sides_of_a_partition_counts_once(mixing, trainer_names
 
 
 @for_each_mixing
-def test_weight_that_returns_in_parts_magnifies_no_update(mixing):
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_training_on_both_sides_counts_once_if_cut_off_phones_hand_over_before_the_heal(mixing, is_permanent):
+    swarm = create_partitioned_swarm(mixing)
+    train_peers(swarm, "abcdef", 10.0)
+    for name in "cde":
+        complete_handover(swarm, name, is_permanent=is_permanent)
+    swarm.network.heal()
+    wait_for_convergence(swarm, list("abf"))
+    assert get_value(swarm, "a") == pytest.approx(10.0, rel=0.03)
+
+
+@for_each_mixing
+@pytest.mark.parametrize("suspended_names", ["", "ef"])
+def test_weight_that_returns_in_parts_magnifies_no_update(mixing, suspended_names):
     swarm = create_swarm("", mixing=mixing)
     for name in "abcdefg":
         add_peer(swarm, name, weight=1e-6 if name in "abc" else 1.0, seeds=["a", "d"] if name > "d" else None)
@@ -55,13 +78,15 @@ def test_weight_that_returns_in_parts_magnifies_no_update(mixing):
     swarm.run_rounds(20)
     submit_update(swarm, "d", 36.0)
     assert_converges_to(swarm, 10.0, list("defg"))
+    for name in suspended_names:
+        complete_handover(swarm, name, is_permanent=False)
     for name in "ab":
         swarm.devices[name].start()
         swarm.run_rounds(35)
         assert get_value(swarm, "d") < 10.01
-        assert mixing == "pairs" or get_value(swarm, "d") > 9.99
+        assert mixing == "pairs" or suspended_names or get_value(swarm, "d") > 9.99
     swarm.devices["c"].start()
-    assert_converges_to(swarm, 10.0)
+    assert_converges_to(swarm, 10.0, list_running_names(swarm))
 
 
 @for_each_mixing
@@ -79,9 +104,9 @@ def test_suspends_to_light_new_seeds_do_not_move_the_estimate(mixing):
     assert get_value(swarm, "e") == pytest.approx(5.0, rel=0.01)
 
 
-@pytest.mark.xfail(reason="W82", strict=True)
-def test_a_new_trainer_cancels_no_training_of_its_own_group():
-    swarm = create_trained_swarm("groups")
+@for_each_mixing
+def test_a_new_trainer_cancels_no_training_of_its_own_group(mixing):
+    swarm = create_trained_swarm(mixing)
     add_peer(swarm, "e", seeds=["c"], adopt=True)
     swarm.run_rounds(10)
     train_peers(swarm, "bcde", 10.0)
@@ -90,24 +115,35 @@ def test_a_new_trainer_cancels_no_training_of_its_own_group():
     assert get_value(swarm, "a") == pytest.approx(8.2, rel=0.03)
 
 
-@pytest.mark.xfail(reason="L50", strict=True)
 @for_each_mixing
-def test_a_suspended_phone_keeps_no_updates_of_other_phones(mixing):
+@pytest.mark.parametrize("names", ["d", "b", "bd"])
+def test_a_suspended_phone_keeps_no_updates_of_other_phones(mixing, names):
     swarm = create_trained_swarm(mixing)
-    complete_handover(swarm, "d", is_permanent=False)
-    swarm.destroy_disk("d")
+    for name in names:
+        swarm.devices[name].hand_over(10 * swarm.period_s, is_permanent=False)
+    wait_until(swarm, lambda: all(swarm.devices[name].node is None for name in names), 6)
+    for name in names:
+        swarm.destroy_disk(name)
     swarm.devices["a"].start()
     assert_converges_to(swarm, 4.0)
 
 
-@pytest.mark.xfail(reason="W81", strict=True)
-def test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_adopted():
-    swarm = create_trained_swarm("groups")
-    swarm.destroy_disk("a")
+@pytest.mark.parametrize("event", ["suspend", "leave", "resume", "timeout"])
+def test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_adopted(event):
+    swarm = create_trained_swarm("groups", departure_timeout_s=600.0)
     add_peer(swarm, "e", seeds=["c"], adopt=True, weight=30.0)
     swarm.run_rounds(10)
-    complete_handover(swarm, "e", is_permanent=False)
-    assert_converges_to(swarm, 5.0, list("bcd"))
+    complete_handover(swarm, "e", is_permanent=event == "leave")
+    swarm.run_rounds(80 if event == "timeout" else 10)
+    if event == "resume":
+        swarm.devices["e"].start()
+    elif event == "timeout":
+        assert not any(swarm.devices[name].state.holding.provisional_weight for name in "bcd")
+        complete_handover(swarm, "b", is_permanent=False)
+        swarm.devices["b"].start()
+    assert_converges_to(swarm, 5.0, list_running_names(swarm))
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, (4 * 4 + 30 * 5) / 34, list_running_names(swarm))
 
 
 def test_an_unanswered_share_of_provisional_weight_delays_no_handover():

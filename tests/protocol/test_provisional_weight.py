@@ -21,9 +21,9 @@ PHONE_NAMES = ["b", "c", "d"]
 for_each_mixing = pytest.mark.parametrize("mixing", ["groups", "pairs"])
 
 
-def create_weightless_swarm(mixing):
+def create_weightless_swarm(mixing, **settings):
     """Return a swarm at w = 1, whose stopped peer a holds the weight of the three running phones."""
-    swarm = create_swarm("abcd", mixing=mixing)
+    swarm = create_swarm("abcd", mixing=mixing, **settings)
     for name in PHONE_NAMES:
         complete_handover(swarm, name, is_permanent=False)
     swarm.devices["a"].stop()
@@ -32,9 +32,9 @@ def create_weightless_swarm(mixing):
     return swarm
 
 
-def create_trained_swarm(mixing):
+def create_trained_swarm(mixing, **settings):
     """Return a weightless swarm whose phones are at w = 5. The average of all receipts is 4."""
-    swarm = create_weightless_swarm(mixing)
+    swarm = create_weightless_swarm(mixing, **settings)
     submit_update(swarm, "b", 12.0)
     assert assert_converges_to(swarm, 5.0, PHONE_NAMES) <= 30
     return swarm
@@ -143,4 +143,5 @@ def test_a_written_off_disk_decides_once_whether_it_needs_provisional_weight():
     state.holding.weight = state.ledger.joined_weight = 0
     for _ in range(2):
         mixer.pending_weight.advance(may_assume_weight=True)
-    assert get_protocol(swarm, "a").effects.records == [ProvisionalWeightSet(weight)]
+    records = get_protocol(swarm, "a").effects.records
+    assert [each for each in records if isinstance(each, ProvisionalWeightSet)] == [ProvisionalWeightSet(weight)]

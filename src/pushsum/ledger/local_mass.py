@@ -15,6 +15,7 @@ import numpy as np
 import xxhash
 
 from pushsum.base.arrays import Array, Float64Array
+from pushsum.ledger.provisional_account import ProvisionalAccount
 from pushsum.ledger.weights import to_float
 from pushsum.tensors.arithmetic import add_scaled, iterate_chunks, round_to_float32
 from pushsum.tensors.stripes import Stripe
@@ -32,6 +33,7 @@ class LocalMass:
     private_stripe_bits: int = 0
     provisional_weight: int = 0
     provisional_mass: dict[int, Float64Array] = field(default_factory=dict)
+    provisional_account: ProvisionalAccount = field(default_factory=ProvisionalAccount)
 
     @property
     def mixing_weight(self) -> int:
@@ -101,6 +103,12 @@ class LocalMass:
     def release_sum(self, stripe: Stripe) -> None:
         if (values := self.sums.pop(stripe.index, None)) is not None:
             self.add_pending(stripe, values, 1.0)
+
+    def inherit_provisional_mass(
+        self, stripe: Stripe, values: Array, scale: float, account: ProvisionalAccount
+    ) -> None:
+        _add_to_stripe(self.provisional_mass, stripe, values, scale)
+        self.provisional_account = self.provisional_account.merge(account)
 
     def release_provisional_mass(self, stripes: Sequence[Stripe], fraction: float) -> None:
         for index, mass in self.provisional_mass.items():

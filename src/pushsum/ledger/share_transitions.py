@@ -84,7 +84,9 @@ def credit_share(state: PeerState, record: records.ShareCredited) -> None:
     share, holding, channel = record.share, state.holding, record.channel
     inbox = state.ledger.inboxes[channel.receiver]
     add = holding.add_to_sum if record.destination is Location.SUM else holding.add_pending
-    if isinstance(share, MassShare):
+    if isinstance(share, MassShare) and share.provisional_account and record.destination is Location.PROVISIONAL:
+        holding.inherit_provisional_mass(*read_block(share.block, state.stripes), share.provisional_account)
+    elif isinstance(share, MassShare):
         add(*read_block(share.block, state.stripes))
         if share.kind is ShareKind.WITHHELD and record.destination is Location.PENDING:
             holding.private_stripe_bits |= 1 << share.block.stripe_index

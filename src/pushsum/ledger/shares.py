@@ -15,6 +15,7 @@ from pushsum.base.constraints import StripeIndex, check_one_per_stripe
 from pushsum.codec.vectors import check_magnitude, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger.channels import Channel
+from pushsum.ledger.provisional_account import ProvisionalAccount
 from pushsum.ledger.staged_shares import StagedShare
 from pushsum.ledger.weights import MAX_UNITS, PeerUnits, SignedPeerUnits, Weight, to_float
 from pushsum.serialization import Serializer
@@ -109,6 +110,8 @@ class MassShare:
     kind: ShareKind
     block: Block
     correction: Correction = Correction()
+    # Set if it is provisional mass in a handover. A receiver that ignores it has a withheld share.
+    provisional_account: ProvisionalAccount | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -31,6 +31,11 @@ class WeightSearch(Component):
         self._weight_samples: deque[tuple[int, int]] = deque(maxlen=_SETTLING_ROUNDS)
         # Since when this peer has held over half of the mean joined weight.
         self._majority_since = math.inf
+        # Whether a partner has mixed mostly with provisional weight, which then moves this peer's estimate too.
+        self._has_provisional_partner = False
+        # The last known `ProvisionalAccount.inherited_weights`, and the local time at which they changed.
+        self._inherited_weights: dict[int, int] = {}
+        self._inherited_at = -math.inf
 
     @property
     def is_searching(self) -> bool:
@@ -44,24 +49,29 @@ class WeightSearch(Component):
     def advance(self, *, is_leaving: bool, is_offering: bool) -> None:
         """Assume provisional weight if the search has timed out, unless an open offer has stated the old weight."""
         holding = self._state.holding
+        if (inherited_weights := holding.provisional_account.inherited_weights) != self._inherited_weights:
+            self._inherited_weights, self._inherited_at = inherited_weights, self._clock.local_time
         if holding.provisional_weight and 2 * holding.mixing_weight < holding.provisional_weight and not is_offering:
             # Debts have used it up.
             provisional_weight.assume_provisional_weight(self._writer)
         if holding.provisional_weight or is_leaving or not self._connections:
-            self._deadline = math.inf
+            self._deadline, self._has_provisional_partner = math.inf, False
             if self._clock.is_stale and not self._connections:
                 # With it, the old estimate would pull the next partner back.
                 provisional_weight.drop_provisional_weight(self._writer)
             return
         if holding.weight > 0:
-            self._deadline = self._clock.now if holding.provisional_mass else math.inf
+            self._deadline = self._clock.now if holding.provisional_mass or self._has_provisional_partner else math.inf
         if self._clock.is_due(self._deadline) and not (is_offering or self._freshness.is_copying):
-            provisional_weight.assume_provisional_weight(self._writer)
+            is_one_unit = holding.weight > 0 and not provisional_weight.has_provisional_updates(self._state)
+            provisional_weight.assume_provisional_weight(self._writer, is_one_unit=is_one_unit)
 
     def observe_partner(self, connection: Connection, partner: PairSummary) -> None:
         """Copy the estimate of `partner` if it is needed, and start or cancel the timeout of the search."""
         if self.needs_estimate(partner.mixed_round or 0.0):
             self._freshness.request_estimate(connection)
+        if partner.provisional_weight > 1 and 2 * partner.weight < partner.provisional_weight:
+            self._has_provisional_partner = True
         timeout_s = provisional_weight.compute_search_timeout_s(self._settings)
         if partner.provisional_weight:
             timeout_s = _SHORT_SEARCH_ROUNDS * self._clock.period_s
@@ -73,13 +83,31 @@ class WeightSearch(Component):
 
     def compute_mean_joined_weight(self) -> int:
         """Return the mean joined weight of this peer, and of those that it has seen within the staleness limit."""
-        state, clock, connections = self._state, self._clock, self._connections
-        weights = [
-            each.joined_weight
-            for peer_id, each in state.ledger.observations.items()
-            if each.joined_weight and (clock.is_recent(each.seen_at) or connections.get_by_peer_id(peer_id))
-        ]
-        return min(MAX_PEER_UNITS, (sum(weights) + state.joined_weight) // (len(weights) + 1))
+        weights = self._list_recent_weights()
+        return min(MAX_PEER_UNITS, (sum(weights.values()) + self._state.joined_weight) // (len(weights) + 1))
+
+    def _list_recent_weights(self) -> dict[int, int]:
+        return {
+            peer_id: each.joined_weight
+            for peer_id, each in self._state.ledger.observations.items()
+            if each.joined_weight and (self._clock.is_recent(each.seen_at) or self._connections.get_by_peer_id(peer_id))
+        }
+
+    def _compute_expected_weight(self) -> int:
+        """Return what this peer holds once the weight that its provisional mass is for has returned."""
+        state, clock = self._state, self._clock
+        inherited_weights = state.holding.provisional_account.inherited_weights
+        if not inherited_weights:
+            return min(self.compute_mean_joined_weight(), self._partner_mean_weight)
+        weights = self._list_recent_weights() | {state.ledger.peer_id: state.joined_weight}
+        # The weight of a peer that has handed over, and has not been seen since, spreads over the others.
+        cutoff = self._inherited_at + _SETTLING_ROUNDS * clock.period_s
+        absent_ids = {
+            peer_id
+            for peer_id in inherited_weights.keys() & weights.keys() - {state.ledger.peer_id}
+            if state.ledger.observations[peer_id].seen_at < cutoff and not self._connections.get_by_peer_id(peer_id)
+        }
+        return sum((inherited_weights | weights).values()) // (len(weights) - len(absent_ids))
 
     def release_mass_if_due(self) -> None:
         """Release the provisional mass if this peer holds nearly the mean joined weight.
@@ -94,9 +122,9 @@ class WeightSearch(Component):
             return
         samples.append((clock.swarm_round, state.holding.weight))
         held_weight = min(weight for _, weight in samples) if len(samples) == _SETTLING_ROUNDS else 0
-        fraction = held_weight / max(1, min(self.compute_mean_joined_weight(), self._partner_mean_weight))
+        fraction = held_weight / max(1, self._compute_expected_weight())
         self._majority_since = min(self._majority_since, clock.now) if 2 * fraction > 1 else math.inf
         if fraction >= tuning.MIN_REMAINING_WEIGHT_FRACTION:
-            provisional_weight.reduce_provisional_weight(self._context, 0)
+            provisional_weight.release_mass(self._context, 1.0)
         elif clock.now - self._majority_since > self._settings.departure_timeout_s:
-            provisional_weight.reduce_provisional_weight(self._context, 0, is_rest_departed=True)
+            provisional_weight.release_mass(self._context, 1.0, is_rest_departed=True)

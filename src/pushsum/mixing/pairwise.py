@@ -261,8 +261,6 @@ class PairwiseMixer:
     def withdraw(self, *, is_permanent: bool) -> Withdrawal:
         if self._successor is None:
             raise RuntimeError("withdraw was called before drain had returned None")
-        if is_permanent:
-            provisional_weight.withhold_provisional_mass(self._writer, self._transfers, self._state.joined_weight)
         return Withdrawal((self._successor,))
 
     def cancel_handover(self) -> None:

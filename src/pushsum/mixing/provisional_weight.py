@@ -3,7 +3,7 @@
 It counts in every mean like held weight, but it is not weight: it never moves, and neither the audit nor the target
 contains it. The mass that it absorbs, `provisional_weight * change` for each change of the estimate, stays on the disk
 as `LocalMass.provisional_mass`. As the absent weight returns, the same fraction of that mass becomes pending, so the
-swarm converges to the average of all receipts.
+swarm converges to the average of all receipts. A peer that suspends or leaves passes the mass to a successor.
 """
 
 import math
@@ -12,8 +12,9 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.base import tuning
+from pushsum.ledger.provisional_account import ProvisionalAccount, merge_weights
 from pushsum.ledger.records import ProvisionalMassReleased, ProvisionalWeightSet
-from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
+from pushsum.ledger.shares import Contact, MassShare, RawBlock, ShareKind
 from pushsum.ledger.state import PeerState
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.rebase_updates import save_rebase_update
@@ -40,10 +41,11 @@ def has_provisional_updates(state: PeerState) -> bool:
     )
 
 
-def assume_provisional_weight(writer: StateWriter) -> None:
-    """Make the peer count with at least its joined weight."""
+def assume_provisional_weight(writer: StateWriter, *, is_one_unit: bool = False) -> None:
+    """Make the peer count with at least its joined weight. One unit only marks its estimate as provisional."""
     state = writer.state
-    writer.write(ProvisionalWeightSet(max(1, state.joined_weight - state.holding.weight)))
+    writer.write(ProvisionalWeightSet(1 if is_one_unit else max(1, state.joined_weight - state.holding.weight)))
+    save_account(writer, replace(state.holding.provisional_account, is_expired=False))
 
 
 def drop_provisional_weight(writer: StateWriter) -> None:
@@ -55,41 +57,75 @@ def drop_provisional_weight(writer: StateWriter) -> None:
 def release_provisional_mass(writer: StateWriter) -> None:
     """Drop the provisional weight, and make the provisional mass pending."""
     drop_provisional_weight(writer)
-    if writer.state.holding.provisional_mass:
+    if writer.state.holding.provisional_mass or writer.state.holding.provisional_account != ProvisionalAccount():
         writer.write(ProvisionalMassReleased())
     if writer.state.training.concurrent_range:
         writer.write(replace(writer.state.training, concurrent_range=None))
 
 
-def reduce_provisional_weight(context: PeerContext, units: int, *, is_rest_departed: bool = False) -> None:
-    """Lower the provisional weight to `units` as held weight replaces it, and release that fraction of its mass.
+def save_account(writer: StateWriter, account: ProvisionalAccount) -> None:
+    if account != writer.state.holding.provisional_account:
+        writer.write(ProvisionalMassReleased(0.0, account))
 
-    A trainer's peer cancels the part that the held weight has had as training of its own. It cancels all if
+
+def release_mass(context: PeerContext, fraction: float, *, is_rest_departed: bool = False) -> None:
+    """Make `fraction` of the provisional mass pending. A `fraction` of 1 also drops the provisional weight.
+
+    Of a trainer's mass, this cancels the part that the held weight has had as training of its own. It cancels all if
     `is_rest_departed`, which means that the weight for which the mass was kept is not expected any more.
     """
     writer, state, holding = context.writer, context.writer.state, context.writer.state.holding
-    if 0 < units >= holding.provisional_weight:
+    if not holding.provisional_mass:
+        if fraction == 1:
+            release_provisional_mass(writer)
         return
-    fraction = 1 - units / max(1, holding.provisional_weight)
-    weight = to_float(holding.provisional_weight or state.joined_weight)
-    start, end = (0.0, math.inf) if is_rest_departed else state.training.concurrent_range or (0.0, 0.0)
+    account = _complete_account(state)
+    weight = to_float(sum(account.inherited_weights.values()))
+    distance = math.inf if is_rest_departed else account.concurrent_distance
     blocks = [RawBlock(index, 1 / weight, mass) for index, mass in holding.provisional_mass.items()]
-    if units:
-        writer.write(ProvisionalWeightSet(units))
-        writer.write(ProvisionalMassReleased(fraction))
+    if fraction < 1:
+        writer.write(ProvisionalMassReleased(fraction, holding.provisional_account))
     else:
         release_provisional_mass(writer)
-    if blocks and fraction and end > start and state.rebases.is_enabled:
+    if distance and account.has_training:
         change = state.sum_blocks(blocks)
-        change *= -1 / max(1.0, float(np.linalg.norm(change)) / (end - start))
+        change *= -1 / max(1.0, float(np.linalg.norm(change)) / distance)
         scale = fraction * weight / to_float(state.joined_weight)
         save_rebase_update(context, change, scale, context.clock.local_time, is_correction=True)
 
 
-def withhold_provisional_mass(writer: StateWriter, transfers: Transfers, units: int) -> None:
-    """Make the provisional mass a share, which waits for a weight of `units` at the peer's successor."""
-    state, weight = writer.state, to_float(units)
+def expire_account(context: PeerContext) -> None:
+    """Stop counting with provisional weight. A trainer's mass is cancelled, and any other goes on waiting."""
+    writer, state = context.writer, context.writer.state
+    if _has_training(state) or not has_provisional_updates(state):
+        release_mass(context, 1.0, is_rest_departed=True)
+    else:
+        drop_provisional_weight(writer)
+        save_account(writer, replace(state.holding.provisional_account, is_expired=True))
+
+
+def hand_over_mass(writer: StateWriter, transfers: Transfers, successor: Contact) -> None:
+    """Commit the provisional mass to `successor`, with its account."""
+    state = writer.state
+    account = _complete_account(state)
+    group_weight = account.balance.present_weight + account.balance.missing_weight if account.balance else 0
+    weight = to_float(max(state.joined_weight, int(tuning.MIN_REMAINING_WEIGHT_FRACTION * group_weight)))
     blocks = [RawBlock(index, weight, mass / weight) for index, mass in state.holding.provisional_mass.items()]
     release_provisional_mass(writer)
     for block in blocks:
-        transfers.commit(state.own_contact, MassShare(ShareKind.WITHHELD, block))
+        transfers.commit(successor, MassShare(ShareKind.WITHHELD, block, provisional_account=account))
+
+
+def _has_training(state: PeerState) -> bool:
+    return state.holding.provisional_account.has_training or bool(state.rebases.is_enabled)
+
+
+def _complete_account(state: PeerState) -> ProvisionalAccount:
+    """Return the account as a successor would inherit it, with this peer's own weight and training."""
+    account, (start, end) = state.holding.provisional_account, state.training.concurrent_range or (0.0, 0.0)
+    return replace(
+        account,
+        inherited_weights=merge_weights(account.inherited_weights, {state.ledger.peer_id: state.joined_weight}),
+        has_training=_has_training(state),
+        concurrent_distance=max(account.concurrent_distance, end - start),
+    )

@@ -18,6 +18,7 @@ from pushsum.ledger.masked_uploads import seal_outbox
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Contact, Inbox, MassShare, Outbox, ShareKind
 from pushsum.mixing.member.inherited_shares import record_inheritance
+from pushsum.mixing.provisional_weight import hand_over_mass, has_provisional_updates
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
@@ -70,8 +71,11 @@ class ChannelHandover(Component):
     def has_open_channels(self, departure_timeout_s: float) -> bool:
         """Return whether a share is open or expected on a channel that a successor could take over.
 
-        The senders to an inherited inbox are unknown, so one is expected for `departure_timeout_s`.
+        The senders to an inherited inbox are unknown, so one is expected for `departure_timeout_s`. Provisional mass
+        counts as a share that has yet to be committed.
         """
+        if has_provisional_updates(self._state):
+            return True
         inboxes, cutoff = self._list_inboxes(), self._clock.local_time - departure_timeout_s
         if any(bool(self._senders) if each.ended_at is None else each.ended_at > cutoff for each in inboxes.values()):
             return True
@@ -88,7 +92,10 @@ class ChannelHandover(Component):
             self._send_requests(includes_all=not self._request_ids)
         if is_delivering or (self._senders and not clock.is_due(self._reply_deadline)):
             return False
-        if (successor := self._choose_successor()) is not None:
+        if (successor := self._choose_successor()) is not None and has_provisional_updates(self._state):
+            hand_over_mass(self._writer, self._transfers, successor)
+            clock.schedule(clock.now)
+        elif successor is not None:
             self._commit_records(successor, departure_timeout_s)
         elif clock.is_due(self._search_at):
             self._search_successor()
@@ -186,4 +193,7 @@ class ChannelHandover(Component):
 
 
 def _is_withheld(outbox: Outbox) -> bool:
-    return all(isinstance(each, MassShare) and each.kind is ShareKind.WITHHELD for each in outbox.shares)
+    return all(
+        isinstance(each, MassShare) and each.kind is ShareKind.WITHHELD and not each.provisional_account
+        for each in outbox.shares
+    )

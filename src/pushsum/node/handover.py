@@ -17,6 +17,7 @@ from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.shares import Contact
 from pushsum.mixing.interface import Mixer, Withdrawal
 from pushsum.mixing.precision import Precision
+from pushsum.mixing.provisional_weight import hand_over_mass
 from pushsum.node.channel_handover import ChannelHandover, detach_outboxes
 from pushsum.node.life_cycle import CLOSING_STATES, LEAVE_STATES, TRANSITIONS, Event, State
 from pushsum.overlay.context import Component, PeerContext
@@ -161,6 +162,7 @@ class Handover(Component):
         handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload], successor)
         joins = iter((ledger.joins | {ledger.peer_id: ledger.joined_weight}).items())
         handovers.append(HandoverRecords(joins=dict(islice(joins, JOIN_BATCH_SIZE))))
+        hand_over_mass(self._writer, self._transfers, successor)
         self._transfers.write_commits(PendingCommitted(successor, self._withdrawal.pending_scale), [successor])
         for handover in handovers:
             self._transfers.commit(successor, encode_handover_records(handover))

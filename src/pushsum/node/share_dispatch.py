@@ -76,7 +76,9 @@ class ShareDispatcher:
     def _credit_shares(self, arrival: Arrival, mixer: Mixer) -> None:
         receiver, origin, ledger = self.transfers.receiver, arrival.origin, self.writer.state.ledger
         for share in receiver.iterate_due_shares(arrival):
-            if isinstance(share, MassShare | PublishShare | WeightShare):
+            if isinstance(share, MassShare) and share.provisional_account and not origin.is_stale:
+                receiver.credit_share(origin.channel, share, Location.PROVISIONAL)
+            elif isinstance(share, MassShare | PublishShare | WeightShare):
                 credited_count = receiver.count_credited(arrival)
                 mixer.handle_share(origin, share)
                 if receiver.count_credited(arrival) > credited_count:

@@ -160,34 +160,7 @@ class GroupConfiguration:
         return sum(member.provisional_weight or 0 for member in self.members)
 
     @cached_property
-    def has_regained_weight(self) -> bool:
-        """Whether the merged members hold enough weight to take all provisional mass.
-
-        Returning weight must first upload its older estimate, or the mean would count that mass twice.
-        """
-        coordinator, *others = self.members
-        if coordinator.provisional_weight is None:
-            weight = coordinator.weight + sum(max(0, each.weight - each.joined_weight) for each in others)
-            return 2 * weight > self.joined_weight
-        # A new peer brings only its own weight, whereas the absent weight returns as a surplus.
-        needed_weight = sum(
-            each.joined_weight for each in self.members if each.provisional_weight or each.weight < each.joined_weight
-        )
-        missing_weight = self.joined_weight - self._merged_weight
-        return self.has_most_weight and missing_weight <= (1 - tuning.MIN_REMAINING_WEIGHT_FRACTION) * needed_weight
-
-    @cached_property
-    def has_nearly_all_weight(self) -> bool:
-        return self.has_most_weight and self._merged_weight >= tuning.MIN_REMAINING_WEIGHT_FRACTION * self.joined_weight
-
-    @cached_property
-    def has_most_weight(self) -> bool:
-        """Whether the merged members hold over half of the joined weight, and enough for any member's updates."""
-        min_weight = max(self.joined_weight // 2 + 1, *(each.joined_weight for each in self.members))
-        return self.members[0].provisional_weight is not None and self._merged_weight >= min_weight
-
-    @cached_property
-    def _merged_weight(self) -> int:
+    def merged_weight(self) -> int:
         merged = (each for each in self.members if each.is_merged and not each.is_stale)
         return sum(each.weight - (each.provisional_weight or 0) for each in merged)
 
@@ -294,16 +267,9 @@ class GroupConfiguration:
             self.expected_step_count,
             self.has_pending_correction,
             self.has_installments,
-            self.provisional_weight and self._merged_weight,
+            self.provisional_weight and self.merged_weight,
         )
         return self.group_id, members, self.owner_ids, flags, self.training_weight, self.stale_weight, self.queued_ids
-
-    def compute_provisional_limit(self, member: Member) -> int:
-        """Return the provisional weight that `member` keeps: its part of the weight that has not returned."""
-        missing_weight = self.joined_weight - self._merged_weight
-        joined_weight = sum(each.joined_weight for each in self.members if each.provisional_weight)
-        other_weight = self.provisional_weight - (member.provisional_weight or 0)
-        return max(1, missing_weight * member.joined_weight // max(1, joined_weight), missing_weight - other_weight)
 
     def can_take_updates(self, held_weight: int, joined_weight: int) -> bool:
         """Return whether the group has enough weight for the updates of a member with those two weights."""

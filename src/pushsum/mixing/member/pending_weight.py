@@ -27,10 +27,10 @@ from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
 from pushsum.mixing.member.publication import PublicationTracker
+from pushsum.mixing.member.weight_return import WeightReturn
 from pushsum.mixing.precision import UNIT_REMAINDER_STEP
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.tensors.stripes import Stripe
-from pushsum.wire.configuration import get_min_size
 
 
 class PendingWeight(MixingComponent):
@@ -40,8 +40,7 @@ class PendingWeight(MixingComponent):
         self.units = self._state.joined_weight
         # Since when the group has had insufficient weight for this peer's joined weight.
         self._insufficient_since = math.inf
-        # Since when the group has held over half of its joined weight.
-        self._majority_since = math.inf
+        self._weight_return = WeightReturn(context)
         self._is_step_check_due = True
         # The update count when `_withhold_heavy_steps` last withheld the pending mass.
         self._withheld_count = 0
@@ -65,6 +64,7 @@ class PendingWeight(MixingComponent):
     def reconfigure(self, change: GroupChange) -> None:
         old, new, state = change.old, change.new, self._state
         has_lost_weight = new.weight < tuning.MIN_REMAINING_WEIGHT_FRACTION * old.weight > 0
+        self._weight_return.record_withdrawals(change)
         self._is_step_check_due |= new.weight < old.weight
         if new.weight >= state.joined_weight:
             self.units = state.joined_weight
@@ -96,7 +96,7 @@ class PendingWeight(MixingComponent):
         if self._is_step_check_due and group.weight > 0:
             self._is_step_check_due = False
             self._withhold_heavy_steps()
-        self._replace_provisional_weight()
+        self._weight_return.advance()
         if holding.provisional_weight:
             return
         is_overdue = self._clock.now - self._insufficient_since > self._compute_timeout_s()
@@ -111,11 +111,6 @@ class PendingWeight(MixingComponent):
 
     def withhold_waiting_mass(self) -> None:
         """Make the mass that waits for weight a share, so that it goes on waiting at this peer's successor."""
-        units = max(
-            self._state.joined_weight,
-            int(tuning.MIN_REMAINING_WEIGHT_FRACTION * self._group.configuration.joined_weight),
-        )
-        provisional_weight.withhold_provisional_mass(self._writer, self._transfers, units)
         if self._group.configuration.weight < self.units:
             self._reduce_weight(max(1, self._group.configuration.weight))
 
@@ -147,42 +142,15 @@ class PendingWeight(MixingComponent):
             round_count = max(round_count, tuning.WEIGHT_SEARCH_ROUNDS)
         return min(self._settings.departure_timeout_s, round_count * self._clock.period_s)
 
-    def _replace_provisional_weight(self) -> None:
-        """Give up as much provisional weight as the group has regained."""
-        group, own = self._group.configuration, self._group.own_member
-        if not own.joined_weight:
-            # In a handover, the group no longer counts the weight that this peer's mass waits for.
-            return
-        self._majority_since = min(self._majority_since, self._clock.now) if group.has_most_weight else math.inf
-        if self._has_regained_weight():
-            provisional_weight.reduce_provisional_weight(self._context, 0)
-        elif self._is_rest_departed():
-            provisional_weight.reduce_provisional_weight(self._context, 0, is_rest_departed=True)
-        elif own.provisional_weight:
-            provisional_weight.reduce_provisional_weight(self._context, group.compute_provisional_limit(own))
-
-    def _is_rest_departed(self) -> bool:
-        return self._clock.now - self._majority_since > self._settings.departure_timeout_s
-
-    def _has_regained_weight(self) -> bool:
-        group, state = self._group.configuration, self._state
-        # The weight that a rolled-back disk joined with is another copy's, so its absence must not count.
-        own_weight = self._group.own_member.provisional_weight or 0
-        is_written_off = not state.ledger.joined_weight and group.provisional_weight == own_weight
-        weight = group.weight - group.provisional_weight
-        # A smaller group merges with any other, so weight that has returned cannot be elsewhere.
-        may_have_partners = len(group.members) >= get_min_size(self._settings.group_size)
-        return (
-            group.has_regained_weight
-            or (may_have_partners and group.has_nearly_all_weight)
-            or (is_written_off and 2 * weight > group.joined_weight and weight >= state.joined_weight)
-        )
-
     def _needs_provisional_weight(self, *, is_overdue: bool) -> bool:
         group, state = self._group.configuration, self._state
-        if self._has_regained_weight() or self._is_rest_departed():
+        if self._weight_return.is_over:
             return False
-        if state.holding.provisional_mass or (group.provisional_weight and state.holding.weight < state.joined_weight):
+        holding = state.holding
+        if holding.provisional_mass and not holding.provisional_account.is_expired:
+            return True
+        # A member that holds its own weight takes one unit, since its estimate is provisional too.
+        if group.provisional_weight and (holding.weight < state.joined_weight or self._weight_return.lacks_weight):
             return True
         if not is_overdue or group.weight >= self.units:
             return False

@@ -12,7 +12,7 @@ import numpy as np
 
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.testing.simulator.device import Device
-from pushsum.testing.simulator.history import MASS_TOLERANCE, UNITS_PER_WEIGHT, Amount, Generation, ShareId
+from pushsum.testing.simulator.history import MASS_TOLERANCE, UNITS_PER_WEIGHT, Amount, Generation, ShareId, require
 from pushsum.testing.simulator.stability import compute_tensor_norms
 from pushsum.testing.simulator.swarm import Swarm
 
@@ -76,18 +76,33 @@ def subtract_withheld_mass(
 
 
 def add_provisional_weight(swarm: Swarm, devices: Sequence[Device], total: Amount) -> Amount:
-    """Return `total` with the provisional weight of `devices`, if they hold less weight than they joined with.
+    """Return `total` with the provisional weight of `devices`, if weight is missing by the oracle's accounts.
 
-    That weight counts at each estimate, in place of the mass that it has absorbed.
+    That weight counts at each estimate, in place of the mass that it has absorbed. A peer may count with no more of it
+    than is missing, or than it joined with, apart from debts.
     """
-    total, is_lacking = total.copy(), total.weight < sum(device.history.client.units for device in devices)
-    for state in (device.state for device in devices if device.state and is_lacking):
-        weight = state.holding.provisional_weight
+    total, missing_weight = total.copy(), _compute_missing_weight(swarm, devices)
+    debt_weight = sum(max(0, -device.history.current.held.weight) for device in devices)
+    for device in devices if missing_weight > 0 else ():
+        if (state := device.state) is None:
+            continue
+        weight, max_weight = state.holding.provisional_weight, device.history.client.units + debt_weight
+        if swarm.config.settings.mixing == "groups":
+            details = f"{device.history.name} counts with {weight} units, but {missing_weight} are missing"
+            require(weight <= min(max_weight, missing_weight), "provisional weight", details)
         total.weight += weight
         total.mass += weight / UNITS_PER_WEIGHT * state.holding.estimate.astype(np.float64)
         for index, values in state.holding.provisional_mass.items():
             state.stripes[index].select(total.mass)[:] -= values
     return total
+
+
+def _compute_missing_weight(swarm: Swarm, devices: Sequence[Device]) -> int:
+    """Return the weight that `devices` and the peers that have handed over joined with, less what `devices` hold."""
+    histories = [device.history for device in devices]
+    weightless = [each for each in swarm.oracle.histories if each.current.has_joined and not each.current.held.weight]
+    joined_weight = sum(each.client.units for each in {*histories, *weightless})
+    return joined_weight - swarm.oracle.compute_total(histories).weight
 
 
 def extract_pending_updates(swarm: Swarm, device: Device) -> Float64Array:

@@ -1,0 +1,151 @@
+"""When a member of a group releases provisional mass, and how much.
+
+The mass is for the *missing* weight: what the members joined with, and the members that have suspended or left since,
+less what the group holds. It is released only as the held weight rises and the missing weight falls together. A new
+peer's own weight therefore releases nothing, whether that peer stays or hands it over.
+"""
+
+import math
+from dataclasses import replace
+
+from pushsum.base import tuning
+from pushsum.ledger.provisional_account import WeightBalance, merge_weights
+from pushsum.ledger.records import ProvisionalWeightSet
+from pushsum.mixing import provisional_weight
+from pushsum.mixing.context import MixingComponent, MixingContext
+from pushsum.mixing.group_view import GroupChange
+from pushsum.wire.configuration import Member, get_min_size
+
+
+class WeightReturn(MixingComponent):
+    def __init__(self, context: MixingContext) -> None:
+        super().__init__(context)
+        # Since when the group has held over half of its joined weight.
+        self._majority_since = math.inf
+
+    @property
+    def is_over(self) -> bool:
+        """Whether the missing weight has returned, or is not expected any more."""
+        return self._has_regained_weight(self._compute_balance()) or self._is_rest_departed()
+
+    @property
+    def lacks_weight(self) -> bool:
+        """Whether weight is missing even if that of members who have yet to merge counts."""
+        return not self._is_negligible(self._compute_balance(includes_unmerged=True).missing_weight)
+
+    def record_withdrawals(self, change: GroupChange) -> None:
+        holding, old_members = self._state.holding, change.old.by_peer_id
+        if not (holding.provisional_weight or holding.provisional_mass):
+            return
+        withdrawn_weights = {
+            peer_id: old.joined_weight
+            for peer_id, new in change.new.by_peer_id.items()
+            if not new.joined_weight and (old := old_members.get(peer_id)) and old.joined_weight
+        }
+        account = holding.provisional_account
+        withdrawn_weights = merge_weights(account.withdrawn_weights, withdrawn_weights)
+        provisional_weight.save_account(self._writer, replace(account, withdrawn_weights=withdrawn_weights))
+
+    def advance(self) -> None:
+        """Release the mass of the weight that has returned, and count with no more weight than is missing."""
+        holding, now = self._state.holding, self._clock.now
+        if not self._group.own_member.joined_weight:
+            # In a handover, the group no longer counts the weight that this peer's mass waits for.
+            return
+        balance = self._compute_balance()
+        self._majority_since = min(self._majority_since, now) if self._has_majority() else math.inf
+        if self._has_regained_weight(balance):
+            provisional_weight.release_mass(self._context, 1.0)
+        elif holding.provisional_weight or holding.provisional_mass:
+            self._advance_account(balance)
+            if self._is_rest_departed():
+                provisional_weight.expire_account(self._context)
+            elif self._group.own_member.provisional_weight and holding.provisional_weight > (
+                limit := self._compute_limit(balance.missing_weight)
+            ):
+                self._writer.write(ProvisionalWeightSet(limit))
+
+    def _advance_account(self, balance: WeightBalance) -> None:
+        account = self._state.holding.provisional_account
+        saved = account.balance or balance
+        if balance.present_weight < saved.present_weight and balance.missing_weight > saved.missing_weight:
+            # Weight is in transit, or is absent again. It has already had its mass.
+            return
+        returned_weight = _compute_returned_weight(saved, balance)
+        if account.is_expired and _compute_returned_weight(saved, self._compute_balance(includes_unmerged=True)):
+            # With provisional weight in the group, its members learn when the returning ones have merged.
+            account, self._majority_since = replace(account, is_expired=False), math.inf
+        provisional_weight.save_account(self._writer, replace(account, balance=balance))
+        if returned_weight:
+            fraction = returned_weight / (returned_weight + max(1, balance.missing_weight))
+            provisional_weight.release_mass(self._context, fraction)
+
+    def _compute_balance(self, *, includes_unmerged: bool = False) -> WeightBalance:
+        """Returning weight must first upload its older estimate, or the mean would count the released mass twice."""
+        group, account = self._group.configuration, self._state.holding.provisional_account
+        present_weight = sum(
+            _get_held_weight(each)
+            if includes_unmerged or (each.is_merged and not each.is_stale)
+            else min(_get_held_weight(each), each.joined_weight)
+            for each in group.members
+        )
+        joined_weights = account.inherited_weights | account.withdrawn_weights
+        joined_weights |= {key: each.joined_weight for key, each in group.by_peer_id.items() if each.joined_weight}
+        return WeightBalance(present_weight, sum(joined_weights.values()) - present_weight)
+
+    def _compute_limit(self, missing_weight: int) -> int:
+        """Return this member's part of `missing_weight`."""
+        group, own = self._group.configuration, self._group.own_member
+        other_weight = group.provisional_weight - (own.provisional_weight or 0)
+        part = missing_weight * own.joined_weight // max(own.joined_weight, self._sum_lacking_members())
+        return max(1, part, missing_weight - other_weight)
+
+    def _sum_lacking_members(self) -> int:
+        members = self._group.configuration.members
+        return sum(
+            each.joined_weight
+            for each in members
+            if (each.provisional_weight or 0) > 1 or _get_held_weight(each) < each.joined_weight
+        )
+
+    def _is_negligible(self, missing_weight: int) -> bool:
+        return missing_weight <= (1 - tuning.MIN_REMAINING_WEIGHT_FRACTION) * self._sum_lacking_members()
+
+    def _has_majority(self) -> bool:
+        """Return whether the merged members hold over half of the joined weight, and enough for any one's updates."""
+        group = self._group.configuration
+        min_weight = max(group.joined_weight // 2 + 1, *(each.joined_weight for each in group.members))
+        return group.members[0].provisional_weight is not None and group.merged_weight >= min_weight
+
+    def _is_rest_departed(self) -> bool:
+        return self._clock.now - self._majority_since > self._settings.departure_timeout_s
+
+    def _has_regained_weight(self, balance: WeightBalance) -> bool:
+        group, state = self._group.configuration, self._state
+        coordinator, *others = group.members
+        # The weight that a rolled-back disk joined with is another copy's, so its absence must not count.
+        own_weight = self._group.own_member.provisional_weight or 0
+        if not state.ledger.joined_weight and group.provisional_weight == own_weight:
+            weight = group.weight - group.provisional_weight
+            if 2 * weight > group.joined_weight and weight >= state.joined_weight:
+                return True
+        if coordinator.provisional_weight is None:
+            weight = coordinator.weight + sum(max(0, each.weight - each.joined_weight) for each in others)
+            return 2 * weight > group.joined_weight
+        if not self._has_majority():
+            return False
+        # A smaller group merges with any other, so weight that has returned cannot be elsewhere.
+        may_have_partners = len(group.members) >= get_min_size(self._settings.group_size)
+        if may_have_partners and group.merged_weight >= tuning.MIN_REMAINING_WEIGHT_FRACTION * group.joined_weight:
+            return True
+        saved = state.holding.provisional_account.balance
+        has_fallen = saved is None or balance.missing_weight < max(1, saved.missing_weight)
+        return has_fallen and self._is_negligible(balance.missing_weight)
+
+
+def _get_held_weight(member: Member) -> int:
+    return member.weight - (member.provisional_weight or 0)
+
+
+def _compute_returned_weight(old: WeightBalance, new: WeightBalance) -> int:
+    return max(0, min(new.present_weight - old.present_weight, old.missing_weight - new.missing_weight))
