@@ -12,5 +12,4 @@
 
 **Cost.** A defaulted field on disk. A distance is an upper bound, so noisy training cancels all, and the two sides are averaged. A peer that has never had a trainer cancels nothing.
 
-**Open.** An independent check found that the training still counts twice (16.7 for 10) if the cut-off phones leave before the heal.
-A leaver's provisional mass becomes a withheld share, which nothing cancels. There is no test yet.
+An independent check found that the training still counted twice (16.7 for 10) if the cut-off phones left before the heal: a leaver's mass became a withheld share, which nothing cancelled. It now stays provisional mass at the successor (L50), which cancels it. The test is `test_training_on_both_sides_counts_once_if_cut_off_phones_hand_over_before_the_heal`.

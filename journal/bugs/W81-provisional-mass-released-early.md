@@ -6,8 +6,8 @@
 
 **Cause.** All of the mass was released at half of the missing weight, or when new peers made up 90% of the group.
 
-**Fix.** A group releases the fraction that has returned, which a new peer's own weight does not change. Pairs wait for 90%. A proportional release failed there, since a new peer's weight spreads like returning weight.
+**Fix.** Partly fixed. A group releases mass only as its held weight rises and its missing weight falls together (`mixing/member/weight_return.py`). A peer that suspends or leaves stays part of the missing weight, so a new peer's weight releases nothing. Pairs wait for 90%. A proportional release failed there, since a new peer's weight spreads like returning weight.
 
-**Test.** `test_weight_that_returns_in_parts_magnifies_no_update`, `test_the_weight_of_new_peers_does_not_repeat_the_updates_that_they_adopted`.
+**Test.** `test_weight_that_returns_in_parts_magnifies_no_update`, `test_the_weight_of_new_peers_does_not_repeat_the_updates_that_they_adopted`, `test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_adopted`.
 
-**Cost.** Provisional weight lasts longer, and no peer rebases on a provisional estimate. Still open, with a test that is expected to fail: weight has no identity, so that of a new peer that suspends releases the mass too. A group that may have others beside it keeps the rule of 90%, since the returned weight may be in one of them.
+**Cost.** Provisional weight lasts longer, and no peer rebases on a provisional estimate. If the weight never returns, mass that no trainer has saved stays on a disk for good. Still open, with a test that is expected to fail: in pairs, new peers with 90% of the weight release the mass. A group that may have others beside it keeps the rule of 90%, since the returned weight may be in one of them.

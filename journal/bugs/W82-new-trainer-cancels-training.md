@@ -6,8 +6,8 @@
 
 **Cause.** The new peer has no provisional mass, so its steps raise the distance that the others take for training of the absent weight.
 
-**Fix.** Open, and not attempted. Steps in a group with provisional weight should raise no distance.
+**Fix.** A peer that holds its own weight takes one unit of provisional weight while its group or partner lacks weight. Its estimate is then marked as provisional, so its steps raise no distance.
 
-**Test.** `test_a_new_trainer_cancels_no_training_of_its_own_group`, expected to fail.
+**Test.** `test_a_new_trainer_cancels_no_training_of_its_own_group`.
 
-**Cost.** None.
+**Cost.** One more float64 model on that peer while it lasts. Steps in another group, which has no provisional weight, still raise the distance.

@@ -128,10 +128,17 @@ def test_a_suspended_phone_keeps_no_updates_of_other_phones(mixing, names):
     assert_converges_to(swarm, 4.0)
 
 
-@pytest.mark.parametrize("event", ["suspend", "leave", "resume", "timeout"])
-def test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_adopted(event):
-    swarm = create_trained_swarm("groups", departure_timeout_s=600.0)
-    add_peer(swarm, "e", seeds=["c"], adopt=True, weight=30.0)
+@pytest.mark.parametrize(
+    ("mixing", "weight", "event"),
+    [
+        *(("groups", 30.0, event) for event in ("suspend", "leave", "resume", "timeout")),
+        ("pairs", 3.0, "suspend"),
+        pytest.param("pairs", 30.0, "suspend", marks=pytest.mark.xfail(reason="W81", strict=True)),
+    ],
+)
+def test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_adopted(mixing, weight, event):
+    swarm = create_trained_swarm(mixing, departure_timeout_s=600.0)
+    add_peer(swarm, "e", seeds=["c"], adopt=True, weight=weight)
     swarm.run_rounds(10)
     complete_handover(swarm, "e", is_permanent=event == "leave")
     swarm.run_rounds(80 if event == "timeout" else 10)
@@ -143,7 +150,15 @@ def test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_
         swarm.devices["b"].start()
     assert_converges_to(swarm, 5.0, list_running_names(swarm))
     swarm.devices["a"].start()
-    assert_converges_to(swarm, (4 * 4 + 30 * 5) / 34, list_running_names(swarm))
+    assert_converges_to(swarm, (4 * 4 + weight * 5) / (4 + weight), list_running_names(swarm))
+
+
+@pytest.mark.xfail(reason="L65", strict=True)
+def test_a_phone_that_is_uninstalled_without_a_handover_takes_no_updates_of_other_phones():
+    swarm = create_trained_swarm("groups")
+    swarm.destroy_disk("d")
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 4.0)
 
 
 def test_an_unanswered_share_of_provisional_weight_delays_no_handover():

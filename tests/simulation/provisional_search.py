@@ -59,7 +59,7 @@ def run_seed(seed):
             swarm.devices[suspended_names.pop(rng.randrange(len(suspended_names)))].start()
         elif event == "restart":
             restart_peer(swarm, rng.choice([*running_names, "d"]))
-        elif event == "adopt" and len(swarm.hosts) < 11:
+        elif event == "adopt" and running_names and len(swarm.hosts) < 11:
             new_weight = rng.choice([0.01, 1.0, 3.0 if seed % 2 else 30.0])
             device = add_peer(swarm, f"new{len(swarm.hosts)}", seeds=["d"], adopt=True, weight=new_weight)
             assert swarm.run_rounds(20, lambda device=device: not device.state.is_joining)
@@ -69,7 +69,7 @@ def run_seed(seed):
             swarm.devices[absent_names.pop(rng.randrange(len(absent_names)))].start()
         swarm.run_rounds(rng.choice([4, 8, 20]))
         value = read_value(swarm.devices["d"])
-        assert seed % 2 or value < MAX_VALUE, f"the estimate is {value} after {event}"
+        assert value < MAX_VALUE, f"the estimate is {value} after {event}"
     for name in suspended_names:
         swarm.destroy_disk(name)
     wait_for_convergence(swarm)

@@ -33,6 +33,11 @@ class ProvisionalAccount:
     # Whether the peer has stopped counting with provisional weight, and only keeps the mass.
     is_expired: bool = False
 
+    @property
+    def absent_weights(self) -> dict[int, int]:
+        """The joined weights of all peers that are known to have handed over. Some may have resumed since."""
+        return self.inherited_weights | self.withdrawn_weights
+
     def merge(self, inherited: "ProvisionalAccount") -> "ProvisionalAccount":
         is_unused = self.balance is None
         return ProvisionalAccount(

@@ -33,9 +33,8 @@ class WeightSearch(Component):
         self._majority_since = math.inf
         # Whether a partner has mixed mostly with provisional weight, which then moves this peer's estimate too.
         self._has_provisional_partner = False
-        # The last known `ProvisionalAccount.inherited_weights`, and the local time at which they changed.
-        self._inherited_weights: dict[int, int] = {}
-        self._inherited_at = -math.inf
+        # The local time at which this peer last learned of a handover.
+        self._handover_at = self._clock.local_time
 
     @property
     def is_searching(self) -> bool:
@@ -49,8 +48,6 @@ class WeightSearch(Component):
     def advance(self, *, is_leaving: bool, is_offering: bool) -> None:
         """Assume provisional weight if the search has timed out, unless an open offer has stated the old weight."""
         holding = self._state.holding
-        if (inherited_weights := holding.provisional_account.inherited_weights) != self._inherited_weights:
-            self._inherited_weights, self._inherited_at = inherited_weights, self._clock.local_time
         if holding.provisional_weight and 2 * holding.mixing_weight < holding.provisional_weight and not is_offering:
             # Debts have used it up.
             provisional_weight.assume_provisional_weight(self._writer)
@@ -93,21 +90,29 @@ class WeightSearch(Component):
             if each.joined_weight and (self._clock.is_recent(each.seen_at) or self._connections.get_by_peer_id(peer_id))
         }
 
-    def _compute_expected_weight(self) -> int:
-        """Return what this peer holds once the weight that its provisional mass is for has returned."""
+    def record_departure(self, peer_id: int) -> None:
+        self._handover_at = self._clock.local_time
+        if (observation := self._state.ledger.observations.get(peer_id)) is not None:
+            provisional_weight.record_withdrawals(self._writer, {peer_id: observation.joined_weight})
+
+    def _compute_expected_weight(self, mean_weight: int) -> int:
+        """Return what this peer holds once all weight has returned: `mean_weight`, unless peers have handed over.
+
+        Their weight spreads over the others. In a swarm that exceeds a view, they may have resumed unnoticed.
+        """
         state, clock = self._state, self._clock
-        inherited_weights = state.holding.provisional_account.inherited_weights
-        if not inherited_weights:
-            return min(self.compute_mean_joined_weight(), self._partner_mean_weight)
-        weights = self._list_recent_weights() | {state.ledger.peer_id: state.joined_weight}
-        # The weight of a peer that has handed over, and has not been seen since, spreads over the others.
-        cutoff = self._inherited_at + _SETTLING_ROUNDS * clock.period_s
-        absent_ids = {
-            peer_id
-            for peer_id in inherited_weights.keys() & weights.keys() - {state.ledger.peer_id}
-            if state.ledger.observations[peer_id].seen_at < cutoff and not self._connections.get_by_peer_id(peer_id)
-        }
-        return sum((inherited_weights | weights).values()) // (len(weights) - len(absent_ids))
+        absent_weights = state.holding.provisional_account.absent_weights
+        if not absent_weights or len(state.ledger.observations) > tuning.VIEW_SIZE:
+            return mean_weight
+        weights, cutoff = self._list_recent_weights(), self._handover_at + _SETTLING_ROUNDS * clock.period_s
+        partner_count = sum(
+            peer_id not in absent_weights
+            or state.ledger.observations[peer_id].seen_at > cutoff
+            or self._connections.get_by_peer_id(peer_id) is not None
+            for peer_id in weights
+        )
+        total_weight = sum((absent_weights | weights | {state.ledger.peer_id: state.joined_weight}).values())
+        return total_weight // (partner_count + 1)
 
     def release_mass_if_due(self) -> None:
         """Release the provisional mass if this peer holds nearly the mean joined weight.
@@ -122,9 +127,9 @@ class WeightSearch(Component):
             return
         samples.append((clock.swarm_round, state.holding.weight))
         held_weight = min(weight for _, weight in samples) if len(samples) == _SETTLING_ROUNDS else 0
-        fraction = held_weight / max(1, self._compute_expected_weight())
-        self._majority_since = min(self._majority_since, clock.now) if 2 * fraction > 1 else math.inf
-        if fraction >= tuning.MIN_REMAINING_WEIGHT_FRACTION:
+        mean_weight = min(self.compute_mean_joined_weight(), self._partner_mean_weight)
+        self._majority_since = min(self._majority_since, clock.now) if 2 * held_weight > mean_weight else math.inf
+        if held_weight >= tuning.MIN_REMAINING_WEIGHT_FRACTION * max(1, self._compute_expected_weight(mean_weight)):
             provisional_weight.release_mass(self._context, 1.0)
         elif clock.now - self._majority_since > self._settings.departure_timeout_s:
             provisional_weight.release_mass(self._context, 1.0, is_rest_departed=True)

@@ -229,6 +229,7 @@ class PairwiseMixer:
             exchange.expects_share = False
 
     def handle_departure(self, peer_id: int) -> None:
+        self._weight_search.record_departure(peer_id)
         if self._successor is not None and self._successor.peer_id == peer_id:
             self._successor = None
 

@@ -68,6 +68,14 @@ def save_account(writer: StateWriter, account: ProvisionalAccount) -> None:
         writer.write(ProvisionalMassReleased(0.0, account))
 
 
+def record_withdrawals(writer: StateWriter, joined_weights: dict[int, int]) -> None:
+    """Note that the peers in `joined_weights` have suspended or left, if this peer has provisional weight or mass."""
+    holding = writer.state.holding
+    if joined_weights and (holding.provisional_weight or holding.provisional_mass):
+        withdrawn_weights = merge_weights(holding.provisional_account.withdrawn_weights, joined_weights)
+        save_account(writer, replace(holding.provisional_account, withdrawn_weights=withdrawn_weights))
+
+
 def release_mass(context: PeerContext, fraction: float, *, is_rest_departed: bool = False) -> None:
     """Make `fraction` of the provisional mass pending. A `fraction` of 1 also drops the provisional weight.
 

@@ -9,7 +9,7 @@ import math
 from dataclasses import replace
 
 from pushsum.base import tuning
-from pushsum.ledger.provisional_account import WeightBalance, merge_weights
+from pushsum.ledger.provisional_account import WeightBalance
 from pushsum.ledger.records import ProvisionalWeightSet
 from pushsum.mixing import provisional_weight
 from pushsum.mixing.context import MixingComponent, MixingContext
@@ -34,17 +34,13 @@ class WeightReturn(MixingComponent):
         return not self._is_negligible(self._compute_balance(includes_unmerged=True).missing_weight)
 
     def record_withdrawals(self, change: GroupChange) -> None:
-        holding, old_members = self._state.holding, change.old.by_peer_id
-        if not (holding.provisional_weight or holding.provisional_mass):
-            return
+        old_members = change.old.by_peer_id
         withdrawn_weights = {
             peer_id: old.joined_weight
             for peer_id, new in change.new.by_peer_id.items()
             if not new.joined_weight and (old := old_members.get(peer_id)) and old.joined_weight
         }
-        account = holding.provisional_account
-        withdrawn_weights = merge_weights(account.withdrawn_weights, withdrawn_weights)
-        provisional_weight.save_account(self._writer, replace(account, withdrawn_weights=withdrawn_weights))
+        provisional_weight.record_withdrawals(self._writer, withdrawn_weights)
 
     def advance(self) -> None:
         """Release the mass of the weight that has returned, and count with no more weight than is missing."""
@@ -89,7 +85,7 @@ class WeightReturn(MixingComponent):
             else min(_get_held_weight(each), each.joined_weight)
             for each in group.members
         )
-        joined_weights = account.inherited_weights | account.withdrawn_weights
+        joined_weights = account.absent_weights
         joined_weights |= {key: each.joined_weight for key, each in group.by_peer_id.items() if each.joined_weight}
         return WeightBalance(present_weight, sum(joined_weights.values()) - present_weight)
 

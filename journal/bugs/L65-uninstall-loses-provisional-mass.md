@@ -1,0 +1,13 @@
+# L65: an uninstall without a handover loses provisional mass
+
+**Found by.** A review of the fix for L50.
+
+**Symptom.** One of three weightless phones was uninstalled while it ran. When the weight returned, a published update counted two thirds.
+
+**Cause.** The mass that the absent weight has yet to receive is on the phones' disks. The lost phone's weight is not, so it returns without its part.
+
+**Fix.** Open. Keeping the mass with the peer that saved it was tried (L50), and loses more. The survivors could create the lost part again, but cannot tell an uninstall from a stop, after which it would count twice.
+
+**Test.** `test_a_phone_that_is_uninstalled_without_a_handover_takes_no_updates_of_other_phones`, expected to fail.
+
+**Cost.** None.
