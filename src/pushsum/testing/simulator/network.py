@@ -16,6 +16,7 @@ from typing import Protocol
 
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S
 from pushsum.overlay.effects import Dial
+from pushsum.testing.simulator.processor import Processor
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.traffic import list_payloads
 from pushsum.wire.messages import MESSAGE_SERIALIZER, Message
@@ -62,6 +63,8 @@ class Host:
     counters: Counter[str] = field(default_factory=Counter)
     address_change_count: int = 0
     ip_versions: frozenset[int] = DUAL_STACK
+    # With None, computing takes no time.
+    processor: Processor | None = None
 
     @property
     def external_name(self) -> str:

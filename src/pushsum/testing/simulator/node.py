@@ -19,6 +19,7 @@ from pushsum.testing.simulator.documents import SimulatedDocuments
 from pushsum.testing.simulator.history import require
 from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.testing.simulator.network import Host, Network, Socket, format_address
+from pushsum.testing.simulator.processor import BATCH_COST, HANDSHAKE_COST
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.traffic import count_bytes_sent
 from pushsum.wire.messages import Message
@@ -86,6 +87,10 @@ class Node:
         self._inbound_count = self._wake_count = 0
         self._wake_time = math.inf
         self._wake_period_index = 0
+        # The work, in messages, that the host's processor has to do before the next batch.
+        self._pending_cost = 0
+        # While the processor does it, the callbacks that wait for that batch.
+        self._after_batch: list[Callable[[], object]] | None = None
         self._earlier_byte_count = count_bytes_sent(config.host.counters)
         document = supervisor.documents.newest.get(DocumentKind.SETTINGS)
         settings = decode_settings(document) if document else SignedSettings(0, world.settings)
@@ -139,6 +144,13 @@ class Node:
             return None
         return self._supervisor.run_guarded(lambda: self._process_batch(call))
 
+    def call_when_idle(self, callback: Callable[[], object]) -> None:
+        """Call `callback` now, or after the batch for which the node is using its host's processor."""
+        if self._after_batch is None:
+            callback()
+        else:
+            self._after_batch.append(callback)
+
     def handle_connected(self, socket: Socket) -> None:
         if socket.connection_id == 0:
             self._inbound_count += 1
@@ -159,8 +171,23 @@ class Node:
 
     def _queue_event(self, event: NetworkEvent) -> None:
         if not self._events:
-            self._scheduler.call_later(self._world.rng.random() * self._world.max_batch_delay_s, self.run_batch)
+            self._scheduler.call_later(self._world.rng.random() * self._world.max_batch_delay_s, self._start_batch)
         self._events.append(event)
+        self._pending_cost += HANDSHAKE_COST if isinstance(event, Connected) else 1
+
+    def _start_batch(self) -> None:
+        """Run a batch once the host's processor, if it has one, has done the pending work."""
+        if self._host.processor is None:
+            self.run_batch()
+        elif self._after_batch is None:
+            cost, self._pending_cost, self._after_batch = self._pending_cost + BATCH_COST, 0, []
+            self._host.processor.run_task(self._scheduler, cost, self._finish_computing)
+
+    def _finish_computing(self) -> None:
+        callbacks, self._after_batch = self._after_batch or [], None
+        self.run_batch()
+        for callback in callbacks:
+            callback()
 
     def _take_events(self) -> list[NetworkEvent]:
         """Return the queued events of the sockets that are open, and forget the sockets that they end."""
@@ -189,6 +216,9 @@ class Node:
 
     def _perform_output(self, output: BatchOutput) -> None:
         network = self._world.network
+        if self._host.processor is None:
+            self._pending_cost = 0
+        self._pending_cost += len(output.sends) + HANDSHAKE_COST // 2 * len(output.openings)
         for opening in output.openings:
             self._scheduler.log_event(self._host.name, "  open", opening)
             if isinstance(opening, Dial):
@@ -213,4 +243,4 @@ class Node:
             self._wake_count = self._wake_count + 1 if period_index == self._wake_period_index else 0
             self._wake_period_index = period_index
             require(self._wake_count < _MAX_WAKE_COUNT, "busy loop", self._host.name)
-            self.run_batch()
+            self._start_batch()
