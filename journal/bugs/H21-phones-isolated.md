@@ -7,9 +7,10 @@
 **Cause.** That peer was the coordinator and the only owner. The phones had closed their punched connections as idle, so
 nobody could introduce them.
 
-**Fix.** If no punching member coordinates or owns a stripe, each one that knows at most three public peers stays connected
-to the punching member with the lowest id. The loss of four or more public peers at once is not covered.
+**Fix.** Each punching member that knows at most three public peers stays connected to two others: those that coordinate or own a stripe,
+and then those with the lowest ids. A first fix kept only one, whose suspend left the others without an introducer until the next keepalive.
+The loss of four or more public peers at once is not covered.
 
 **Test.** `tests/protocol/test_last_public_peer.py`.
 
-**Cost.** One more connection, with keepalives, for each such phone. The member with the lowest id holds all of them.
+**Cost.** Up to two more connections, with keepalives, for each such phone. The two members with the lowest ids hold all of them.

@@ -3,6 +3,7 @@
 import pytest
 
 from pushsum.ledger.shares import Contact
+from pushsum.testing.simulator.swarm_checks import complete_handover
 from pushsum.wire.messages import Shuffle
 from tests.protocol.support import assert_converges_to, get_protocol, submit_update
 from tests.protocol.test_nat import create_nat_swarm
@@ -17,6 +18,17 @@ def test_punchable_phones_with_one_stripe_keep_averaging(mixing, phone_count):
     swarm.run_rounds(10)
     submit_update(swarm, "phone0", phone_count)
     assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("stripe_count", [1, 2])
+@pytest.mark.parametrize("suspended_index", range(4))
+def test_phones_keep_averaging_if_the_public_peer_fails_just_after_one_has_suspended(stripe_count, suspended_index):
+    swarm = create_nat_swarm("home", 4, stripe_count=stripe_count)
+    swarm.run_rounds(20)
+    complete_handover(swarm, f"phone{suspended_index}", is_permanent=False)
+    swarm.devices["public"].stop(is_power_lost=True)
+    swarm.run_rounds(10)
+    assert [each.get_status().group_size for each in swarm.devices.values() if each.node] == [3, 3, 3]
 
 
 @pytest.mark.parametrize(

@@ -21,6 +21,8 @@ from pushsum.wire.messages import Addresses, DialBackRequest, Hello
 _DIAL_BACK = "dial back"
 # With more public peers in the view, another one introduces the members of a group whose owners have failed.
 _MAX_STANDBY_CONTACT_COUNT = 3
+# The punching members to which each other one stays connected. One of them may suspend just before a failure.
+_INTRODUCER_COUNT = 2
 _logger = logging.getLogger(__name__)
 
 
@@ -90,7 +92,7 @@ class Reachability(Component):
             self._keep_rendezvous()
 
     def keep_standby_connection(self, configuration: GroupConfiguration) -> None:
-        """Stay connected to one punching member if all owners are public, so that it can introduce the others later."""
+        """Stay connected to two punching members, which can introduce the others if the public peers fail."""
         clock = self._clock
         if (
             self.is_public
@@ -104,13 +106,13 @@ class Reachability(Component):
             for each in configuration.members
             if each.connectivity is Connectivity.PUNCHING and each.capability > Capability.LEAVING
         }
-        needs_standby = contacts and contacts.keys().isdisjoint(
-            (configuration.coordinator.peer_id, *configuration.owner_ids)
-        )
-        if not needs_standby or min(contacts) == self._state.ledger.peer_id:
-            return
-        if (connection := self._connections.connect(contacts[min(contacts)])) and not connection.is_relayed:
-            self._connections.send_keepalive(connection)
+        # Every member is connected to these already.
+        sender_ids = contacts.keys() & {configuration.coordinator.peer_id, *configuration.owner_ids}
+        for peer_id in sorted(contacts.keys() - sender_ids)[: max(0, _INTRODUCER_COUNT - len(sender_ids))]:
+            if peer_id == self._state.ledger.peer_id:
+                break
+            if (connection := self._connections.connect(contacts[peer_id])) and not connection.is_relayed:
+                self._connections.send_keepalive(connection)
 
     @property
     def _keepalive_interval_s(self) -> float:
