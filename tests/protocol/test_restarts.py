@@ -51,7 +51,6 @@ def test_a_peer_suspends_within_two_rounds_of_resuming_and_then_leaves_no_blobs(
     assert_converges_to(swarm, 2.0)
 
 
-@pytest.mark.xfail(reason="H25", strict=True)
 def test_a_peer_whose_last_partners_are_mostly_absent_suspends_within_two_rounds(mixing):
     swarm = create_swarm("abcd", mixing=mixing)
     swarm.run_rounds(10)

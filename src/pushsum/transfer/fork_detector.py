@@ -1,8 +1,9 @@
 """Detection of old and cloned disks: those of other peers, this peer's own, and those of leavers that it succeeds.
 
-A restarted peer is fenced until a majority of its last group has checked its lineage, or for a few rounds. A conflict,
-early or late, turns the mass that the peer resumed into a debt; updates saved since are kept. The debtor checks the
-evidence itself, so a stale announcement is harmless.
+A restarted peer is fenced until a majority of its last group has checked its lineage, or for a few rounds. A handover
+does not wait for the members that have failed on every route. A conflict, early or late, turns the mass that the peer
+resumed into a debt; updates saved since are kept. The debtor checks the evidence itself, so a stale announcement is
+harmless.
 
 Only evidence with an incarnation in common locates a fork, so observers keep the entries that a peer no longer
 announces. Other evidence can still show that a copy exists. If it is repeated after a timeout in which no observer has
@@ -73,8 +74,8 @@ class ForkDetector(Component):
         """Let no mass move until `advance` has activated the incarnation that has just started."""
         self.is_fenced = True
 
-    def advance(self) -> None:
-        if self.is_fenced and self._can_activate():
+    def advance(self, *, is_handing_over: bool) -> None:
+        if self.is_fenced and self._can_activate(is_handing_over):
             self.is_fenced = False
             self._writer.write(records.Activated(is_unchecked=not self._replied_ids), sync=True)
             self._connections.broadcast(Activation(self._writer.sequence))
@@ -270,16 +271,23 @@ class ForkDetector(Component):
         for lineage in append_lineage(history, evidence):
             self._connections.send(connection, ForkCheckReply(lineage))
 
-    def _can_activate(self) -> bool:
+    def _can_activate(self, is_handing_over: bool) -> bool:
         clock, started_at = self._clock, self._started_at
         if self._is_accused:
             return False
         if len(self._ledger.chain) == 1 or self._membership.is_alone:
             return True
+        # The fence would outlast the timeout of `suspend`, for partners that cannot answer.
+        if is_handing_over and self._replied_ids and all(map(self._has_replied_or_failed, self._state.recent_partners)):
+            return True
         # A minority that answers a moment later may be the only one to know of a fork.
         has_heard_all = self._replied_ids >= self._partner_ids or clock.is_due(started_at + clock.failure_retry_s)
         timeout_s = max(tuning.FENCE_ROUNDS * clock.period_s, tuning.MIN_TIMEOUT_S * self._connections.is_dialing)
         return (self._ledger.head.is_confirmed and has_heard_all) or clock.is_due(started_at + timeout_s)
+
+    def _has_replied_or_failed(self, partner: Contact) -> bool:
+        is_awaited = partner.peer_id in self._partner_ids and partner.peer_id not in self._replied_ids
+        return not is_awaited or self._connections.has_failed(partner, self._started_at)
 
     def _list_chains(self) -> list[tuple[int | None, list[Incarnation]]]:
         """Return each chain with its liability key. The own one is last, since its rollback can drop liabilities."""
