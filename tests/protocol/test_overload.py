@@ -1,5 +1,8 @@
 """An overloaded peer costs time, and causes no further load."""
 
+import pytest
+
+from pushsum.testing.simulator.processor import Processor
 from pushsum.wire.messages import Acknowledgment
 from tests.protocol.support import (
     add_peer,
@@ -47,3 +50,26 @@ def test_handshake_that_outlasts_a_timeout_counts_as_failed_and_is_not_repeated(
     assert device.get_status().counters["dials"] == 1
     swarm.devices["a"].node.resume()
     assert_converges_to(swarm, 1.0)
+
+
+def count_handshakes(swarm):
+    return sum(host.counters["handshakes"] for host in swarm.network.hosts.values())
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_handshakes_end_soon_after_processor_contention(seed):
+    swarm = create_swarm("ab", seed=seed, round_period_s=2.0)
+    for index in range(22):
+        add_peer(swarm, f"phone{index}", nat_kind="home")
+    assert_converges_to(swarm, 1.0)
+    processor = Processor(message_s=8e-3)
+    for host in swarm.network.hosts.values():
+        host.processor = processor
+    swarm.run_rounds(20)
+    processor.message_s = 1e-3
+    swarm.run_rounds(15)
+    handshake_count = count_handshakes(swarm)
+    swarm.run_rounds(5)
+    assert count_handshakes(swarm) - handshake_count < len(swarm.devices)
+    submit_update(swarm, "a", 24.0)
+    assert assert_converges_to(swarm, 2.0) <= 6

@@ -1,11 +1,8 @@
 """An owner that answers just within every timeout."""
 
-import pytest
-
 from tests.protocol.support import create_swarm, find_non_owner, get_protocol, list_owners, submit_update
 
 
-@pytest.mark.xfail(reason="H47", strict=True, raises=AssertionError)
 def test_a_throttled_owner_loses_its_stripe_to_a_fast_member():
     swarm = create_swarm("abcde", stripe_count=1, round_period_s=1.0)
     (owner,), member = list_owners(swarm), find_non_owner(swarm)

@@ -71,6 +71,11 @@ class Connection:
         return self.remote
 
     @property
+    def remote_key(self) -> str | int | None:
+        """Identifies the other end across connections: by its address, which a dial knows too, or else by its id."""
+        return self.dialed_address if self.remote is None else self.remote.address or self.remote.peer_id
+
+    @property
     def is_waiting(self) -> bool:
         """Whether the other end owes a reply or its Hello."""
         return bool(self.requests) or self.ping_sent_at is not None or self.remote is None

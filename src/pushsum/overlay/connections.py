@@ -76,6 +76,8 @@ class Connections:
         self.requests = Requests(clock, effects)
         # What this peer has announced about itself.
         self.addresses = Addresses()
+        # The routes through neighbors that are under way. Written by `Traversal`.
+        self.route_count = 0
         self._avoids_relaying = False
         self._group_load = _GroupLoad()
         # For each tunnel or relay, the connections that carry it. The core does not see that traffic on them.
@@ -120,7 +122,19 @@ class Connections:
     @property
     def is_congested(self) -> bool:
         """Whether a dial that can wait should, because its handshake would delay those that are under way."""
-        return self.is_dialing and self.requests.has_slow_round_trips
+        return (self.is_dialing and self.requests.has_slow_round_trips) or not self.has_handshake_budget
+
+    @property
+    def has_handshake_budget(self) -> bool:
+        """Whether this peer is not overloaded, or has few enough open handshakes for one that is optional."""
+        if (factor := self.requests.overload_factor) == 1:
+            return True
+        # An older dial that has not reached its host costs nothing, and must not delay the dial to a running peer.
+        cutoff = self._clock.now - self.timeouts.base_s
+        opening = (each for each in self.requests.list_watched() if each.remote is None)
+        handshake_count = sum(each.has_reached_host or each.opened_at > cutoff for each in opening)
+        route_count = self.route_count + sum(isinstance(each, RouteRequested) for each in self._events)
+        return max(handshake_count, route_count) * factor**2 < tuning.MAX_HANDSHAKE_COUNT
 
     @property
     def relay_count(self) -> int:
@@ -163,6 +177,10 @@ class Connections:
         """Return whether `contact` is not connected, and has failed to answer on every route after `since`."""
         return contact.peer_id not in self._by_peer_id and self.dials.has_every_route_failed(contact, since)
 
+    def has_failed_attempt(self, contact: Contact, since: float) -> bool:
+        """Return whether the last dial to `contact` has failed, or every route has after `since`."""
+        return self.dials.has_failed(contact.address) or self.has_failed(contact, since)
+
     def translate_loopback(self, contact: Contact, sender: Connection) -> Contact:
         """Return `contact`, with the host of `sender` in place of a loopback host that is not this machine's."""
         address, own_address, remote_host = contact.address, self.addresses.public, sender.remote_host
@@ -183,13 +201,13 @@ class Connections:
         self.incompatible.observe_contact(contact)
         if contact.address is not None:
             self.dial(contact.address, contact.peer_id)
-        if self.dials.may_retry(contact.peer_id, contact.peer_id):
+        if self._may_retry(contact.peer_id, contact.peer_id):
             self._events.append(RouteRequested(contact))
         return None
 
     def dial(self, address: str, expected_peer_id: int | None = None) -> None:
         """Dial `address`, unless that is under way or has just been tried. A blocked address fails at once."""
-        if self.dials.get(address) or not self.dials.may_retry(address, expected_peer_id):
+        if self.dials.get(address) or not self._may_retry(address, expected_peer_id):
             return
         if occupant := next((each for each in self if each.contact.address == address and not each.is_relayed), None):
             self.dials.record_answer(address, occupant.contact.peer_id)
@@ -247,8 +265,8 @@ class Connections:
         """Record `contact` as the other end. Return False if `connection` is a duplicate, and has been closed."""
         connection.remote = contact
         self.dials.record_success(connection)
-        if connection.dialed_address is not None:
-            self.requests.record_round_trip(connection.opened_at)
+        if connection.is_outbound:
+            self.requests.record_handshake(connection)
         other = self._by_peer_id.get(contact.peer_id)
         # Of two simultaneous dials, both ends keep that of the lower id. Otherwise the older connection is dead.
         is_crossed = (
@@ -281,6 +299,7 @@ class Connections:
         """Make `addresses` this peer's own. If they are new, send them to every peer that has had its Hello."""
         if addresses != self.addresses:
             self.addresses = addresses
+            self.requests.overload.rendezvous = addresses.rendezvous
             self.broadcast(addresses)
             for connection in self._by_id.values():
                 if connection.remote is None and connection.is_outbound and not connection.is_probe:
@@ -299,7 +318,8 @@ class Connections:
 
     def send_keepalive(self, connection: Connection) -> None:
         """Keep both ends from closing `connection` as idle, which a ping does not, and learn the other end's load."""
-        self.send_request(connection, Keepalive(), _KEEPALIVE)
+        if _KEEPALIVE not in connection.requests:
+            self.send_request(connection, Keepalive(), _KEEPALIVE)
 
     def handle_keepalive(self, connection: Connection, message: Keepalive | KeepaliveReply) -> None:
         if isinstance(message, Keepalive):
@@ -397,7 +417,9 @@ class Connections:
 
     def start_round(self) -> None:
         clock = self._clock
-        cutoff = clock.now - max(tuning.MIN_IDLE_TIMEOUT_S, tuning.IDLE_TIMEOUT_ROUNDS * clock.period_s)
+        self.requests.start_round()
+        idle_timeout_s = max(tuning.MIN_IDLE_TIMEOUT_S, tuning.IDLE_TIMEOUT_ROUNDS * clock.period_s)
+        cutoff = clock.now - idle_timeout_s * self.requests.overload_factor
         carrier_ids = {carrier_id for ids in self._carrier_ids.values() for carrier_id in ids}
         for connection in self:
             if connection.used_at >= cutoff or connection.is_waiting:
@@ -407,14 +429,25 @@ class Connections:
             else:
                 self.close(connection)
 
+    def _may_retry(self, address_or_peer_id: str | int, expected_peer_id: int | None) -> bool:
+        """Return `Dials.may_retry`. After a failure, overload lengthens the interval and limits the handshakes."""
+        if not self.dials.may_retry(address_or_peer_id, expected_peer_id):
+            return False
+        if (outcome := self.dials.get_outcome(address_or_peer_id)) is None or outcome.peer_id is not None:
+            return True
+        interval_s = self._clock.failure_retry_s * self.requests.overload_factor
+        return self._clock.is_due(outcome.ended_at + interval_s) and self.has_handshake_budget
+
     def _handle_timeout(self, connection: Connection, timeout_s: float) -> None:
         """Record that `connection` has failed after `timeout_s`, and close it unless it is in its handshake.
 
         Repeating a handshake would only add to the other end's load.
         """
         clock, failure = self._clock, f"no answer within {timeout_s:.3g} s"
-        may_continue = clock.now < connection.opened_at + tuning.HANDSHAKE_ROUNDS * clock.period_s
-        if connection.remote is None and connection.has_reached_host and may_continue:
+        is_overloaded = self.requests.compute_overload_s(connection) > 0
+        round_count = tuning.OVERLOAD_HANDSHAKE_ROUNDS if is_overloaded else tuning.HANDSHAKE_ROUNDS
+        may_continue = clock.now < connection.opened_at + round_count * clock.period_s
+        if connection.remote is None and (connection.has_reached_host or connection.remote_host) and may_continue:
             if connection.dialed_address:
                 self.dials.record_failure(connection.dialed_address, failure)
             connection.silent_since = clock.now
@@ -426,15 +459,20 @@ class Connections:
         """Return `timeouts.failure_s` plus the longest queue that a publish can cause on the path of `connection`.
 
         A publish fills a link at one moment, before any round trip has measured that. A dial has no path yet.
+        Overload can make the result longer.
         """
         if connection.dialed_address and connection.remote is None and not connection.has_reached_host:
             return min(timeouts.failure_s, timeouts.max_dial_s)
-        relay_count = max(self.relay_count, (self.find_carrier(connection) or connection).relay_count)
+        carrier = self.find_carrier(connection) or connection
+        relay_count = max(self.relay_count, carrier.relay_count)
         is_slow = connection.remote is not None and connection.remote.peer_id in self._group_load.slow_peer_ids
         relay_queue_s = relay_count // tuning.RELAYS_PER_TIMEOUT * timeouts.failure_s
         owner_queue_s = self._group_load.owner_queue_timeouts * timeouts.failure_s
         member_queue_s = is_slow * tuning.SLOW_MEMBER_ROUNDS * self._clock.period_s
-        return timeouts.failure_s + max(relay_queue_s, owner_queue_s, member_queue_s)
+        overload_s = self.requests.compute_overload_s(connection, carrier)
+        max_extension_s = tuning.MAX_SILENCE_EXTENSION_ROUNDS * self._clock.period_s
+        silence_s = timeouts.base_s + overload_s + min(tuning.SILENCE_EXTENSION_FACTOR * overload_s, max_extension_s)
+        return max(silence_s, timeouts.failure_s + max(relay_queue_s, owner_queue_s, member_queue_s))
 
     def _renew_mappings(self) -> None:
         """Ping the silent connections, which a NAT would otherwise forget without telling either end."""

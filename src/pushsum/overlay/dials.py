@@ -41,8 +41,8 @@ class Dials:
         """Return the dial to `address` that is under way."""
         return self._by_address.get(address)
 
-    def get_outcome(self, address: str | None) -> DialOutcome | None:
-        return self._outcomes.get(address)
+    def get_outcome(self, address_or_peer_id: str | int | None) -> DialOutcome | None:
+        return self._outcomes.get(address_or_peer_id)
 
     def has_failed(self, address: str | None) -> bool:
         """Return whether nobody answered the last dial to `address`."""

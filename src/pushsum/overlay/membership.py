@@ -110,7 +110,7 @@ class Membership(Component):
         clock = self._clock
         if not clock.is_due(self._shuffle_at):
             return
-        self._shuffle_at = clock.now + max(
+        self._shuffle_at = clock.now + self._connections.requests.overload_factor * max(
             clock.period_s, tuning.MIN_SHUFFLE_DIAL_PERIOD_S if self._is_full else tuning.MIN_SHUFFLE_PERIOD_S
         )
         clock.schedule(self._shuffle_at)

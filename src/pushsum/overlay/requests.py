@@ -13,6 +13,7 @@ from pushsum.base.limits import compute_backoff_s
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connection import Connection
 from pushsum.overlay.effects import Effects
+from pushsum.overlay.overload import OverloadDetector
 from pushsum.overlay.timeouts import Timeouts
 from pushsum.wire.messages import Ping
 
@@ -27,11 +28,18 @@ class Requests:
         self._slowest_round_trip_s = 0.0
         # The timeout grows while nobody answers, until the next measured round trip.
         self._backoff_timeout_s = 0.0
+        self.overload = OverloadDetector()
+        # The total time in which this peer did not run. Each stall counts for at most the shortest timeout.
+        self.stalled_s = 0.0
 
     @property
     def timeouts(self) -> Timeouts:
-        measured_s = max(tuning.TIMEOUT_ROUND_TRIP_FACTOR * self._slowest_round_trip_s, self._backoff_timeout_s)
-        return Timeouts(self._clock.period_s, measured_s)
+        return self.compute_timeouts()
+
+    @property
+    def overload_factor(self) -> float:
+        """1 unless this peer, its rendezvous or most of its partners are overloaded. It slows what can wait."""
+        return 1 + self.compute_overload_s() / Timeouts(self._clock.period_s).base_s
 
     @property
     def uptime_s(self) -> float:
@@ -40,7 +48,23 @@ class Requests:
 
     @property
     def has_slow_round_trips(self) -> bool:
-        return self._slowest_round_trip_s > self.timeouts.congested_round_trip_s
+        return max(self._slowest_round_trip_s, self.overload.compute_delay_s()) > self.timeouts.congested_round_trip_s
+
+    def compute_timeouts(self, *connections: Connection) -> Timeouts:
+        """Return the intervals for an exchange on `connections`, which are at least those of `timeouts`."""
+        round_trip_s = max(self._slowest_round_trip_s, self.overload.compute_delay_s(*connections))
+        measured_s = max(tuning.TIMEOUT_ROUND_TRIP_FACTOR * round_trip_s, self._backoff_timeout_s)
+        return Timeouts(self._clock.period_s, measured_s)
+
+    def compute_overload_s(self, *connections: Connection) -> float:
+        """Return what overload adds to the shortest timeout of an exchange on `connections`."""
+        measured_s = tuning.TIMEOUT_ROUND_TRIP_FACTOR * self.overload.compute_delay_s(*connections)
+        timeouts = Timeouts(self._clock.period_s, measured_s)
+        return timeouts.failure_s - timeouts.base_s
+
+    def start_round(self) -> None:
+        cutoff = self._clock.now - self._clock.retry_s
+        self.overload.start_round(each for each in self._waiting if each.remote_host and each.silent_since < cutoff)
 
     def list_watched(self) -> list[Connection]:
         return list(self._waiting)
@@ -66,6 +90,7 @@ class Requests:
             return None
         # The duration may include a payload, so it can only lower the estimate.
         self._observe_round_trip(min(self._clock.now - sent_at, self._slowest_round_trip_s))
+        self.overload.record_round_trip(connection, self._clock.now - sent_at, is_upper_bound=True)
         return self._clock.now - sent_at
 
     def ping(self, connection: Connection, silent_since: float = math.inf) -> None:
@@ -85,15 +110,20 @@ class Requests:
             connection.ping_sent_at = None
             connection.requests = {key: time for key, time in connection.requests.items() if time >= ping_sent_at}
             if connection.progressed_at < ping_sent_at:
-                self.record_round_trip(ping_sent_at)
+                self.overload.record_round_trip(connection, self._measure_round_trip(ping_sent_at))
 
-    def record_round_trip(self, started_at: float) -> None:
-        """Measure a round trip without a payload, from `started_at` until now."""
-        self._observe_round_trip(min(self._clock.now - started_at, self.uptime_s))
+    def record_handshake(self, connection: Connection) -> None:
+        """Measure the outbound `connection`, whose Hello has just been answered."""
+        if connection.dialed_address is not None:
+            self._measure_round_trip(connection.opened_at)
+        self.overload.record_handshake(connection, min(self._clock.now - connection.opened_at, self.uptime_s))
 
     def extend_deadlines(self, duration_s: float) -> None:
         """Extend every deadline by `duration_s`, a time in which this peer did not run."""
-        self._observe_round_trip(min(duration_s, self.timeouts.request_s))
+        stall_s = min(duration_s, self.timeouts.request_s)
+        self._observe_round_trip(stall_s)
+        self.overload.record_stall(stall_s)
+        self.stalled_s += min(duration_s, self.timeouts.base_s)
         self._resumed_at = self._clock.now
         for connection in self._waiting:
             connection.silent_since = min(self._clock.now, connection.silent_since + duration_s)
@@ -101,6 +131,12 @@ class Requests:
     def back_off(self, expired_timeout_s: float) -> None:
         """Make the timeout longer than `expired_timeout_s`, until the next measured round trip."""
         self._backoff_timeout_s = compute_backoff_s(expired_timeout_s, 1, factor=tuning.TIMEOUT_BACKOFF_FACTOR)
+
+    def _measure_round_trip(self, started_at: float) -> float:
+        """Record and return a round trip without a payload, from `started_at` until now."""
+        duration_s = min(self._clock.now - started_at, self.uptime_s)
+        self._observe_round_trip(duration_s)
+        return duration_s
 
     def _observe_round_trip(self, duration_s: float) -> None:
         self._slowest_round_trip_s = max(self._slowest_round_trip_s * tuning.ROUND_TRIP_DECAY, duration_s)

@@ -79,7 +79,7 @@ class Traversal(Component):
             self._apply_event(route, RouteEvent.PUNCH_REQUESTED)
 
     def advance(self) -> None:
-        if self._clock.now >= self._review_at:
+        if self._clock.now >= self._review_at and self._connections.has_handshake_budget:
             self._review_tunnels()
         self._advance_dials()
         self._introducer.advance()
@@ -97,6 +97,7 @@ class Traversal(Component):
                 self._advance_search(route)
             elif (route.connection is not None and not is_opening) or self._has_timed_out(route):
                 self._end_step(route)
+        self._connections.route_count = len(self._routes)
 
     def handle_route_request(self, connection: Connection, request: RouteRequest) -> None:
         target = self._connections.get_by_peer_id(request.peer_id)
@@ -192,7 +193,7 @@ class Traversal(Component):
         It may have been opened before one end was public, after a transient failure, or on a poor relay.
         """
         clock, connections = self._clock, self._connections
-        self._review_at = clock.now + connections.timeouts.route_step_s
+        self._review_at = clock.now + connections.timeouts.route_step_s * connections.requests.overload_factor
         tunnels = [each for each in connections if each.is_relayed]
         for tunnel in tunnels:
             # An address that has failed is dialed again only when the tunnel is due.
@@ -232,6 +233,11 @@ class Traversal(Component):
             duration_s = 0.0
         else:
             duration_s = timeouts.route_step_s
+        neighbors = filter(None, map(self._connections.get_by_peer_id, route.replies))
+        overload_s = self._connections.requests.compute_overload_s(*neighbors)
+        # A punch that is given up too early moves its load to a relay.
+        if overload_s and route.state is not RouteState.DIALING:
+            duration_s = max(duration_s, timeouts.base_s + overload_s)
         route.deadline = self._clock.now + duration_s
         self._clock.schedule(route.deadline)
 

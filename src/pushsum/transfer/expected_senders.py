@@ -64,11 +64,13 @@ class ExpectedSenders(Component):
 
     def start_round(self, departure_timeout_s: float) -> None:
         """Ask the inactive senders that are connected, and forget those that are silent for `departure_timeout_s`."""
+        # A member of this peer's group counts it, so it would answer in every round that it is not idle.
+        member_ids = {each.contact.peer_id for each in self._state.counted if self._state.holding.weight}
         for peer_id, activity in list(self._activities.items()):
             age_s, connection = self._clock.now - activity.time, self._connections.get_by_peer_id(peer_id)
             if age_s > departure_timeout_s:
                 self.remove_sender(peer_id)
-            elif connection is not None and age_s > _REQUEST_DELAY_ROUNDS * self._clock.period_s:
+            elif connection and peer_id not in member_ids and age_s > _REQUEST_DELAY_ROUNDS * self._clock.period_s:
                 self.send_request(connection)
 
     def send_request(self, connection: Connection) -> None:

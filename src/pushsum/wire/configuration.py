@@ -71,6 +71,8 @@ class Member:
     has_saved_step: bool = True
     # Whether it is training, and has an update to offer or will probably save another step.
     expects_step: bool = False
+    # Whether its former group has merged to get weight for a member that has not arrived yet.
+    awaits_member: bool = False
 
     @property
     def is_public(self) -> bool:

@@ -230,7 +230,8 @@ class Coordinator(Component):
         """Return whether `members` split into `halves` now.
 
         A group that merged to get weight must not split before it has moved, nor into a half that lacks it.
-        A split waits for one timeout, because the member that needs the weight may be the last of its group to arrive.
+        The member that needs the weight may be the last of its group to arrive, so the split waits while the others
+        await it. It also waits for one timeout, since members of release 0.3 do not say so.
         A member's pending correction is summed first, since a half may have too little of the mass that it cancels.
         A slow group first mixes: a split returns a copy of each sum to each member that leaves, which syncs again.
         """
@@ -240,6 +241,7 @@ class Coordinator(Component):
         lacks_weight = any(
             2 * each.weight < min(each.target_weight, each.joined_weight) for each in assign_target_weights(members)
         )
+        lacks_weight |= any(each.awaits_member for each in members)
         lacks_weight |= any(GroupConfiguration(0, 0, tuple(half), (), False).has_insufficient_weight for half in halves)
         is_slow = members[0].capability is Capability.SLOW
         is_ready = not lacks_weight and (not is_slow or all(each.is_merged for each in members))

@@ -30,7 +30,9 @@ class Follower(Component):
         return self._connections.has_failed(self.coordinator, max(self.answered_at, self._started_at))
 
     def is_answer_overdue(self) -> bool:
-        return self._clock.is_due(self.answered_at + self._connections.timeouts.coordinator_silence_s)
+        connection = self._connections.get_by_peer_id(self.coordinator.peer_id)
+        timeouts = self._connections.requests.compute_timeouts(*filter(None, [connection]))
+        return self._clock.is_due(self.answered_at + timeouts.coordinator_silence_s)
 
     def record_answer(self, estimate_digest: int) -> None:
         self.answered_at, self._digest = self._clock.now, estimate_digest

@@ -36,6 +36,9 @@ class Formation(Component):
         self._role_state: Coordinator | Follower | None = None
         # In FAILING_OVER, when the first failed coordinator last answered.
         self._failover_at = self._clock.now
+        # The members for which this peer's former group lacked weight, and until when they may follow it.
+        self._awaited_ids: set[int] = set()
+        self._awaited_until = -math.inf
         self._start_group(own)
 
     @property
@@ -79,6 +82,8 @@ class Formation(Component):
 
     def advance(self, own: OwnStatus, unreachable_owner_ids: tuple[int, ...], *, may_send_weight: bool) -> None:
         """Take the role's due steps. `may_send_weight` says that the mass of the peer's weight is in its estimate."""
+        if self._is_awaiting_member():
+            own = replace(own, member=replace(own.member, awaits_member=True))
         if isinstance(self._role_state, Follower):
             self._advance_follower(self._role_state, own, unreachable_owner_ids, may_send_weight)
         if isinstance(self._role_state, Coordinator):
@@ -141,6 +146,19 @@ class Formation(Component):
         else:
             self._follow(connection.resolve(redirect.coordinator)).inherit_deadline(follower)
 
+    def _await_members_without_weight(self) -> None:
+        """Note the members whose updates the present group, which this peer is leaving, has too little weight for."""
+        group = self.configuration
+        members = (each for each in group.members if not group.can_take_updates(each.weight, each.joined_weight))
+        if peer_ids := {each.contact.peer_id for each in members} - {self._state.ledger.peer_id}:
+            self._awaited_ids = peer_ids
+            self._awaited_until = self._clock.now + tuning.MAX_MEMBER_ARRIVAL_ROUNDS * self._clock.period_s
+
+    def _is_awaiting_member(self) -> bool:
+        if self._awaited_ids and self.is_settled:
+            self._awaited_ids -= self.configuration.by_peer_id.keys()
+        return bool(self._awaited_ids) and not self._clock.is_due(self._awaited_until)
+
     def _apply_event(self, event: RoleEvent) -> None:
         self.role = ROLE_TRANSITIONS[self.role][event]
 
@@ -156,6 +174,8 @@ class Formation(Component):
         self._clock.schedule(self._clock.now)
 
     def _follow(self, coordinator: Contact) -> Follower:
+        if self.is_settled:
+            self._await_members_without_weight()
         self._apply_event(RoleEvent.REDIRECTED)
         follower = Follower(self._context, self._weight_sender, coordinator)
         self._replace_role_state(follower)
@@ -218,14 +238,16 @@ class Formation(Component):
         candidates = [each.contact for each in (coordinator, *others) if each.capability]
         if self.role is not Role.FAILING_OVER:
             self._failover_at = follower.answered_at
-            # All candidates are tried at once, since a partition may have taken most of them.
-            for contact in candidates if self.is_settled else ():
-                if connections.is_congested:
-                    break
-                if contact.peer_id != own_id and (connection := connections.connect(contact)) is not None:
-                    connections.ping(connection)
+        remaining = [each for each in candidates if not connections.has_failed(each, self._failover_at)]
+        # Later candidates are checked meanwhile: a few at first, and all once a second failure suggests a partition.
+        dial_count = len(remaining) if self.role is Role.FAILING_OVER else tuning.FAILOVER_DIAL_COUNT
+        for index, contact in enumerate(remaining if self.is_settled else ()):
+            if (connection := connections.get_by_peer_id(contact.peer_id)) is not None:
+                connections.ping(connection)
+            elif contact.peer_id != own_id and index < dial_count and not connections.is_congested:
+                connections.connect(contact)
         self._apply_event(RoleEvent.COORDINATOR_FAILED)
-        successor = next((each for each in candidates if not connections.has_failed(each, self._failover_at)), None)
+        successor = next(iter(remaining), None)
         if successor is None or self._clock.now > self._failover_at + connections.timeouts.failover_s:
             self._apply_event(RoleEvent.TIMED_OUT)
             self._start_group(own)

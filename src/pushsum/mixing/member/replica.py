@@ -231,5 +231,10 @@ class Replica(MixingComponent):
             if own_id < owner_id or own_id not in configuration.stripes_by_owner or since < clock.now:
                 self._connections.connect(configuration.by_peer_id[owner_id].contact)
         cutoff = clock.now - self._connections.timeouts.owner_unreachable_s
-        self.unreachable_owner_ids = tuple(key for key, since in self._disconnected_since.items() if since < cutoff)
+        # A new owner is busy with the handshakes of all members, and its successor would be too.
+        self.unreachable_owner_ids = tuple(
+            key
+            for key, since in self._disconnected_since.items()
+            if since < cutoff and self._connections.has_failed_attempt(configuration.by_peer_id[key].contact, since)
+        )
         self._check_at = clock.now + (self._connections.timeouts.owner_check_s if missing_ids else clock.period_s)
