@@ -323,3 +323,10 @@ def test_the_disk_reserve_of_a_peer_that_rebases_covers_one_rebase(can_rebase, e
     budget, settings = Budget(duration_s=1, disk_bytes=100e6), SwarmSettings(group_size=4)
     schedule = BudgetSchedule(budget, schema, settings, lambda: 0, lambda: 70_000_000, 0.0, can_rebase=can_rebase)
     assert schedule.update_throttle(1.0) is expected
+
+
+def test_the_disk_reserve_covers_a_handover_and_an_opening():
+    schema = TensorSchema.from_tensors({"w": np.zeros(1_000_000, np.float32)})
+    budget, written_bytes = Budget(duration_s=1, disk_bytes=100e6), (100 - 16 - 8) * schema.size
+    schedule = BudgetSchedule(budget, schema, SwarmSettings(group_size=4), lambda: 0, lambda: written_bytes, 0.0)
+    assert schedule.update_throttle(1.0) is Throttle.HAND_OVER

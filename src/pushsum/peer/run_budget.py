@@ -32,6 +32,8 @@ _RELEASE_FRACTION = 0.9
 _MIN_BURST_FRACTION = 0.25
 # A small budget keeps the rest for catching up and one update.
 _MAX_RESERVE_FRACTION = 0.5
+# `leave` sends, and an opening writes, the pending mass of a dormant peer as float64, whatever the encoding.
+_UNROUNDED_BYTES_PER_PARAMETER = 8.5
 _MAX_VALUE = 1e18
 
 
@@ -46,16 +48,16 @@ class _Costs:
     # What one more batch may need. With less than this left, the peer disconnects even if it holds weight.
     margin: float
     minimum: float
+    # A limit has a reserve for the unrounded mass only if this much remains for a burst and its handover.
+    min_active: float
     # Added to the reserve of a peer that rebases, which it must do before it can hand over after a long sleep.
     rebase: float = 0
-    # Added to the reserve, for the unrounded float64 mass that `leave` sends whatever the encoding.
-    leave: float = 0
 
 
 _COSTS = {
-    "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8, leave=8.5),
+    "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8, min_active=4),
     # The minimum also covers opening and one snapshot, without which the log would grow from run to run.
-    "disk_bytes": _Costs(burst=16, reserve=16, margin=4, minimum=36, rebase=16),
+    "disk_bytes": _Costs(burst=16, reserve=16, margin=4, minimum=36, min_active=36, rebase=16),
 }
 
 
@@ -123,13 +125,12 @@ class _Account:
         self._margin_bytes = costs.margin * scale
         # New settings or a larger model can put a running budget below its minimum.
         available_bytes = max(limit_bytes, costs.minimum * scale)
-        leave_bytes = costs.leave * parameter_count
-        # A budget that cannot pay for both a burst and a leave pays for the burst.
-        if (1 - _MAX_RESERVE_FRACTION) * (available_bytes - leave_bytes) < _MIN_BURST_FRACTION * self._burst_bytes:
-            leave_bytes = 0
-        reserve_bytes = min(costs.reserve * scale, _MAX_RESERVE_FRACTION * (available_bytes - leave_bytes))
+        unrounded_bytes = _UNROUNDED_BYTES_PER_PARAMETER * parameter_count
+        if available_bytes - unrounded_bytes < costs.min_active * scale:
+            unrounded_bytes = 0
+        reserve_bytes = min(costs.reserve * scale, _MAX_RESERVE_FRACTION * (available_bytes - unrounded_bytes))
         self._max_overdraft_bytes = self._burst_bytes + reserve_bytes
-        self.releasable_bytes = self._limit_bytes - reserve_bytes - leave_bytes
+        self.releasable_bytes = self._limit_bytes - reserve_bytes - unrounded_bytes
         self._initial_bytes = min(self.releasable_bytes, opening_bytes + self._burst_bytes)
 
     @property
