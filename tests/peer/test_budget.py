@@ -295,7 +295,6 @@ def test_a_throttled_peer_stays_throttled_across_restarts(open_pair, open_peer, 
     wait_until(lambda: has_converged(host, create_tensors(0)["w"] + total / 3))
 
 
-@pytest.mark.xfail(reason="H7", raises=StorageError)
 def test_a_dormant_peer_opens_after_restarts_have_spent_its_disk_budget(open_pair, open_peer):
     limits = {"duration_s": NIGHT_S, "disk_bytes": MIN_DISK_BYTES}
     _, phone = open_pair(**limits)

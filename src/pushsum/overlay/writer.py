@@ -2,6 +2,8 @@
 
 import random
 
+import xxhash
+
 from pushsum.base.arrays import Buffer
 from pushsum.ledger.ledger import ResumedMass
 from pushsum.ledger.records import MassResumed, Record
@@ -36,6 +38,20 @@ class StateWriter:
 
     def save_blocks(self, blocks: tuple[Block, ...]) -> str | None:
         return self.save_blob("mass", BLOCKS_SERIALIZER.encode(blocks)) if blocks else None
+
+    def save_held_mass(self) -> str | None:
+        """Return the name of a blob with the disk's mass. It is that of the last start if the mass has not changed."""
+        if not (blocks := self.state.list_blocks()):
+            return None
+        parts = BLOCKS_SERIALIZER.encode(blocks)
+        digest = xxhash.xxh3_128()
+        for part in parts:
+            digest.update(part)
+        prefix = f"mass-{digest.hexdigest()}"
+        for mass in self.state.ledger.head.resumed:
+            if mass.blob_name is not None and mass.blob_name.startswith(prefix):
+                return mass.blob_name
+        return self.save_blob(prefix, parts)
 
     def load_blocks(self, blob_name: str, weight: int) -> tuple[Block, ...]:
         return self.state.load_mass(blob_name, weight, self.archive.load_blob)
