@@ -5,15 +5,17 @@
 **Symptom.** Opening raised `StorageError` once `disk_bytes` was spent. Other peers can drain a reserve, and a handover then
 times out. 4 of 400 seeds with budgets failed. The last phones awake worsen the model.
 
-**Cause.** Each opening saved a copy of the pending mass, for which nothing was reserved. The reserve also pays for other peers'
+**Cause.** Each opening saved a copy of the pending mass, for which nothing was reserved, and 64 KiB of zeros ahead of the log. The reserve also pays for other peers'
 requests. The seeds were not traced.
 
 **Fix.** An opening reuses the last opening's copy if the mass has the same digest, and a limit of at least 44.5 bytes a parameter
-reserves one copy. Exempting openings would let a crash loop exceed `disk_bytes`.
+reserves one copy, which no handover may spend. A reopened log gets no zeros during its first 4 KiB. Exempting openings would let a crash loop exceed `disk_bytes`.
 
-**What remains.** With a smaller limit, or after a handover that exceeded its reserve, the first opening can still fail.
+A first attempt only reused and reserved the copy. Its test still failed, because each opening wrote 66 kB, nearly all of it those zeros.
+
+**What remains.** With a smaller limit, the first opening can still fail. So can one after thousands of others, since each writes a few records.
 The other symptoms were not attempted, and have no test.
 
-**Test.** `test_a_dormant_peer_opens_after_restarts_have_spent_its_disk_budget` and `test_the_disk_reserve_covers_a_handover_and_an_opening`.
+**Test.** `test_a_dormant_peer_opens_after_restarts_have_spent_its_disk_budget`, and the last three tests of `tests/peer/test_budget.py`. One is an expected failure.
 
 **Cost.** 8.5 bytes a parameter of a disk budget, and one hash of the mass at each start.

@@ -329,3 +329,18 @@ def test_the_disk_reserve_covers_a_handover_and_an_opening():
     budget, written_bytes = Budget(duration_s=1, disk_bytes=100e6), (100 - 16 - 8) * schema.size
     schedule = BudgetSchedule(budget, schema, SwarmSettings(group_size=4), lambda: 0, lambda: written_bytes, 0.0)
     assert schedule.update_throttle(1.0) is Throttle.HAND_OVER
+
+
+def test_a_handover_disconnects_before_it_spends_the_reserve_for_an_opening():
+    schema = TensorSchema.from_tensors({"w": np.zeros(1_000_000, np.float32)})
+    budget, written_bytes = Budget(duration_s=1, disk_bytes=100e6), (100 - 9) * schema.size
+    schedule = BudgetSchedule(budget, schema, SwarmSettings(group_size=4), lambda: 0, lambda: written_bytes, 0.0)
+    assert schedule.update_throttle(1.0) is Throttle.DISCONNECT
+
+
+@pytest.mark.xfail(reason="H7", strict=True, raises=AssertionError)
+def test_the_smallest_disk_budget_reserves_an_opening():
+    schema = TensorSchema.from_tensors({"w": np.zeros(1_000_000, np.float32)})
+    budget, written_bytes = Budget(duration_s=1, disk_bytes=38e6), (38 - 8) * schema.size
+    schedule = BudgetSchedule(budget, schema, SwarmSettings(group_size=4), lambda: 0, lambda: written_bytes, 0.0)
+    assert schedule.update_throttle(1.0) is Throttle.DISCONNECT

@@ -52,12 +52,14 @@ class _Costs:
     min_active: float
     # Added to the reserve of a peer that rebases, which it must do before it can hand over after a long sleep.
     rebase: float = 0
+    # Whether the reserve for the unrounded mass is for the next opening, so that no handover may spend it.
+    reserves_opening: bool = False
 
 
 _COSTS = {
     "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8, min_active=4),
     # The minimum also covers opening and one snapshot, without which the log would grow from run to run.
-    "disk_bytes": _Costs(burst=16, reserve=16, margin=4, minimum=36, min_active=36, rebase=16),
+    "disk_bytes": _Costs(burst=16, reserve=16, margin=4, minimum=36, min_active=36, rebase=16, reserves_opening=True),
 }
 
 
@@ -128,6 +130,7 @@ class _Account:
         unrounded_bytes = _UNROUNDED_BYTES_PER_PARAMETER * parameter_count
         if available_bytes - unrounded_bytes < costs.min_active * scale:
             unrounded_bytes = 0
+        self._margin_bytes += costs.reserves_opening * unrounded_bytes
         reserve_bytes = min(costs.reserve * scale, _MAX_RESERVE_FRACTION * (available_bytes - unrounded_bytes))
         self._max_overdraft_bytes = self._burst_bytes + reserve_bytes
         self.releasable_bytes = self._limit_bytes - reserve_bytes - unrounded_bytes

@@ -44,6 +44,8 @@ _MAX_JOINED_FRAME_SIZE = 1 << 14
 # 60% more syncs a second, and writes those frames' bytes twice (journal/storage.md).
 _MAX_PREALLOCATED_FRAME_SIZE = 1 << 13
 _MAX_PREALLOCATION_SIZE = 1 << 16
+# A reopened file first grows by this much without them, since a dormant peer writes less in a whole run.
+_PREALLOCATION_DELAY_SIZE = 1 << 12
 FILE_HEADER_SIZE = _HEADER_SIZE
 # The most that a frame adds to its payload, with the file headers of its sync and of closing.
 MAX_FRAME_OVERHEAD = _MAX_PREALLOCATION_SIZE + 6 * _HEADER_SIZE
@@ -67,6 +69,7 @@ class FrameFile:
         self.version = FORMAT_VERSION
         self.size = self.synced_size = _HEADER_SIZE
         self._allocated_size = 0
+        self._preallocation_offset = _HEADER_SIZE
 
     def scan_frames(self) -> Iterator[Frame]:
         """Verify and yield each frame, up to the end of the file or a torn tail."""
@@ -92,6 +95,7 @@ class FrameFile:
     def repair_tail(self) -> None:
         """Drop a torn tail, and make every frame before it durable."""
         self.trim_file()
+        self._preallocation_offset = self.size + _PREALLOCATION_DELAY_SIZE
         # After a failed sync Linux keeps the pages in its cache but marks them clean, so syncing is not enough.
         for offset in range(self.synced_size, self.size, _CHUNK_SIZE):
             self.file.write(offset, [self.file.read(offset, min(_CHUNK_SIZE, self.size - offset))])
@@ -114,7 +118,11 @@ class FrameFile:
         is_header_deferred = _has_single_byte_sector(parts, self.size + _HEADER_SIZE)
         parts.insert(0, bytes(_HEADER_SIZE) if is_header_deferred else header)
         end = self.size + _HEADER_SIZE + padded_size
-        if end > self._allocated_size and size <= _MAX_PREALLOCATED_FRAME_SIZE and self.size > _HEADER_SIZE:
+        if (
+            end > self._allocated_size
+            and size <= _MAX_PREALLOCATED_FRAME_SIZE
+            and self.size > self._preallocation_offset
+        ):
             parts.append(bytes(min(_MAX_PREALLOCATION_SIZE, end // 2)))
             self._allocated_size = end + len(parts[-1])
         self.file.write(self.size, parts)
