@@ -16,9 +16,19 @@ hide its sender only if their bounds resembled the update's, which they do not k
 so this is their usual case. These uploads are counted in `exposed_uploads`.
 
 A handover takes up to two rounds, which is also the default timeout of `suspend`, so any wait for a batch would make it time out.
+An attempt kept only 0.7 rounds after the batch instead of 2. Six members stepped every two rounds, with batches of at least four, and one suspended:
+
+| Round trip in rounds | Of 20 suspends, exposed before and after | Timed out before and after |
+|---|---|---|
+| 0.005 | 12, 7 | 0, 0 |
+| 0.1 | 11, 6 | 0, 5 |
+
+It was dropped: it hides under half of those steps, and a phone whose `suspend` times out keeps its weight.
+
 Phones on budgets could fill batches if they woke at common times. That was not built, and would not cover a first burst, which starts at the opening.
 
-**Test.** The first four tests of `tests/protocol/test_exposure.py`. `test_the_only_update_of_a_group_is_not_exposed` is an expected failure.
+**Test.** The first four tests of `tests/protocol/test_exposure.py`. `test_the_only_update_of_a_group_is_not_exposed` and
+`test_a_suspend_with_the_default_timeout_exposes_no_step` are expected failures.
 
 **Cost.** Fast members publish at the pace of the eighth fastest. The last steps of a run wait until 4 rounds after the others' last, or 2.5
 of their intervals, and at most 30 rounds, instead of 4. A sparse step costs the bytes of a dense one, and one more rotation.

@@ -9,7 +9,7 @@ from pushsum.fleet.metrics_window import decode_share
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.shares import read_block
 from pushsum.node.handover import Throttle
-from pushsum.peer.interface import DEFAULT_TIMEOUT_S
+from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.wire.messages import MaskedUpload, UploadInvitation, UploadOffer
@@ -189,6 +189,20 @@ def test_the_only_update_of_a_group_is_not_exposed():
     submit_steps(swarm, members[0])
     wait_for_convergence(swarm)
     assert not any(share.kind.has_update for share in list_mass_shares(sent))
+
+
+@pytest.mark.xfail(reason="P1", strict=True, raises=AssertionError)
+def test_a_suspend_with_the_default_timeout_exposes_no_step():
+    swarm, members = create_group()
+    submit_steps(swarm, NAMES)
+    swarm.run_rounds(2)
+    sent, device = record_messages(swarm), swarm.devices[members[0]]
+    submit_steps(swarm, device.name)
+    device.hand_over(DEFAULT_SUSPEND_TIMEOUT_S, is_permanent=False)
+    swarm.run_rounds(1.5)
+    submit_steps(swarm, NAMES.replace(device.name, ""))
+    swarm.run_rounds(2)
+    assert not list_exposed_invitations(sent)
 
 
 @pytest.mark.xfail(reason="P2", strict=True, raises=AssertionError)
