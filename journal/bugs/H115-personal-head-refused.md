@@ -6,7 +6,7 @@
 
 **Cause.** One equal shape attributed an optimizer's state to the model.
 
-**Fix.** The largest leaf of either must have its shape in the other. JAX arrays have no identity across steps, so a head whose kernel has a shared shape is still refused, with an error that names the remedy.
+**Fix.** A matrix, or the largest leaf of either, must have its shape in the other. The second condition alone missed an optimizer of a shared body and a larger personal head. JAX arrays have no identity across steps, so a head whose kernel has a shared shape is still refused, with an error that names the remedy.
 
 **Test.** `test_the_schedule_free_state_of_a_personal_head_is_accepted`.
 

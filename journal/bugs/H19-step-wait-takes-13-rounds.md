@@ -17,3 +17,4 @@ wait still exceeds 6 rounds.
 
 **After idle time** that wait took 31 rounds, as a later check found. The time before a peer's first step counted as an interval for four steps.
 It, and a pause of over K rounds, now count only while no other is known (`test_idle_time_before_a_run_does_not_delay_its_last_step`).
+After exactly one step of each member it still takes that long: nothing tells idle time from slow training then, and a shorter wait exposes steps.

@@ -101,6 +101,22 @@ def test_a_signal_handler_can_suspend_the_peer_during_a_log_call(credentials_pat
     assert run_with_peer(program, credentials_path, tmp_path).split() == ["True"]
 
 
+def test_a_signal_handler_can_suspend_the_peer_during_get_logger(credentials_path, tmp_path):
+    program = """
+        import logging, signal
+        class Logger(logging.Logger):
+            def __init__(self, name):
+                super().__init__(name)
+                signal.raise_signal(signal.SIGTERM)
+        peer = open_peer()
+        logging.root.setLevel(logging.WARNING)
+        signal.signal(signal.SIGTERM, lambda *_: print(peer.suspend(), flush=True))
+        logging.setLoggerClass(Logger)
+        logging.getLogger("application")
+    """
+    assert run_with_peer(program, credentials_path, tmp_path).split() == ["None"]
+
+
 @pytest.mark.parametrize("method_name", ["get_checkpoint", "close"])
 def test_a_handler_can_close_the_peer_at_any_line_of_a_call(credentials_path, tmp_path, method_name):
     program = f"""

@@ -59,18 +59,21 @@ def test_steps_wait_for_members_that_train_slowly():
     assert sum_counter(swarm, "exposed_uploads") == 0
 
 
-@pytest.mark.parametrize(("earlier_step_count", "idle_rounds"), [(0, 16), (2, 45)])
-def test_idle_time_before_a_run_does_not_delay_its_last_step(earlier_step_count, idle_rounds):
+@pytest.mark.parametrize(
+    ("earlier_step_count", "idle_rounds", "step_count"),
+    [(0, 16, 3), (2, 45, 3), pytest.param(0, 16, 1, marks=pytest.mark.xfail(reason="H19", strict=True))],
+)
+def test_idle_time_before_a_run_does_not_delay_its_last_step(earlier_step_count, idle_rounds, step_count):
     swarm, _ = create_group()
     for _ in range(earlier_step_count):
         submit_steps(swarm, NAMES)
         swarm.run_rounds(1)
     swarm.run_rounds(idle_rounds)
-    for names in [NAMES] * 3 + ["a"]:
+    for names in [NAMES] * step_count + ["a"]:
         submit_steps(swarm, names)
         swarm.run_rounds(1)
     swarm.run_rounds(5)
-    assert swarm.devices["a"].get_status().mixed_update_index == earlier_step_count + 4
+    assert swarm.devices["a"].get_status().mixed_update_index == earlier_step_count + step_count + 1
 
 
 def test_the_last_step_converges_once_the_others_have_stopped():

@@ -55,6 +55,16 @@ def test_a_schedule_free_optimizer_keeps_what_the_trainer_loads(swarm, join_trai
     assert actual[0] == pytest.approx(0, abs=1e-3) if is_rollback else actual[0] < -0.5
 
 
+def test_the_schedule_free_state_of_a_shared_body_and_a_larger_head_is_refused(join_trainer):
+    optimizer, trained = optax.contrib.schedule_free_sgd(0.1), (jnp.ones((2, 2)), jnp.ones((2, 5)))
+    state = optimizer.init(trained)
+    trainer = join_trainer({"frozen": jnp.ones((9, 2)), "body": trained[0]}, trainer_class=pushsum.JaxTrainer)
+    _, state = optimizer.update(trained, state, trained)
+    trainer.params = jax.tree.map(lambda leaf: leaf + 1, trainer.params)
+    with pytest.raises(pushsum.InvalidInputError, match="join with the pair"):
+        trainer.step()
+
+
 def test_the_schedule_free_state_of_a_personal_head_is_accepted(join_trainer):
     optimizer, head = optax.contrib.schedule_free_sgd(0.1), (jnp.ones((2, 2)), jnp.ones(2))
     state = optimizer.init(head)

@@ -3,7 +3,7 @@
 import logging
 import re
 
-from pushsum.base.log_relay import relay_record
+from pushsum.base.log_relay import attach_relay
 
 # C0 and C1 controls, line separators, bidirectional overrides, and the surrogates of undecodable file names.
 _CONTROL_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud800-\udfff]")
@@ -22,7 +22,7 @@ def escape_library_logs() -> None:
     for name, logger in list(logging.root.manager.loggerDict.items()):
         if name.partition(".")[0] == "pushsum" and isinstance(logger, logging.Logger):
             logger.addFilter(_escape_record)
-            logger.addFilter(relay_record)
+            attach_relay(logger)
 
 
 def _escape_record(record: logging.LogRecord) -> bool:

@@ -38,7 +38,7 @@ class LogRelay:
     def _handle_records(self) -> None:
         while item := self._records.get():
             record, is_handled = item
-            # This applies the filters again, also those that the application added after `relay_record`.
+            # This applies the filters again, also those that the application added after `_relay_record`.
             logging.getLogger(record.name).handle(record)
             self._is_blocked = False
             is_handled.set()
@@ -54,8 +54,18 @@ def set_thread_relay(relay: LogRelay | None) -> None:
     _thread_state.relay = relay
 
 
-def relay_record(record: logging.LogRecord) -> bool:
-    """A logger's filter that takes over the records of a thread that has a relay."""
+def attach_relay(logger: logging.Logger) -> None:
+    """Make `logger` take no lock in a thread that has a relay."""
+
+    def is_enabled(level: int) -> bool:
+        return not logger.disabled and level > logger.manager.disable and level >= logger.getEffectiveLevel()
+
+    logger.addFilter(_relay_record)
+    # The inherited method fills a cache under the lock of the `logging` module, which `getLogger` also holds.
+    logger.isEnabledFor = is_enabled  # type: ignore[method-assign]
+
+
+def _relay_record(record: logging.LogRecord) -> bool:
     if relay := get_thread_relay():
         relay.submit_record(record)
     return relay is None

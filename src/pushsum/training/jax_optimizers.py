@@ -41,8 +41,10 @@ class ExternalStateCheck:
         ]
 
     def _is_of_model(self, shapes: set[tuple[int, ...]]) -> bool:
-        """Return whether a state with `shapes` has the model's largest shape, or the model has the state's."""
-        return any(max(each, key=math.prod, default=None) in shapes & self._shapes for each in (shapes, self._shapes))
+        """Return whether a state with `shapes` has a matrix of the model, or either has the other's largest shape."""
+        common = shapes & self._shapes
+        largest = (max(each, key=math.prod, default=None) for each in (shapes, self._shapes))
+        return any(len(shape) > 1 for shape in common) or not common.isdisjoint(largest)
 
 
 def _is_schedule_free(node: object) -> bool:
