@@ -9,7 +9,7 @@
 **Fix.** The lock is reentrant, and results arrive through a `SimpleQueue`, which has no Python-level lock. An independent check
 then hung `suspend` by interrupting a log call, whose handler's lock the peer needed for its own records. A `Peer`'s threads now pass
 records to a relay thread, and wait for it for at most a second. A third check hung it inside `getLogger`, so the
-library's loggers also test their level without the module's lock.
+library's loggers also test their level without the module's lock. The first relay ran filters twice, and ended at a handler's exception.
 
 **Test.** `tests/peer/test_unusual_calls.py`. It closes the peer at every line of a call, and suspends it inside a log call.
 

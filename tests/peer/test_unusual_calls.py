@@ -117,6 +117,24 @@ def test_a_signal_handler_can_suspend_the_peer_during_get_logger(credentials_pat
     assert run_with_peer(program, credentials_path, tmp_path).split() == ["None"]
 
 
+def test_log_filters_run_once_and_a_failing_handler_loses_no_later_record(credentials_path, tmp_path):
+    program = """
+        import logging, pushsum.peer.peer
+        filtered, handled = [], []
+        class Handler(logging.Handler):
+            def emit(self, record):
+                handled.append(record)
+                raise RuntimeError("the handler has failed")
+        logger = logging.getLogger("pushsum.peer.driver")
+        logger.addFilter(lambda record: filtered.append(record) or True)
+        logging.getLogger("pushsum").addHandler(Handler())
+        logging.root.setLevel(logging.DEBUG)
+        open_peer().suspend()
+        print(len(handled) > 1, filtered == [each for each in handled if each.name == logger.name] != [])
+    """
+    assert run_with_peer(program, credentials_path, tmp_path).split() == ["True", "True"]
+
+
 @pytest.mark.parametrize("method_name", ["get_checkpoint", "close"])
 def test_a_handler_can_close_the_peer_at_any_line_of_a_call(credentials_path, tmp_path, method_name):
     program = f"""

@@ -7,6 +7,7 @@ signal handler returns. A peer that waited for that lock would never answer.
 import logging
 import queue
 import threading
+import traceback
 
 # How long a peer waits for the handlers, so that its records normally keep their order among the application's.
 _HANDLER_TIMEOUT_S = 1.0
@@ -38,8 +39,11 @@ class LogRelay:
     def _handle_records(self) -> None:
         while item := self._records.get():
             record, is_handled = item
-            # This applies the filters again, also those that the application added after `_relay_record`.
-            logging.getLogger(record.name).handle(record)
+            try:
+                logging.getLogger(record.name).callHandlers(record)
+            except Exception:
+                # As `logging.Handler.handleError` does. Later records must still be handled.
+                traceback.print_exc()
             self._is_blocked = False
             is_handled.set()
             # A record's traceback can reference model-sized arrays.
@@ -60,12 +64,12 @@ def attach_relay(logger: logging.Logger) -> None:
     def is_enabled(level: int) -> bool:
         return not logger.disabled and level > logger.manager.disable and level >= logger.getEffectiveLevel()
 
-    logger.addFilter(_relay_record)
+    def call_handlers(record: logging.LogRecord) -> None:
+        if relay := get_thread_relay():
+            relay.submit_record(record)
+        else:
+            logging.Logger.callHandlers(logger, record)
+
+    logger.callHandlers = call_handlers  # type: ignore[method-assign]
     # The inherited method fills a cache under the lock of the `logging` module, which `getLogger` also holds.
     logger.isEnabledFor = is_enabled  # type: ignore[method-assign]
-
-
-def _relay_record(record: logging.LogRecord) -> bool:
-    if relay := get_thread_relay():
-        relay.submit_record(record)
-    return relay is None
