@@ -72,6 +72,8 @@ class MetricsAggregator(Component):
         self._names: dict[int, str] = {}
         # The start of the present recording is a monotonic time, so that it moves with a jump of the swarm time.
         self._opened_at = self._clock.now
+        # A first partner may have restarted too, with a swarm time that has yet to jump.
+        self._may_close_at = self._clock.now + self._period_s
         self._closed_round = self._opening_byte_count = self._byte_count = 0
         self._push_at = self._clock.now
         # When each connection last carried a share of this peer.
@@ -99,7 +101,7 @@ class MetricsAggregator(Component):
     def advance(self, *, is_current: bool) -> None:
         """Close, mix and finish the windows that are due. A window that closes records `is_current`."""
         clock, mixing_rounds = self._clock, MIXING_WINDOW_COUNT * self._window_rounds
-        if clock.is_due(clock.get_time(self._get_open_rounds().stop)):
+        if clock.is_due(max(clock.get_time(self._get_open_rounds().stop), self._may_close_at)):
             self._close_window(is_current)
         for mass in list(self._masses.values()):
             if clock.is_due(clock.get_time(self._get_mixing_start_round(mass) + mixing_rounds)):
