@@ -124,6 +124,10 @@ class Ledger:
     inbox_successors: dict[int, tuple[Contact, float]] = field(default_factory=dict)
     # By peer id, oldest first: lineages that `observations` no longer has. They locate the fork of an old backup.
     lineage_histories: dict[int, list[Lineage]] = field(default_factory=dict)
+    # Of any peer, oldest first: the incarnations that precede a known fork, and those on its losing branch.
+    # Each maps to the first known incarnation of that branch.
+    forked_incarnations: dict[int, int] = field(default_factory=dict)
+    losing_incarnations: dict[int, int] = field(default_factory=dict)
 
     @property
     def peer_id(self) -> int:
@@ -185,6 +189,12 @@ class Ledger:
 
     def add_observation(self, observation: PeerObservation) -> None:
         put_bounded(self.observations, observation.lineage.peer_id, observation, MAX_OBSERVATION_COUNT)
+
+    def add_fork(self, common_incarnations: tuple[int, ...], losing_incarnations: tuple[int, ...]) -> None:
+        for incarnation in common_incarnations:
+            put_bounded(self.forked_incarnations, incarnation, losing_incarnations[0], MAX_OBSERVATION_COUNT)
+        for incarnation in losing_incarnations:
+            put_bounded(self.losing_incarnations, incarnation, losing_incarnations[0], MAX_OBSERVATION_COUNT)
 
     def archive_lineage(self, lineage: Lineage) -> None:
         """Add `lineage` to its peer's history. Beyond the limits, forget the oldest entries and histories."""

@@ -199,6 +199,8 @@ class Outbox:
     waiting_since: float = 0.0
     # On an upload channel: the key with which a leaver encrypts the share, or None while the share is encrypted.
     sealing_key: bytes | None = None
+    # How many of the first shares `transfer/share_reversal.py` may yet reverse, or None for all.
+    reversible_count: int | None = None
 
     @property
     def last_number(self) -> int:

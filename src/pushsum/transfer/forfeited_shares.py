@@ -34,7 +34,8 @@ def list_forfeited_outboxes(
         if mass.share_id is not None and mass.sign > 0 and (mass.blob_name or not mass.weight):
             channels.setdefault(mass.share_id[0], {})[mass.share_id[1]] = mass
     for channel, masses in channels.items():
-        outbox = Outbox(winner, 0.0, min(masses), waiting_since=-age_s)
+        # Only the sender's own outbox may be reversed.
+        outbox = Outbox(winner, 0.0, min(masses), waiting_since=-age_s, reversible_count=0)
         while outbox.last_number + 1 in masses:
             outbox.shares.append(_rebuild_share(writer, masses[outbox.last_number + 1]))
         if channel not in writer.state.outboxes:

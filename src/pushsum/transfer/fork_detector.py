@@ -37,6 +37,7 @@ from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.transfer.forfeited_shares import list_forfeited_outboxes
+from pushsum.transfer.share_reversal import record_fork
 from pushsum.wire.messages import Activation, ForkCheckReply, Hello, LineageAnnouncement
 
 _MAX_ANNOUNCEMENT_COUNT = 8
@@ -254,7 +255,10 @@ class ForkDetector(Component):
         for known in [each for each in self._ledger.observations.values() if each.lineage.head.incarnation in depths]:
             former, peer_id = known.lineage, known.lineage.peer_id
             # A rollback lowers the depth of each incarnation by that of the fork.
-            if 0 < former.depth - depths[former.head.incarnation] <= former.first_depth:
+            fork_depth = former.depth - depths[former.head.incarnation]
+            if fork_depth > 0:
+                record_fork(self._writer, self._extend_lineage(former), fork_depth)
+            if 0 < fork_depth <= former.first_depth:
                 root = Lineage(peer_id, 0, (LineageEntry(peer_id, 0, 0),))
                 earlier = [root, *append_lineage(self._ledger.lineage_histories.get(peer_id, ()), former)][-2]
                 self._writer.write(records.PeerObserved(replace(known, lineage=earlier, address=None)))
@@ -308,8 +312,10 @@ class ForkDetector(Component):
         branch = observation.lineage.cut_at(fork_depth)
         known = self._ledger.observations.get(branch.peer_id)
         # With no entry in common, `observation` is usually just an old view of an honest peer.
-        if have_common_entry(observation.lineage, winner) and (known is None or known.lineage != branch):
-            self.add_observation(replace(observation, lineage=branch, joined_weight=0))
+        if have_common_entry(observation.lineage, winner):
+            record_fork(self._writer, observation.lineage, fork_depth)
+            if known is None or known.lineage != branch:
+                self.add_observation(replace(observation, lineage=branch, joined_weight=0))
         return True
 
     def _roll_back(self, liability_key: int | None, chain: list[Incarnation], fork_depth: int, winner: Contact) -> None:
@@ -321,6 +327,7 @@ class ForkDetector(Component):
             for block in self._writer.load_blocks(mass.blob_name, mass.weight)
         )
         former_id = self._ledger.peer_id
+        record_fork(self._writer, build_lineage(chain, len(chain)), fork_depth)
         self._writer.write(records.RolledBack(liability_key, fork_depth, owed_blocks), sync=True)
         for handover in list_forfeited_outboxes(self._writer, debts, winner, 2 * self._clock.staleness_limit_s):
             share = encode_handover_records(handover)

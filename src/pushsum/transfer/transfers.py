@@ -38,6 +38,7 @@ from pushsum.transfer.forwarding import PublishForwarder, replace_data_by_hash
 from pushsum.transfer.handover_batches import split_into_batches
 from pushsum.transfer.outbox_retention import apply_retention, restore_outbox
 from pushsum.transfer.share_receiver import Arrival, Origin, ShareReceiver
+from pushsum.transfer.share_reversal import reverse_shares
 from pushsum.transfer.upload_settlement import Settlement, UploadSettlement
 from pushsum.wire.messages import (
     Acknowledgment,
@@ -213,6 +214,8 @@ class Transfers(Component):
                 yield local_delivery
             if outbox is None or outbox.archived:
                 del self._active[channel]
+            if channel.sender in self._state.ledger.losing_incarnations and channel in self._state.outboxes:
+                self._reverse_shares(channel)
 
     def open_local_delivery(self, delivery: LocalDelivery) -> Arrival:
         """Return the shares of `delivery`, after loading any that are archived."""
@@ -225,6 +228,11 @@ class Transfers(Component):
         if self.receiver.count_credited(arrival) >= len(arrival.shares):
             incarnation = self._state.ledger.head.incarnation
             self._writer.write(records.SharesAcknowledged(arrival.origin.channel, arrival.last_number, incarnation))
+
+    def _reverse_shares(self, channel: Channel) -> None:
+        for receiver, negative in () if self.is_delivering_on(channel) else reverse_shares(self._writer, channel):
+            self._writer.write(records.ShareCommitted(receiver, negative, Location.PENDING), sync=True)
+            self.schedule_delivery([self._get_channel(receiver)])
 
     def _review_outboxes(self) -> None:
         for channel in list(self._state.outboxes):

@@ -1,0 +1,25 @@
+# L90: a restored owner lost parts of published updates
+
+**Found by.** A language model's independent check of the operator's tools.
+
+**Symptom.** An owner and a member were restored from backups that were taken during an update, and met before any witness.
+All peers then agreed on a model that lacked a quarter of that update, which had long been published.
+
+**Cause.** A restarted owner returns parts of its sums to the members on its disk. Its rollback pays for those sums in
+full. A part that no surviving disk credited was therefore subtracted twice: if the member's copy forfeited it to the
+overwritten disk, if that copy had already rolled back, or if the member was uninstalled.
+
+**Fix.** Peers save which incarnations have lost a fork. Whoever holds such an incarnation's outbox commits the negative of each
+unsettled return to the same addressee (`transfer/share_reversal.py`). The total is then right whether that addressee returns or
+not. Negatives are ordinary shares, so 0.3 credits them.
+
+**Rejected.** Sending the part to the member's present incarnation: that is unknown if the member starts later. Letting the
+member's copy keep the part: it cannot know whether the other copy has credited it.
+
+**Still open.** If a majority of copies has confirmed the owner's restart, it keeps an acknowledged part for only a day.
+
+**Test.** `tests/protocol/test_share_reversal.py`. `tests/simulation/restore_search.py` restores up to five of seven peers from
+simultaneous or staggered backups under load. 13 of its first 80 seeds lost 3 to 16% of the model on some stripes, and none of 120 does now.
+
+**Cost.** One more share for each unsettled return of a loser, and up to 8,192 incarnations on a disk. After an unconfirmed
+restart, a share that another incarnation has acknowledged is kept for 30 days instead of one.

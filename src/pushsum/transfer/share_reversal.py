@@ -1,0 +1,67 @@
+"""Reversal of the returns that the loser of a fork has committed to incarnations that may never credit them.
+
+An owner that resumes an old disk returns parts of its sums to the members that the disk counted. Its rollback pays for
+those sums in full, so each part that no surviving disk credits would be lost. That is the case if the member is absent,
+or if only a copy of the member has acknowledged the part, and has then lost a fork itself.
+
+No share is refunded, since the member may return. The holder of the outbox commits the negative of the share to the
+same incarnation instead. The two cancel if that incarnation credits both, and the debit of the negative cancels the
+loss if it credits neither.
+"""
+
+from dataclasses import replace
+
+from pushsum.ledger import records
+from pushsum.ledger.channels import Channel
+from pushsum.ledger.ledger import MAX_LINEAGE_LENGTH
+from pushsum.ledger.lineage import Lineage
+from pushsum.ledger.shares import Contact, MassShare, ShareKind
+from pushsum.ledger.state import PeerState, load_shares
+from pushsum.overlay.writer import StateWriter
+
+
+def record_fork(writer: StateWriter, loser: Lineage, fork_depth: int) -> None:
+    """Save that the incarnations of `loser` from `fork_depth` on have lost a fork, unless that is known."""
+    incarnations, index = tuple(each.incarnation for each in loser.entries), max(0, fork_depth - loser.first_depth)
+    common, losing = incarnations[:index][-MAX_LINEAGE_LENGTH:], incarnations[index:][:MAX_LINEAGE_LENGTH]
+    if not writer.state.ledger.losing_incarnations.keys() >= set(losing):
+        writer.write(records.ForkObserved(common, losing))
+
+
+def may_need_reversal(state: PeerState, channel: Channel) -> bool:
+    """Return whether the sender of `channel` has lost a fork, or is a restart of this disk that nobody confirmed."""
+    ledger = state.ledger
+    return _is_reversible(state, channel) and (
+        channel.sender in ledger.losing_incarnations
+        or any(each.incarnation == channel.sender and not each.is_confirmed for each in ledger.chain[1:])
+    )
+
+
+def reverse_shares(writer: StateWriter, channel: Channel) -> list[tuple[Contact, MassShare]]:
+    """Mark the shares of `channel` that are due for a reversal. Return their negatives, which the caller commits."""
+    state, ledger, outbox = writer.state, writer.state.ledger, writer.state.outboxes[channel]
+    # After a handover of its inbox, the running incarnation must not gain mass.
+    if not (_is_reversible(state, channel) and ledger.head.incarnation in ledger.inboxes):
+        return []
+    is_forfeited = channel.receiver in ledger.forked_incarnations or (
+        outbox.acknowledger_incarnation in ledger.losing_incarnations
+        and channel.receiver not in ledger.losing_incarnations
+    )
+    start = 0 if is_forfeited else outbox.acknowledged_number
+    end = outbox.last_number if outbox.reversible_count is None else outbox.reversible_count
+    if start >= end:
+        return []
+    writer.write(records.SharesReversed(channel, start))
+    receiver = replace(outbox.receiver, incarnation=channel.receiver)
+    return [
+        (receiver, replace(share, block=replace(share.block, scale=-share.block.scale)))
+        for share in load_shares(outbox, writer.archive.load_blob)[start:end]
+        if isinstance(share, MassShare) and share.kind is ShareKind.RETURN
+    ]
+
+
+def _is_reversible(state: PeerState, channel: Channel) -> bool:
+    """Return whether the addressee of `channel` is on another disk, and has acknowledged none of its shares."""
+    outbox = state.outboxes[channel]
+    is_remote = not channel.is_upload and channel.receiver not in state.ledger.inboxes
+    return is_remote and outbox.first_number == 1 and outbox.reversible_count != 0
