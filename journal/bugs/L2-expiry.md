@@ -17,5 +17,8 @@ that each inbox fits one.
 **Cost.** Disk use has no bound: the archived shares for each uninstalled peer, and one cursor for each channel. Both
 pass to successors.
 
-**Open.** A gap that 0.3 has already made still blocks its channel. A receiver cannot skip it on its own, since the
-missing shares may be with a successor. A statement from the sender was not attempted.
+**Gaps that 0.3 has made.** A receiver cannot skip one, since the missing shares may be with a successor. The sender knows that
+they are not if the channel's incarnation ran 0.3 on its own disk. It then delivers empty shares in their place, which any release
+credits. See `test_a_share_settles_on_a_channel_in_which_release_3_has_expired_another` in `tests/protocol/test_restarts.py`.
+
+**Open.** The gap stays if the sender passes the outbox to a successor before it has reached the receiver again.

@@ -77,6 +77,8 @@ class Incarnation:
     is_unchecked: bool = False
     # The `UpdateRange` of which the resumed mass had a stripe that was not uploaded yet, or None.
     unsent_updates: tuple[int, int] | None = None
+    # False if it ran a release up to 0.3, which deleted unacknowledged shares after 30 days.
+    keeps_shares: bool = False
 
     @property
     def is_offline(self) -> bool:

@@ -36,7 +36,7 @@ from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.transfer.forwarding import PublishForwarder, replace_data_by_hash
 from pushsum.transfer.handover_batches import split_into_batches
-from pushsum.transfer.outbox_retention import apply_retention, restore_outbox
+from pushsum.transfer.outbox_retention import apply_retention, fill_expired_gap, restore_outbox
 from pushsum.transfer.share_receiver import Arrival, Origin, ShareReceiver
 from pushsum.transfer.share_reversal import reverse_shares
 from pushsum.transfer.upload_settlement import Settlement, UploadSettlement
@@ -225,9 +225,12 @@ class Transfers(Component):
 
     def acknowledge_local_delivery(self, arrival: Arrival) -> None:
         """Release the outbox of `arrival` if all of its shares are credited."""
-        if self.receiver.count_credited(arrival) >= len(arrival.shares):
+        channel, credited_count = arrival.origin.channel, self.receiver.count_credited(arrival)
+        if credited_count >= len(arrival.shares):
             incarnation = self._state.ledger.head.incarnation
-            self._writer.write(records.SharesAcknowledged(arrival.origin.channel, arrival.last_number, incarnation))
+            self._writer.write(records.SharesAcknowledged(channel, arrival.last_number, incarnation))
+        else:
+            fill_expired_gap(self._writer, channel, arrival.first_number + credited_count - 1)
 
     def _reverse_shares(self, channel: Channel) -> None:
         for receiver, negative in () if self.is_delivering_on(channel) else reverse_shares(self._writer, channel):
@@ -307,6 +310,8 @@ class Transfers(Component):
                 self._redirect(channel, connection.contact)
             self.durations_s.append(duration_s)
             attempts.failing_since, attempts.missing_stripes = None, missing_stripes
+        elif number is not None and fill_expired_gap(self._writer, channel, number):
+            attempts.failing_since = None
         elif missing_stripes <= attempts.missing_stripes:
             self._postpone(attempts)
         else:
