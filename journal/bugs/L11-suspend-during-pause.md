@@ -14,9 +14,12 @@ Unless all confirm and its own shares are acknowledged, it passes its inbox and 
 
 **Rejected.** Passing the inbox on every suspend: peers that never stop would keep one for each phone and night.
 
-**Still open.** A share waits for the suspended disk if it is for an incarnation before the last restart, whose inbox cannot
-move without a liability, or if its sender has been silent for `departure_timeout_s`. The first case has a test that is
-expected to fail. Not yet tried: pass recent inboxes with a liability whose chain has no resumed mass, while the peer keeps its own debts.
+**After a restart.** A peer that restarts with weight expects the senders on its disk. Unless they confirm, its next suspend also passes
+the recent inboxes of earlier incarnations. A copy of the disk has those too, so they move with a liability that covers only their
+shares (`transfer/movable_inboxes.py`). The successor keeps that chain for 30 days, and passes it on with the inboxes.
+
+**Still open.** A share waits for the suspended disk if its sender has been silent for `departure_timeout_s`, which has a test that is
+expected to fail; or if it is for an earlier incarnation of a leaver, whose liability is model-sized.
 Also, a resumed peer answers a `ReleaseRequest` without the outboxes that it has passed on, so a doubt could end early.
 
 **Test.** `tests/protocol/test_suspend_channels.py`. Its random scenario failed 66 of 240 runs before, and none after.

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
+from pushsum.ledger.weights import UNITS_PER_WEIGHT
 from pushsum.node.handover import Throttle
 from pushsum.node.life_cycle import State
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
@@ -34,6 +35,7 @@ from tests.protocol.support import (
 )
 from tests.protocol.test_dormancy import set_throttle
 from tests.protocol.test_masked_uploads import record_messages
+from tests.protocol.test_successors import assert_weight_settles, commit_weight_and_stop, find_inbox_holder
 
 MIXING_MODES = ["groups", "pairs"]
 FAULTS = ["pause", "kill", "offline"]
@@ -220,16 +222,72 @@ def test_a_successor_that_has_suspended_still_answers_for_a_leaver_whose_notice_
     wait_until(swarm, lambda: any(isinstance(message, ReleaseReply) for _, _, message in sent))
 
 
-@pytest.mark.xfail(reason="L11", strict=True)
-def test_a_suspend_after_a_restart_leaves_no_share_for_the_previous_incarnation():
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("restart_count", [1, 3])
+def test_a_suspend_after_a_restart_leaves_no_share_for_the_previous_incarnation(restart_count, fault):
     swarm, owner, (phone, _) = create_swarm_with_sum("abc")
-    end_fault = start_fault(swarm, owner, "kill")
-    restart_peer(swarm, phone)
-    swarm.run_rounds(5)
+    end_fault = start_fault(swarm, owner, fault)
+    for _ in range(restart_count):
+        restart_peer(swarm, phone)
+        swarm.run_rounds(5)
     complete_handover(swarm, phone, is_permanent=False)
     swarm.destroy_disk(phone)
     end_fault()
     assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.xfail(reason="L11", strict=True)
+def test_a_suspend_leaves_no_share_whose_sender_has_been_silent_for_the_departure_timeout():
+    swarm, owner, (phone, _) = create_swarm_with_sum("abc")
+    end_fault = start_fault(swarm, owner, "kill")
+    swarm.run_rounds(swarm.config.settings.departure_timeout_s / swarm.period_s + 5)
+    complete_handover(swarm, phone, is_permanent=False)
+    swarm.destroy_disk(phone)
+    end_fault()
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_successor_passes_on_the_inbox_of_a_previous_incarnation(is_restarted):
+    swarm, owner, (name, *_) = create_swarm_with_sum("abcde")
+    end_fault, incarnation = start_fault(swarm, owner, "kill"), swarm.devices[name].state.ledger.head.incarnation
+    for index in range(3):
+        if is_restarted or not index:
+            restart_peer(swarm, name)
+        swarm.run_rounds(5)
+        complete_handover(swarm, name, is_permanent=False)
+        swarm.destroy_disk(name)
+        name = find_inbox_holder(swarm, incarnation)
+    end_fault()
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+def test_a_suspend_after_a_restart_passes_no_inbox_if_all_senders_confirm(mixing):
+    swarm = create_swarm("abc", mixing=mixing)
+    restart_peer(swarm, "c")
+    swarm.run_rounds(5)
+    complete_handover(swarm, "c", is_permanent=False)
+    assert not swarm.devices["c"].state.ledger.inbox_successors
+
+
+def test_the_successor_of_a_suspended_copy_gives_up_a_share_for_the_original():
+    swarm = create_swarm("abcd", stripe_count=4)
+    commit_weight_and_stop(swarm, "d", "a")
+    swarm.add_host("z", "b")
+    swarm.network.set_partition("ac")
+    swarm.restore_backup(swarm.take_backup("a"), "z").start()
+    submit_update(swarm, "a", 8.0)
+    swarm.run_rounds(10)
+    complete_handover(swarm, "z", is_permanent=False)
+    swarm.devices["d"].start()
+    swarm.run_rounds(20)
+    (liability,) = swarm.devices["b"].state.ledger.liabilities.values()
+    assert sum(mass.weight for mass in liability.chain[-1].resumed) == UNITS_PER_WEIGHT // 2
+    swarm.network.heal()
+    swarm.devices["z"].start()
+    assert_weight_settles(swarm, 4)
+    assert_converges_to(swarm, 3.0)
 
 
 def test_a_suspend_sends_no_shares_for_departed_peers():

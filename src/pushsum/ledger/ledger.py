@@ -98,6 +98,8 @@ class Liability:
     former_holders: dict[int, int] = field(default_factory=dict)
     # In handover records: how long successors have held it.
     age_s: float = 0.0
+    # Whether it is from a suspend, and covers only the shares that are credited for the inboxes that came with it.
+    is_partial: bool = False
 
 
 @dataclass(slots=True)

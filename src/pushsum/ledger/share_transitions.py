@@ -205,8 +205,8 @@ def _remove_records(state: PeerState, handover: HandoverRecords, successor: Cont
         ledger.inbox_successors[incarnation] = successor, state.clock.local_time
     for staged_key in handover.staged:
         del state.staged[staged_key]
-    for key in handover.liabilities:
-        if ledger.liabilities.pop(key, None) is None:
+    for key, liability in handover.liabilities.items():
+        if ledger.liabilities.pop(key, None) is None and not liability.is_partial:
             for entry in ledger.chain:
                 entry.resumed = []
 
@@ -240,7 +240,8 @@ def _add_records(state: PeerState, handover: HandoverRecords, leaver_incarnation
     state.staged.update(handover.staged)
     for key, liability in handover.liabilities.items():
         holders = {} if key == leaver_incarnation else list_holders(liability)
-        entry = Liability(liability.chain, holder_incarnation, now - max(0.0, liability.age_s), holders)
+        received_at = now - max(0.0, liability.age_s)
+        entry = Liability(liability.chain, holder_incarnation, received_at, holders, is_partial=liability.is_partial)
         if not ledger.is_forfeited(entry):
             ledger.liabilities[key] = entry
 

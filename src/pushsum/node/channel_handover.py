@@ -3,9 +3,6 @@
 Usually every expected sender confirms that it has no share for the peer, and all of the peer's own are acknowledged.
 Otherwise the peer passes its inboxes and outboxes to a successor, in the same records as a leaver. It does not always
 do that, since a successor keeps each inbox.
-
-The inboxes of earlier incarnations stay. A copy of the disk has them too, so whoever credits their shares must be
-liable for a fork.
 """
 
 from collections.abc import Sequence
@@ -23,7 +20,8 @@ from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.transfer.expected_senders import ExpectedSenders
-from pushsum.transfer.handover_batches import split_inboxes, split_outbox
+from pushsum.transfer.handover_batches import pack_liability, split_inboxes, split_outbox
+from pushsum.transfer.movable_inboxes import list_movable_inboxes, list_required_liabilities
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.messages import IdleReply
 
@@ -76,7 +74,7 @@ class ChannelHandover(Component):
         """
         if has_provisional_updates(self._state):
             return True
-        inboxes, cutoff = self._list_inboxes(), self._clock.local_time - departure_timeout_s
+        inboxes, cutoff = self._list_inboxes(departure_timeout_s), self._clock.local_time - departure_timeout_s
         if any(bool(self._senders) if each.ended_at is None else each.ended_at > cutoff for each in inboxes.values()):
             return True
         return any(self._is_open(channel) for channel in self._list_channels(inboxes, departure_timeout_s))
@@ -108,17 +106,9 @@ class ChannelHandover(Component):
                 self._senders.send_request(connection)
         self._request_ids = range(self._request_ids.start, self._senders.take_request_id())
 
-    def _list_inboxes(self) -> dict[int, Inbox]:
-        """Return the inboxes that can move without a liability."""
-        ledger = self._state.ledger
-        staged_receivers = {each.receiver_incarnation for each in self._state.staged.values()}
-        return {
-            incarnation: inbox
-            for incarnation, inbox in ledger.inboxes.items()
-            if inbox.holder_incarnation == ledger.head.incarnation
-            and incarnation not in staged_receivers
-            and not ledger.find_holder_depths(inbox)
-        }
+    def _list_inboxes(self, departure_timeout_s: float) -> dict[int, Inbox]:
+        cutoff = self._clock.local_time - departure_timeout_s
+        return list_movable_inboxes(self._state, cutoff, has_earlier_senders=self._senders.has_earlier_senders)
 
     def _list_channels(self, inboxes: dict[int, Inbox], departure_timeout_s: float) -> list[Channel]:
         """Return the channels whose outboxes move with `inboxes`.
@@ -177,13 +167,16 @@ class ChannelHandover(Component):
         self._membership.sample(tuning.SAMPLE_COUNT)
 
     def _commit_records(self, successor: Contact, departure_timeout_s: float) -> None:
-        inboxes = self._list_inboxes()
+        state, load_blob = self._state, self._writer.archive.load_blob
+        inboxes = self._list_inboxes(departure_timeout_s)
+        liabilities = list_required_liabilities(state.ledger, inboxes)
         channels = self._list_channels(inboxes, departure_timeout_s)
-        if not (self._senders or channels):
+        if not (self._senders or channels or state.ledger.head.incarnation in liabilities):
             # Only inherited inboxes are open. A new one would make the successor's own suspend pass them on again.
-            inboxes.pop(self._state.ledger.head.incarnation, None)
+            inboxes.pop(state.ledger.head.incarnation, None)
         handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload], successor)
-        handovers += split_inboxes(self._state, inboxes, self._writer.archive.load_blob)
+        handovers += [pack_liability(state, key, liability, load_blob) for key, liability in liabilities.items()]
+        handovers += split_inboxes(state, inboxes, load_blob)
         handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload], successor)
         for handover in handovers:
             self._transfers.commit(successor, encode_handover_records(handover))

@@ -23,6 +23,8 @@ class _Activity(NamedTuple):
     time: float
     # Only the reply to a request with a higher id follows this activity.
     request_id: int
+    # The own incarnation that first expected the sender, or None for an earlier run.
+    incarnation: int | None
 
 
 class ExpectedSenders(Component):
@@ -32,6 +34,13 @@ class ExpectedSenders(Component):
         self._activities: dict[int, _Activity] = {}
         self._request_ids = itertools.count()
         self._counted = self._state.counted
+        for peer_id in self._list_interrupted_senders():
+            self._activities[peer_id] = _Activity(self._clock.now, self.take_request_id(), None)
+
+    @property
+    def has_earlier_senders(self) -> bool:
+        """Whether a sender may have a share for an incarnation before the running one."""
+        return any(each.incarnation != self._state.ledger.head.incarnation for each in self._activities.values())
 
     def __bool__(self) -> bool:
         return bool(self._activities)
@@ -40,7 +49,9 @@ class ExpectedSenders(Component):
         return peer_id in self._activities
 
     def add_sender(self, peer_id: int) -> None:
-        self._activities[peer_id] = _Activity(self._clock.now, self.take_request_id())
+        known = self._activities.get(peer_id)
+        incarnation = known.incarnation if known else self._state.ledger.head.incarnation
+        self._activities[peer_id] = _Activity(self._clock.now, self.take_request_id(), incarnation)
 
     def remove_sender(self, peer_id: int) -> None:
         self._activities.pop(peer_id, None)
@@ -83,8 +94,7 @@ class ExpectedSenders(Component):
             each.receiver.peer_id == contact.peer_id and each.count_open_shares() for each in state.outboxes.values()
         )
         is_counted = any(
-            each.contact.incarnation == contact.incarnation and (each.weight or each.is_sender)
-            for each in state.counted
+            each.contact.peer_id == contact.peer_id and (each.weight or each.is_sender) for each in state.counted
         )
         # This peer would commit an empty share to ask for the release of a doubt.
         has_doubt = any(
@@ -97,3 +107,15 @@ class ExpectedSenders(Component):
         activity = self._activities.get(connection.contact.peer_id)
         if activity is not None and reply.is_idle and reply.request_id > activity.request_id:
             self.remove_sender(connection.contact.peer_id)
+
+    def _list_interrupted_senders(self) -> list[int]:
+        """Return the peers that the previous run expected, if it ended with weight and so without a handover."""
+        state = self._state
+        if len(state.ledger.chain) < 2 or not state.holding.weight:
+            return []
+        # A sender that has been dropped from the group has an unacknowledged empty share. Pairs count no members.
+        contacts = (
+            [each.contact for each in state.counted if each.is_sender] if state.counted else [*state.recent_partners]
+        )
+        contacts += [each.receiver for each in state.outboxes.values() if each.acknowledged_number < each.last_number]
+        return [each.peer_id for each in contacts if each.peer_id != state.ledger.peer_id]

@@ -299,9 +299,11 @@ class BatchAccountant:
             if channel in handover.outboxes and number <= handover.outboxes[channel].last_number
         }
         own.outbox -= outbox
-        if handover.liabilities.keys() - own.liabilities.keys():
+        for key in handover.liabilities.keys() - own.liabilities.keys():
+            # What the disk has resumed is owed by exactly one of the disk and its successor.
             nothing = Amount(0, np.zeros(self._state.schema.size))
-            self._version.chain = tuple(start._replace(owed=nothing) for start in chain)
+            emptied = tuple(start._replace(owed=nothing) for start in chain)
+            self._version.chain, chain = (chain, emptied) if handover.liabilities[key].is_partial else (emptied, chain)
         return Obligations(
             outbox,
             {key: own.inboxes.pop(key) for key in handover.inboxes},
