@@ -44,7 +44,7 @@ MEMBER_NAMES = {
         PrivateBitCleared
         PublicationNoted ProvisionalWeightSet ProvisionalMassReleased LineageArchived PartnerAdded
         SavedDistance SavedRebases TrailingEstimateMoved CheckpointSaved RoundPeriodChanged FormIdSaved
-        PrivateBitSet""",
+        PrivateBitSet ForkObserved SharesReversed GapFilled""",
     Share: "MassShare PublishShare WeightShare RecordsShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",

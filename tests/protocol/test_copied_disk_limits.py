@@ -61,6 +61,27 @@ def test_an_update_that_is_submitted_again_after_a_restore_applies_once():
     assert get_mean_estimate(swarm) == pytest.approx(2, rel=1e-3)
 
 
+@pytest.mark.parametrize("is_published", [True, pytest.param(False, marks=pytest.mark.xfail(reason="L3", strict=True))])
+def test_the_debt_of_a_copy_that_leaves_after_a_confirmed_restart_is_exact(is_published):
+    swarm = create_swarm("abcd")
+    submit_update(swarm, "a", 4.0)
+    swarm.run_rounds(5 * is_published)
+    backup = swarm.take_backup("a")
+    swarm.network.set_partition("ab")
+    swarm.run_rounds(10)
+    complete_handover(swarm, "a", is_permanent=False)
+    swarm.network.heal()
+    swarm.network.set_partition("b")
+    copy = swarm.restore_backup(backup, "a")
+    copy.start()
+    submit_update(swarm, "c", 12.0)
+    swarm.run_rounds(10)
+    assert copy.state.ledger.head.is_confirmed and not copy.state.ledger.rollback_count
+    complete_handover(swarm, "a", is_permanent=True)
+    swarm.network.heal()
+    assert get_mean_estimate(swarm) == pytest.approx(5, rel=1e-3)
+
+
 @pytest.mark.xfail(reason="L6", strict=True)
 def test_a_join_whose_every_record_is_destroyed_counts_as_departed():
     swarm = create_swarm("ab")

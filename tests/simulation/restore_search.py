@@ -80,7 +80,9 @@ class RestoreRun:
                 restart_peer(swarm, name)
                 swarm.run_rounds(rng.uniform(0, 6))
             elif action != "none":
-                devices[name].hand_over(6 * swarm.period_s, is_permanent=action == "leave")
+                # L3: after a confirmed restart, a leaver's unpublished mass is in no debt.
+                is_permanent = action == "leave" and not devices[name].state.ledger.head.is_confirmed
+                devices[name].hand_over(6 * swarm.period_s, is_permanent=is_permanent)
                 swarm.run_rounds(7)
 
     def heal_swarm(self):

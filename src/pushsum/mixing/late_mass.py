@@ -60,6 +60,9 @@ class LateMass(MixingComponent):
         weight = abs(to_float(state.holding.mixing_weight))
         sum_weight = abs(to_float(sum(each.weight for each in state.counted))) or weight
         late_weight = sum_weight * state.has_late_mass
+        if state.ledger.rollback_count:
+            # A debt leaves the corrections of the weight that was written off in the pending mass.
+            weight = max(weight, to_float(state.joined_weight))
         self._accounts = [
             _StripeAccount(
                 Correction(weight, weight * state.has_late_mass) * (index in state.holding.pending),

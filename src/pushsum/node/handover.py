@@ -12,7 +12,7 @@ from dataclasses import replace
 from itertools import islice
 
 from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
-from pushsum.ledger.ledger import Incarnation, Liability
+from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.shares import Contact
 from pushsum.mixing.interface import Mixer, Withdrawal
@@ -152,7 +152,7 @@ class Handover(Component):
         handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload], successor)
         liabilities = dict(ledger.liabilities)
         if any(entry.resumed for entry in ledger.chain):
-            liabilities[ledger.head.incarnation] = Liability([_drop_confirmed_mass(entry) for entry in ledger.chain])
+            liabilities[ledger.head.incarnation] = Liability([self._drop_private_mass(each) for each in ledger.chain])
         load_blob = self._writer.archive.load_blob
         handovers += [pack_liability(state, key, liability, load_blob) for key, liability in liabilities.items()]
         handovers += split_observations(state)
@@ -171,9 +171,20 @@ class Handover(Component):
                 self._rng.choice(self._withdrawal.successors), encode_handover_records(HandoverRecords(joins=batch))
             )
 
+    def _drop_private_mass(self, entry: Incarnation) -> Incarnation:
+        """Return `entry` without the resumed mass that can have this peer's updates, if its restart is confirmed.
 
-def _drop_confirmed_mass(entry: Incarnation) -> Incarnation:
-    """Return `entry` without its resumed mass if its restart is confirmed. It stays liable only for its weight."""
-    if not entry.is_confirmed:
-        return entry
-    return replace(entry, resumed=[replace(mass, blob_name=None) for mass in entry.resumed if mass.weight])
+        It stays liable for its weight at the estimate that it resumed, and for the shares of other peers.
+        """
+        if not entry.is_confirmed:
+            return entry
+        own_incarnations, resumed = {each.incarnation for each in self._state.ledger.chain}, []
+        for mass in entry.resumed:
+            is_foreign_share = mass.share_id is not None and mass.share_id[0].sender not in own_incarnations
+            if is_foreign_share or (mass.weight and mass.blob_name in (None, MODEL_MASS_NAME)):
+                resumed.append(mass)
+            elif mass.weight and mass.blob_name:
+                # `PeerState.list_blocks` starts with the estimate.
+                blocks = self._writer.load_blocks(mass.blob_name, mass.weight)[: self._state.stripe_count]
+                resumed.append(replace(mass, blob_name=self._writer.save_blocks(blocks)))
+        return replace(entry, resumed=resumed)
