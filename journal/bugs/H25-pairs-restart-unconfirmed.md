@@ -12,7 +12,7 @@ replied, and each other has replied or failed on every route. With two of three 
 a `suspend` then took 1.1 to 1.6 rounds in eight simulated runs.
 
 **Test.** `tests/protocol/test_restarts.py`:
-`test_a_peer_suspends_within_two_rounds_of_resuming_and_then_leaves_no_blobs` and
+`test_a_peer_suspends_within_two_rounds_of_resuming_and_then_leaves_only_a_resumed_estimate` and
 `test_a_peer_whose_last_partners_are_mostly_absent_suspends_within_two_rounds`.
 
 **Cost.** One record for each new partner, of which the first is synced, and up to eight dials at a restart.

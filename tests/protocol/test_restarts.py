@@ -9,7 +9,14 @@ from pushsum.ledger.records import OutboxExpired, Started
 from pushsum.ledger.shares import EMPTY_SHARE
 from pushsum.node.protocol_node import ProtocolNode
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
-from tests.protocol.support import assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
+from tests.protocol.support import (
+    assert_converges_to,
+    create_swarm,
+    get_protocol,
+    restart_peer,
+    submit_update,
+    wait_until,
+)
 from tests.protocol.test_retention import pause_running_peers
 from tests.protocol.test_successors import assert_weight_settles, commit_weight_and_stop
 
@@ -39,9 +46,10 @@ def test_weight_settles_after_the_accounts_of_its_receiver_have_expired(mixing):
     assert_weight_settles(swarm, 3)
 
 
-def test_a_peer_suspends_within_two_rounds_of_resuming_and_then_leaves_no_blobs(mixing):
+def test_a_peer_suspends_within_two_rounds_of_resuming_and_then_leaves_only_a_resumed_estimate(mixing):
     swarm = create_swarm("abc", mixing=mixing)
     device = swarm.devices["c"]
+    initial_estimate = device.state.holding.estimate.copy()
     for _ in range(3):
         restart_peer(swarm, "c")
         submit_update(swarm, "c", 1.0)
@@ -49,8 +57,12 @@ def test_a_peer_suspends_within_two_rounds_of_resuming_and_then_leaves_no_blobs(
         wait_until(swarm, lambda: device.node is None, max_rounds=2)
     device.start()
     complete_handover(swarm, "c", is_permanent=True)
-    names = [name for each in swarm.devices.values() for name in each.state.list_blob_names()]
-    assert not [name for name in names if name.startswith("mass-")]
+    holders = [(each, name) for each in swarm.devices.values() for name in each.state.list_blob_names()]
+    # Only the first restart has resumed weight. Its blob has the estimate of that time, and no update.
+    ((holder, name),) = [(each, name) for each, name in holders if name.startswith("mass-")]
+    blocks = get_protocol(swarm, holder.name).writer.load_blocks(name, 0)
+    assert [block.stripe_index for block in blocks] == [0, 1]
+    assert holder.state.sum_blocks(blocks) == pytest.approx(blocks[0].scale * initial_estimate)
     assert_converges_to(swarm, 2.0)
 
 
