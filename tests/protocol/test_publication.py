@@ -64,7 +64,8 @@ def test_an_uninstalled_owner_delays_neither_later_updates_nor_a_handover():
     receipt = submit_update(swarm, member.name, 4.0)
     wait_until(swarm, lambda: is_published(member, receipt), max_rounds=3)
     assert member.get_status().mixed_update_index == 2
-    assert not is_published(member, lost_receipt)
+    assert is_published(member, lost_receipt)
+    assert member.get_estimate().tensors["w"].min() > 1 + 0.99 * (5 + 4) / 5
     complete_handover(swarm, member.name, is_permanent=False)
 
 

@@ -78,6 +78,32 @@ def test_gossip_partners_revert_to_the_same_checkpoint(delay_rounds):
     assert_has_updates(swarm, survivors, "abcdefgh")
 
 
+@pytest.mark.parametrize(("names", "group_size"), [("abcde", 48), ("abcdefgh", 5)])
+def test_a_recovered_update_is_published(names, group_size):
+    swarm, owner, survivors = start_updates(names, group_size=group_size)
+    swarm.run_rounds(0.45)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    for status in (swarm.devices[name].get_status() for name in survivors):
+        assert (status.mixed_update_index, status.in_doubt_update_count) == (1, 0)
+
+
+def test_a_recovered_update_is_in_doubt_again_until_its_owner_has_returned_its_sum():
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    swarm.devices[owner].stop()
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    member = swarm.devices[survivors[0]]
+    assert member.get_status().mixed_update_index == 1
+    swarm.network.intercept = lambda sender, _, message: None if sender == owner and list_payloads(message) else message
+    swarm.devices[owner].start()
+    wait_until(swarm, lambda: member.get_status().counters.get("uploads_refunded"))
+    assert member.get_status().in_doubt_update_count == 1
+    swarm.network.intercept = None
+    wait_until(swarm, lambda: member.get_status().mixed_update_index == 1)
+    assert_counts_once(swarm, survivors)
+
+
 def test_a_publish_that_has_missed_one_member_is_reverted():
     swarm, owner, survivors = start_updates()
     swarm.run_rounds(0.6)

@@ -51,6 +51,10 @@ class Channel(NamedTuple):
         return self.cursor_key >= _STRIPE_OFFSET
 
     @property
+    def is_compensation(self) -> bool:
+        return self == Channel.for_compensation(self.sender, self.receiver)
+
+    @property
     def refund_channel(self) -> "Channel":
         """The refund channel of this upload channel."""
         return Channel(self.receiver - (self.cursor_key - self.sender), self.sender)

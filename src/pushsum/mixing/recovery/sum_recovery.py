@@ -25,11 +25,12 @@ from pushsum.ledger.masked_uploads import get_cursor
 from pushsum.ledger.records import Location, ShareCommitted, UploadCommitted
 from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, ShareKind
 from pushsum.mixing.context import MixingComponent, MixingContext
-from pushsum.mixing.events import Recovered
+from pushsum.mixing.events import Recovered, Released
 from pushsum.mixing.heavy_shares import would_magnify
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.recovery.checkpointer import Checkpointer
 from pushsum.mixing.recovery.flow_log import Flow, FlowLog, choose_checkpoint
+from pushsum.mixing.recovery.recovered_doubts import RecoveredDoubts
 from pushsum.overlay.connections import Connection
 from pushsum.transfer.share_receiver import Origin
 from pushsum.transfer.upload_settlement import Settlement
@@ -90,6 +91,7 @@ class SumRecovery(MixingComponent):
         self._late_mass = late_mass
         self._incarnation = self._state.ledger.head.incarnation
         self.checkpointer = Checkpointer(context)
+        self._doubts = RecoveredDoubts(context)
         self._configuration = self._group.configuration
         # By incarnation.
         self._owners: dict[int, _Owner] = {}
@@ -132,6 +134,8 @@ class SumRecovery(MixingComponent):
         """Forget the masked upload of `settlement` if it has been refunded."""
         self.record_commits()
         channel = settlement.channel
+        if settlement.refund is not None:
+            self._doubts.record_refund(channel, settlement.stripe_index)
         if settlement.refund is not None and (owner := self._owners.get(channel.receiver)) is not None:
             share_id = channel, get_cursor(self._state.ledger, channel.refund_channel)
             owner.log.flows = [each for each in owner.log.flows if (each.channel, each.number) != share_id]
@@ -184,7 +188,7 @@ class SumRecovery(MixingComponent):
         if outage.result is not None:
             self._check_at = self._clock.now
 
-    def advance(self, *, has_published: bool) -> list[Recovered]:
+    def advance(self, *, has_published: bool) -> list[Recovered | Released]:
         """Take the due steps as an owner and as a neighbor. `Checkpointer.advance` describes `has_published`."""
         self.record_commits()
         self._apply_configuration()
@@ -197,7 +201,7 @@ class SumRecovery(MixingComponent):
                 events += self._advance_owner(owner)
         if self._has_open_outage:
             clock.schedule(self._check_at)
-        return events
+        return [*events, *self._doubts.release_doubts()]
 
     def confirm_idle(self) -> bool:
         """Return whether a handover may discard the flows, and otherwise find out whether their owners are alive."""
@@ -382,6 +386,8 @@ class SumRecovery(MixingComponent):
             self._writer.write(UploadCommitted(owner, share, sealing_key, is_compensation=True), sync=True)
             self._transfers.schedule_delivery([Channel.for_compensation(self._incarnation, owner.incarnation)])
             self._late_mass.add_pending(index, correction)
+            if flow.has_update:
+                self._doubts.record_recovery(owner, index)
             return [Recovered(index)]
         share = MassShare(ShareKind.GOSSIP, block, correction)
         # `Transfers.commit` would make the compensation a flow itself.
