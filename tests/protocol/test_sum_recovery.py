@@ -28,7 +28,7 @@ _DELAYED_RECOVERY_ROUNDS = _RECOVERY_ROUNDS + MAX_WITHHOLDING_ROUNDS
 
 def start_updates(names="abcde", *, min_aggregation_count=3, **settings):
     """Return a swarm in which each peer but one owner has just saved an update of 10, that owner, and the others."""
-    swarm = create_swarm(names, stripe_count=1, min_aggregation_count=min_aggregation_count, **settings)
+    swarm = create_swarm(names, size=16, stripe_count=1, min_aggregation_count=min_aggregation_count, **settings)
     return swarm, *submit_updates(swarm, names)
 
 
@@ -38,7 +38,7 @@ def submit_updates(swarm, names):
     owner = list_owners(swarm)[0]
     survivors = [name for name in names if name != owner]
     for name in survivors:
-        submit_update(swarm, name, 10.0 * (np.arange(8) == names.index(name)))
+        submit_update(swarm, name, 10.0 * (np.arange(16) == names.index(name)))
     return owner, survivors
 
 
@@ -207,19 +207,21 @@ def test_hold_exposes_no_update_in_a_recovery_or_after_it(min_aggregation_count)
     assert sum_counter(swarm, "exposed_uploads") == 0
 
 
-def test_a_short_outage_in_a_swarm_of_several_groups_causes_no_compensation():
-    swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
+@pytest.mark.parametrize("fault", ["kill", "partition"])
+def test_a_short_outage_in_a_swarm_of_several_groups_causes_no_compensation(fault):
+    names = "abcdefghijklmnop"
+    swarm, owner, survivors = start_updates(names, group_size=5)
     swarm.run_rounds(0.7)
-    swarm.devices[owner].stop()
+    swarm.devices[owner].stop() if fault == "kill" else swarm.network.set_partition([owner])
     swarm.run_rounds(MAX_WITHHOLDING_ROUNDS - 5)
-    swarm.devices[owner].start()
-    assert_counts_once(swarm, survivors, "abcdefgh")
+    swarm.devices[owner].start() if fault == "kill" else swarm.network.heal()
+    assert_counts_once(swarm, survivors, names)
     assert sum_counter(swarm, "shares_compensated") == 0
 
 
 @pytest.mark.parametrize("delay_rounds", [0.6, 0.955, 1.5])
 def test_no_update_counts_twice_if_one_member_lacks_the_feature(delay_rounds):
-    swarm = create_swarm("abcd", stripe_count=1, min_aggregation_count=3)
+    swarm = create_swarm("abcd", size=16, stripe_count=1, min_aggregation_count=3)
 
     def remove_feature(sender, receiver, message):
         is_changed = isinstance(message, Hello) and "e" in (sender, receiver)
