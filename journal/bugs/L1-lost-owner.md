@@ -11,7 +11,8 @@ the owner must reverse the same round, or none.
 
 **Fix.** Neighbors keep their shares until the owner confirms a checkpoint. If it vanishes, its members vote on one checkpoint,
 and all neighbors compensate their later shares ([architecture](../../docs/architecture.md#recovering-a-lost-owners-sums)).
-[L60](L60-incomplete-recovery.md) has the cases that remain.
+[L60](L60-incomplete-recovery.md) has the cases that remain. The fix caused [W100](W100-compensation-absent.md) and
+[W101](W101-successor-reads-compensation.md).
 
 **Test.** `tests/protocol/test_uninstalls.py`, `test_sum_recovery.py`, `tests/model/test_recovery_model.py` and
 `tests/simulation/test_owner_loss_search.py`.

@@ -244,3 +244,27 @@ def test_a_member_that_restarts_before_the_recovery_loses_no_update():
     restart_peer(swarm, survivors[-1])
     swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors)
+
+
+@pytest.mark.xfail(reason="W100", strict=True, raises=AssertionError)
+def test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_returns():
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    swarm.devices[owner].stop()
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    swarm.destroy_disk(survivors[-1])
+    swarm.devices[owner].start()
+    swarm.run_rounds(16)
+    assert_has_updates(swarm, survivors)
+
+
+@pytest.mark.xfail(reason="W101", strict=True, raises=AssertionError)
+def test_the_return_of_an_owner_exposes_no_update_of_a_member_that_has_suspended():
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    swarm.devices[owner].stop()
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    complete_handover(swarm, survivors[-1], is_permanent=False)
+    swarm.devices[owner].start()
+    swarm.run_rounds(16)
+    assert swarm.oracle.record_counts["UploadUnsealed"] == 0
