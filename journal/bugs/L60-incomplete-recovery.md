@@ -10,9 +10,11 @@
 
 | Case | Result |
 |---|---|
-| A neighbor restarts before it has compensated | A member's upload is lost. A gossip partner's exchange counts on one side only. |
+| A neighbor is killed, or gets new settings, before it has compensated; or it closes before the vote | A member's upload is lost. A gossip partner's exchange counts on one side only. |
 | Half of the owner's other members are absent | No decision, since the absent ones may have a later checkpoint. |
 | A neighbor runs 0.3 | It keeps no shares. Its upload is lost, and any other share with it cancels the recovery. |
+
+Saving the shares would help only a neighbor that restarts within the 60 rounds for which the others remember their decision.
 
 **Test.** `test_a_member_that_restarts_before_the_recovery_loses_no_update`, expected to fail.
 

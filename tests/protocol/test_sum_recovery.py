@@ -183,6 +183,19 @@ def test_a_member_that_leaves_during_the_recovery_takes_part_in_it():
     assert_has_updates(swarm, survivors)
 
 
+def test_neighbors_that_close_during_the_delay_save_their_compensations():
+    swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
+    swarm.run_rounds(0.9)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    for name in survivors:
+        swarm.devices[name].call(lambda core, now: core.prepare_close(now))
+        restart_peer(swarm, name)
+        swarm.run_rounds(2)
+    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors, "abcdefgh")
+
+
 def test_a_successor_cannot_read_a_compensation_while_the_owner_is_absent():
     swarm, owner, survivors = start_updates()
     swarm.run_rounds(0.6)

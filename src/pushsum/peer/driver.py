@@ -295,8 +295,9 @@ class PeerDriver:
         """Hand the fleet metrics over, and stop. Transfers are cut, which the protocol treats like a crash."""
         try:
             with contextlib.suppress(PushsumError, TimeoutError):
+                preparation = self._batches.submit_call(lambda core, now: core.prepare_close(now))
                 handover = self._batches.submit_call(lambda core, now: core.hand_over_metrics(now) or PENDING)
-                await asyncio.wait_for(handover, HANDOVER_TIMEOUT_S)
+                await asyncio.wait_for(asyncio.gather(preparation, handover), HANDOVER_TIMEOUT_S)
         finally:
             await self._batches.close()
 

@@ -216,6 +216,11 @@ class SumRecovery(MixingComponent):
                 is_idle &= self._connections.confirm_alive(connection)
         return is_idle
 
+    def end_delays(self) -> None:
+        """Make the next `advance` compensate as in a handover, since the flows are about to be lost with this run."""
+        self._handover_at = self._check_at = self._clock.now
+        self._clock.schedule(self._check_at)
+
     def cancel_handover(self) -> None:
         self._handover_at = math.inf
 
