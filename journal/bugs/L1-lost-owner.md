@@ -17,16 +17,23 @@ and all neighbors compensate their later shares ([architecture](../../docs/archi
 **Test.** `tests/protocol/test_uninstalls.py`, `test_sum_recovery.py`, `tests/model/test_recovery_model.py` and
 `tests/simulation/test_owner_loss_search.py`.
 
-**Cost.** Small reports, and about two rounds of coded shares in each peer's memory. A recovery saves each reverted share, and
-keeps it on disk while the owner is absent.
+**Cost.** Among 96 simulated peers, control traffic rose from 29 to 39 kB a peer and round, which is 0.1% of all bytes at 5M parameters.
+The recovery modules take 3% of a profiled simulation. With 10 peers that all train, the kept shares peaked at 2.6 bytes a parameter
+of memory. Nothing is written until a recovery, which saves each reverted share and keeps it while the owner is absent, or forever.
 
 ## Attempts that failed
+
+A language model's independent check found four of these in the first version.
 
 | Attempt | Result |
 |---|---|
 | Compensate as soon as the vote ends | After a short outage, the compensations and the returning sum reached different groups. Published updates counted -0.2 to -0.35 times in three of four rolling upgrades. Hence the delay of 30 rounds. |
 | No delay if the *connected* swarm is one group | The same in a partition, when a member changed sides. The group must now have every known peer. |
 | A leaver reverts its publishes before the delay ends | That removed updates which their members had not recovered yet. |
+| Revert a publish unless every member has it | One slow member made all revert it, which erased the published updates of the owner and of a leaver: 0.05 instead of 0.84. See [L61](L61-publish-misses-minority.md). |
+| A handover waits for the vote | `suspend` took 30 s beside a paused gossip partner, and timed out. |
+| Upload a recovered step like a refund | After the heavy peers had stopped, it moved the model 16 times too far. It is now withheld like any other. |
+| No delay with `hold` | After one restart of an owner, updates counted 0.25 times until the next full batch. |
 | Ask only witnesses that have not voted | A gossip partner never heard the decision, and updates counted 0.5 and 1.5 times. |
 
 Prototypes, with the owner uninstalled at 44 moments:

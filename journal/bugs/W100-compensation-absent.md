@@ -11,6 +11,8 @@ stripe of the update counted 1.96 times. If the member is only stopped, that las
 two faults for one member's stripe. A copy of the compensation does not help: a refund is credited on the member's side, so two
 copies would both be refunded.
 
+A member that is only stopped later uploads its refund alone, which exposes that stripe as any lone update does.
+
 A possible design sums the recovered uploads in a masked batch of their own. The new owner then commits the negative of that sum to the
 former owner as an ordinary share. Any peer could keep a copy of it, and the former owner's cursor would credit it once. That would also end
 [W101](W101-successor-reads-compensation.md). The audit and the simulator's oracle have no notion of such copies.

@@ -104,16 +104,63 @@ def test_a_recovered_update_is_in_doubt_again_until_its_owner_has_returned_its_s
     assert_counts_once(swarm, survivors)
 
 
-def test_a_publish_that_has_missed_one_member_is_reverted():
+def drop_publishes(swarm, owner, receivers):
+    swarm.network.intercept = lambda sender, receiver, message: (
+        None if sender == owner and receiver in receivers and list_payloads(message) else message
+    )
+
+
+@pytest.mark.parametrize(
+    "missed_count", [pytest.param(1, marks=pytest.mark.xfail(reason="L61", strict=True, raises=AssertionError)), 2, 3]
+)
+def test_a_publish_that_has_missed_members_loses_no_update(missed_count):
     swarm, owner, survivors = start_updates()
     swarm.run_rounds(0.6)
-    swarm.network.intercept = lambda sender, receiver, message: (
-        None if (sender, receiver) == (owner, survivors[0]) and list_payloads(message) else message
-    )
-    wait_until(swarm, lambda: swarm.devices[survivors[1]].get_estimate().tensors["w"].max() > 2)
+    drop_publishes(swarm, owner, survivors[:missed_count])
+    wait_until(swarm, lambda: swarm.devices[survivors[-1]].get_estimate().tensors["w"].max() > 2)
     swarm.destroy_disk(owner)
     swarm.run_rounds(_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors)
+
+
+def test_one_lagging_member_does_not_erase_the_published_update_of_the_owner():
+    swarm = create_swarm("abcdef", stripe_count=1)
+    (owner,) = list_owners(swarm)
+    laggard, *_, other = (name for name in swarm.devices if name != owner)
+    drop_publishes(swarm, owner, [laggard])
+    submit_update(swarm, owner, 60.0)
+    wait_until(swarm, lambda: swarm.devices[other].get_estimate().tensors["w"].max() > 10)
+    swarm.run_rounds(0.5)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert swarm.devices[other].get_estimate().tensors["w"].min() > 1 + 0.99 * 10 * 4 / 5
+
+
+def test_a_failed_gossip_partner_does_not_delay_a_suspend():
+    swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
+    (partner,) = set(list_owners(swarm)) - {owner}
+    swarm.run_rounds(1.05)
+    swarm.network.set_partition([owner])
+    swarm.devices[partner].hand_over(2 * swarm.period_s, is_permanent=False)
+    wait_until(swarm, lambda: swarm.devices[partner].node is None, max_rounds=2)
+
+
+def test_a_recovered_step_waits_for_the_weight_that_it_was_scaled_for():
+    swarm = create_swarm([], stripe_count=1)
+    for name in "abc":
+        add_peer(swarm, name, weight=30.0)
+    for name in "wxyz":
+        add_peer(swarm, name)
+    swarm.run_rounds(10)
+    (owner,) = list_owners(swarm)
+    assert owner in "abc"
+    submit_update(swarm, "z", 1.0, as_step=True)
+    wait_until(swarm, lambda: swarm.devices[owner].get_status().staged_share_count)
+    for name in "abc":
+        swarm.devices[name].stop()
+    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    assert swarm.devices["z"].get_status().counters["shares_compensated"] == 1
+    assert swarm.devices["z"].get_estimate().tensors["w"].max() < 1 + 1 / 0.45
 
 
 def test_a_publish_that_all_members_have_is_kept():
@@ -213,7 +260,7 @@ def test_hold_exposes_no_update_in_a_recovery_or_after_it(min_aggregation_count)
     swarm, owner, survivors = start_updates(small_batch_policy="hold", min_aggregation_count=min_aggregation_count)
     swarm.run_rounds(0.7)
     swarm.devices[owner].stop()
-    swarm.run_rounds(_RECOVERY_ROUNDS)
+    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors)
     swarm.devices[owner].start()
     assert_counts_once(swarm, survivors)

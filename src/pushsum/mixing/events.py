@@ -43,6 +43,8 @@ class Recovered:
     """The compensation of a flow with a lost owner has changed the stripe's pending mass."""
 
     stripe_index: int
+    # The updates after this index may be pending again. None if the flow had no update.
+    published_count: int | None
 
 
 @dataclass(frozen=True, slots=True)

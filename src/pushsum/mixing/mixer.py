@@ -275,7 +275,7 @@ class GroupMixer(Component):
             self._drain.start()
             self.uploader.start_flush()
         self.masking.set_handover_deadline(deadline)
-        is_recovered = self.recovery.confirm_idle()
+        self.recovery.end_delays()
         blocker = self._drain.finish_flush(
             self.configuration,
             is_flushed=self.uploader.is_idle and self.settled_update_index == self._state.receipts.count,
@@ -284,7 +284,7 @@ class GroupMixer(Component):
         ) or self._drain.finish_release(
             self.configuration, self.uploader, self.replica, is_waiting_for_weight=self.gate.is_waiting_for_weight
         )
-        return blocker or (None if is_recovered else "the sums of a failed owner are being recovered")
+        return blocker or ("it is recovering a failed owner's sums" if self.recovery.has_due_compensation else None)
 
     def withdraw(self, *, is_permanent: bool) -> Withdrawal:
         staying, connections = self._drain.list_staying_members(self.configuration), self._connections
@@ -295,6 +295,7 @@ class GroupMixer(Component):
             if len(staying) > 1:
                 self.uploader.blind_remainders(staying[-2].contact)
         withdrawal = Withdrawal(tuple(each.contact for each in staying), self.uploader.scale)
+        self.recovery.discard_flows()
         self.formation.withdraw(self._describe_self())
         self._apply_configuration()
         return withdrawal
@@ -578,7 +579,9 @@ class GroupMixer(Component):
                 case Released(index, former_owner_id):
                     owner_id, number = self.configuration.owner_ids[index], self.uploader.find_last_number(index)
                     self.publication.record_release(index, former_owner_id, owner_id, number)
-                case Recovered(index):
+                case Recovered(index, published_count):
+                    if published_count is not None:
+                        self.pending_weight.withhold_heavy_steps(published_count)
                     self.uploader.record_refund(index)
                 case SumForwarded(index, forward):
                     self.publication.record_forward(index, forward)

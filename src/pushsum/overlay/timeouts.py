@@ -68,8 +68,6 @@ class Timeouts:
     successor_search_s = _Interval(failure=2)
     # How long a leaver waits for its coordinator to move its weight.
     handover_weight_s = _Interval(base=2.5)
-    # How long a handover waits for the decision on a lost owner's sums.
-    handover_recovery_s = _Interval(failure=3)
 
     # Groups
 

@@ -42,7 +42,7 @@ class PendingWeight(MixingComponent):
         self._insufficient_since = math.inf
         self._weight_return = WeightReturn(context)
         self._is_step_check_due = True
-        # The update count when `_withhold_heavy_steps` last withheld the pending mass.
+        # The update count when `withhold_heavy_steps` last withheld the pending mass.
         self._withheld_count = 0
         published_count = self._count_published()
         unpublished = (each for each in self._state.receipts.recent.values() if each.update_index > published_count)
@@ -95,7 +95,7 @@ class PendingWeight(MixingComponent):
         group, holding = self._group.configuration, self._state.holding
         if self._is_step_check_due and group.weight > 0:
             self._is_step_check_due = False
-            self._withhold_heavy_steps()
+            self.withhold_heavy_steps(max(self._withheld_count, self._count_published()))
         self._weight_return.advance()
         if holding.provisional_weight:
             return
@@ -114,10 +114,9 @@ class PendingWeight(MixingComponent):
         if self._group.configuration.weight < self.units:
             self._reduce_weight(max(1, self._group.configuration.weight))
 
-    def _withhold_heavy_steps(self) -> None:
-        """Withhold the pending mass if it has a step that was scaled for over twice the group's weight."""
-        state, group_weight, units = self._state, self._group.configuration.weight, self.units
-        count = max(self._withheld_count, self._count_published())
+    def withhold_heavy_steps(self, count: int) -> None:
+        """Withhold the pending mass if a step after the update `count` was scaled for over twice the group's weight."""
+        state, group_weight, units = self._state, max(1, self._group.configuration.weight), self.units
         receipts = takewhile(lambda each: each.update_index > count, reversed(state.receipts.recent.values()))
         scale = max((each.scale for each in receipts if not each.update_id.startswith(REBASE_ID_PREFIX)), default=0.0)
         if (

@@ -23,6 +23,8 @@ class Flow(NamedTuple):
     owner_sequence: float
     has_update: bool = False
     is_publish: bool = False
+    # The neighbor's last update that had been published on this stripe before an upload.
+    published_count: int = 0
 
 
 @dataclass(slots=True)
@@ -61,8 +63,8 @@ class FlowLog:
 
     def _is_included(self, flow: Flow, checkpoint: SumCheckpoint) -> bool:
         if (cursors := checkpoint.cursors.get(self.own_incarnation)) is None:
-            is_voter = self.own_incarnation in checkpoint.voters
-            return flow.owner_sequence <= (checkpoint.sequence if is_voter else checkpoint.base_sequence)
+            # A voter with another one's copy lags, and cannot tell which of its flows came later.
+            return self.own_incarnation in checkpoint.voters or flow.owner_sequence <= checkpoint.base_sequence
         if flow.channel.is_upload:
             return flow.number <= cursors.summed_numbers.get(flow.block.stripe_index, 0)
         is_received = flow.channel.receiver == self.own_incarnation
@@ -70,15 +72,16 @@ class FlowLog:
 
 
 def choose_checkpoint(votes: dict[int, RecoveryReply]) -> SumCheckpoint | None:
-    """Return the last checkpoint that is confirmed, or complete on each of its voters in `votes`, by incarnation.
+    """Return the last checkpoint that is confirmed, or complete on most of its voters in `votes`, by incarnation.
 
-    Return None if there is none, or if a later flow cannot be compensated.
+    Reverting a publish also removes the updates of the owner and of members that have gone, so a minority that lacks it
+    loses its part instead. Return None if there is none, or if a later flow cannot be compensated.
     """
     replies: Collection[RecoveryReply] = votes.values()
     confirmed_sequence = max(each.confirmed_sequence for each in replies)
     checkpoints = {each.sequence: each for reply in replies for each in reply.checkpoints}
     for sequence, checkpoint in sorted(checkpoints.items(), reverse=True):
-        is_complete = all(votes[each].complete_sequence >= sequence for each in checkpoint.voters if each in votes)
-        if is_complete or sequence <= confirmed_sequence:
+        are_complete = [votes[each].complete_sequence >= sequence for each in checkpoint.voters if each in votes]
+        if all(are_complete) or 2 * sum(are_complete) > len(are_complete) or sequence <= confirmed_sequence:
             return checkpoint if all(each.untracked_sequence <= sequence for each in replies) else None
     return None

@@ -5,7 +5,7 @@ The owner's *neighbors*, which are its members and gossip partners, keep their f
 checkpoint includes them (`checkpointer.py`). At a checkpoint the sums were empty, so the later flows add up to all that
 the owner holds of other peers' mass. If it vanishes, all neighbors revert to the same checkpoint:
 
-    member -- RecoveryRequest --> each other member      chooses the last checkpoint whose shares all members have
+    member -- RecoveryRequest --> each other member      chooses the last checkpoint whose shares most members have
     member <- RecoveryReply: vote --                     (`flow_log.py`), once a majority has lost the owner too
     partner <- RecoveryReply: decision -- a witness      which is one of the members
 
@@ -97,7 +97,7 @@ class SumRecovery(MixingComponent):
         self._owners: dict[int, _Owner] = {}
         self._check_at = self._clock.now
         self._has_open_outage = False
-        self._handover_at = math.inf
+        self._is_stopping = False
 
     def record_commits(self) -> None:
         """Record the flows among the shares that this peer has committed since the previous call."""
@@ -110,7 +110,9 @@ class SumRecovery(MixingComponent):
             is_flow = kind.is_upload or kind in _SUM_KINDS
             if is_flow and isinstance(block, CodedBlock) and (owner := self._find_owner(receiver)) is not None:
                 location = Location.PENDING if kind.is_upload else Location.SUM
-                self._add_flow(owner, Flow(channel, number, block, location, math.inf, kind.has_update))
+                saved = self._state.publications.get(block.stripe_index)
+                flow = Flow(channel, number, block, location, math.inf, kind.has_update)
+                self._add_flow(owner, flow._replace(published_count=saved.published_count if saved else 0))
 
     def record_credit(self, origin: Origin, share: MassShare | PublishShare) -> None:
         """Record `share`, which has just been credited, if it is a flow."""
@@ -203,26 +205,23 @@ class SumRecovery(MixingComponent):
             clock.schedule(self._check_at)
         return [*events, *self._doubts.release_doubts()]
 
-    def confirm_idle(self) -> bool:
-        """Return whether a handover may discard the flows, and otherwise find out whether their owners are alive."""
-        clock, timeouts, is_idle = self._clock, self._connections.timeouts, True
-        self._handover_at = min(self._handover_at, clock.now)
-        for owner in (each for each in self._owners.values() if each.log.flows):
-            if (outage := self._update_outage(owner)) is not None:
-                is_idle &= clock.is_due(outage.started_at + timeouts.handover_recovery_s)
-            elif (connection := self._connections.get_by_contact(owner.contact)) and (
-                connection.heard_at < self._handover_at
-            ):
-                is_idle &= self._connections.confirm_alive(connection)
-        return is_idle
+    @property
+    def has_due_compensation(self) -> bool:
+        """Whether a recovery is decided, and its flows are not compensated yet."""
+        return any(each.log.flows and each.outage and each.outage.result for each in self._owners.values())
 
     def end_delays(self) -> None:
-        """Make the next `advance` compensate as in a handover, since the flows are about to be lost with this run."""
-        self._handover_at = self._check_at = self._clock.now
-        self._clock.schedule(self._check_at)
+        """Compensate without a delay from now on, since this peer is about to stop and to lose its flows."""
+        if not self._is_stopping or self.has_due_compensation:
+            self._is_stopping, self._check_at = True, self._clock.now
+            self._clock.schedule(self._check_at)
+
+    def discard_flows(self) -> None:
+        """Take no further part in a recovery, since this peer has left its group for a handover."""
+        self._owners.clear()
 
     def cancel_handover(self) -> None:
-        self._handover_at = math.inf
+        self._is_stopping = False
 
     def _find_owner(self, contact: Contact) -> _Owner | None:
         """Return the entry of `contact`. Create it if `contact` is connected and has the feature."""
@@ -304,15 +303,17 @@ class SumRecovery(MixingComponent):
     def _is_awaiting_return(self, owner: _Owner, outage: _Outage) -> bool:
         """Return whether the neighbors of `owner` still delay their compensations, in case it returns.
 
-        Its sums would cancel them only in the same mean. Between groups, or with a dominant peer, that is slow.
+        Its sums would cancel them only in the same mean. That is slow between groups, with a dominant peer, or if
+        the refunds wait for a full batch.
         """
         is_early = self._clock.now < outage.started_at + tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
-        return is_early and (self._late_mass.has_dominant_peer or not owner.is_in_only_group)
+        is_held = self._settings.small_batch_policy == "hold"
+        return is_early and (is_held or self._late_mass.has_dominant_peer or not owner.is_in_only_group)
 
     def _must_delay_compensation(self, owner: _Owner, outage: _Outage) -> bool:
         """Return whether the flows with `owner` wait for its return, or for a round in which gossip can spread them."""
         clock, flows = self._clock, owner.log.flows
-        if not flows or self._handover_at < math.inf:
+        if not flows or self._is_stopping:
             return False
         is_late = clock.now > clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE)
         has_sum_flow = any(each.location is Location.SUM for each in flows)
@@ -323,7 +324,7 @@ class SumRecovery(MixingComponent):
         clock, connections = self._clock, self._connections
         if connections.connect(owner.contact) is not None:
             return
-        is_urgent = self._handover_at < math.inf and connections.has_failed(owner.contact, owner.waiting_since)
+        is_urgent = self._is_stopping and connections.has_failed(owner.contact, owner.waiting_since)
         if not is_urgent and clock.now < outage.started_at + connections.timeouts.owner_unreachable_s:
             return
         outage.polled_at, outage.is_requested = min(outage.polled_at, clock.now), False
@@ -393,7 +394,7 @@ class SumRecovery(MixingComponent):
             self._late_mass.add_pending(index, correction)
             if flow.has_update:
                 self._doubts.record_recovery(owner, index)
-            return [Recovered(index)]
+            return [Recovered(index, flow.published_count if flow.has_update else None)]
         share = MassShare(ShareKind.GOSSIP, block, correction)
         # `Transfers.commit` would make the compensation a flow itself.
         self._writer.write(ShareCommitted(owner, share, Location.SUM), sync=True)
