@@ -137,7 +137,7 @@ def test_one_lagging_member_does_not_erase_the_published_update_of_the_owner():
 
 
 def test_a_failed_gossip_partner_does_not_delay_a_suspend():
-    swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
+    swarm, owner, _ = start_updates("abcdefgh", group_size=5)
     (partner,) = set(list_owners(swarm)) - {owner}
     swarm.run_rounds(1.05)
     swarm.network.set_partition([owner])
@@ -154,13 +154,23 @@ def test_a_recovered_step_waits_for_the_weight_that_it_was_scaled_for():
     swarm.run_rounds(10)
     (owner,) = list_owners(swarm)
     assert owner in "abc"
-    submit_update(swarm, "z", 1.0, as_step=True)
+    for _ in range(3):
+        submit_update(swarm, "z", 0.0, as_step=True)
+        swarm.run_rounds(2)
+    assert submit_update(swarm, "z", 1.0, as_step=True).scale > 90
     wait_until(swarm, lambda: swarm.devices[owner].get_status().staged_share_count)
     for name in "abc":
         swarm.devices[name].stop()
     swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
     assert swarm.devices["z"].get_status().counters["shares_compensated"] == 1
     assert swarm.devices["z"].get_estimate().tensors["w"].max() < 1 + 1 / 0.45
+    swarm.devices[owner].start()
+    for _ in range(12):
+        swarm.run_rounds(1)
+        assert np.abs(swarm.devices["z"].get_estimate().tensors["w"] - 1).max() < 1 / 0.45
+    for name in set("abc") - {owner}:
+        swarm.devices[name].start()
+    assert_converges_to(swarm, 2.0)
 
 
 def test_a_publish_that_all_members_have_is_kept():

@@ -40,7 +40,7 @@ class Released:
 
 @dataclass(frozen=True, slots=True)
 class Recovered:
-    """The compensation of a flow with a lost owner has changed the stripe's pending mass."""
+    """The compensation of a flow with a lost owner, or its refund, has changed the stripe's pending mass."""
 
     stripe_index: int
     # The updates after this index may be pending again. None if the flow had no update.

@@ -465,7 +465,7 @@ class GroupMixer(Component):
         return self.batches.is_in_open_batch(channel)
 
     def handle_settlement(self, settlement: Settlement) -> None:
-        self.recovery.record_settlement(settlement)
+        self._route_events(self.recovery.record_settlement(settlement))
         self.uploader.record_settlement(settlement)
         if (refund := settlement.refund) is not None and not settlement.is_inherited:
             self._late_mass.add_pending(settlement.stripe_index, refund.correction)

@@ -30,12 +30,14 @@ class RecoveredDoubts(MixingComponent):
         """Note that this peer has compensated an update of the stripe `index` that it had uploaded to `owner`."""
         self._owner_ids[owner.incarnation, index] = owner.peer_id
 
-    def record_refund(self, channel: Channel, index: int) -> None:
-        """Restore the doubts of the stripe `index` if the refund on `channel` reverts its recovery."""
-        if channel.is_compensation:
-            self._owner_ids.pop((channel.receiver, index), None)
-            if doubts := self._released.pop((channel.receiver, index), None):
-                self._writer.write(PublicationNoted(index, reduce(add_doubt, doubts, self._state.publications[index])))
+    def record_refund(self, channel: Channel, index: int) -> list[Doubt]:
+        """Restore and return the doubts of the stripe `index`, if the refund on `channel` reverts their recovery."""
+        if not channel.is_compensation:
+            return []
+        self._owner_ids.pop((channel.receiver, index), None)
+        if doubts := self._released.pop((channel.receiver, index), []):
+            self._writer.write(PublicationNoted(index, reduce(add_doubt, doubts, self._state.publications[index])))
+        return doubts
 
     def release_doubts(self) -> list[Released]:
         """Return the releases of recovered stripes. Their updates are in doubt only once they have another owner."""

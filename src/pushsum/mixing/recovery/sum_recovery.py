@@ -132,15 +132,17 @@ class SumRecovery(MixingComponent):
                 flow = Flow(channel, number, negated, location, self._find_sequence(owner))
                 self._add_flow(owner, flow._replace(is_publish=isinstance(share, PublishShare)))
 
-    def record_settlement(self, settlement: Settlement) -> None:
-        """Forget the masked upload of `settlement` if it has been refunded."""
+    def record_settlement(self, settlement: Settlement) -> list[Recovered]:
+        """Forget the upload of `settlement` if it has been refunded. Return an event if it had recovered an update."""
         self.record_commits()
-        channel = settlement.channel
-        if settlement.refund is not None:
-            self._doubts.record_refund(channel, settlement.stripe_index)
-        if settlement.refund is not None and (owner := self._owners.get(channel.receiver)) is not None:
+        channel, index = settlement.channel, settlement.stripe_index
+        if settlement.refund is None:
+            return []
+        if (owner := self._owners.get(channel.receiver)) is not None:
             share_id = channel, get_cursor(self._state.ledger, channel.refund_channel)
             owner.log.flows = [each for each in owner.log.flows if (each.channel, each.number) != share_id]
+        doubts = self._doubts.record_refund(channel, index)
+        return [Recovered(index, min(each.start for each in doubts))] if doubts else []
 
     def record_departure(self, peer_id: int) -> None:
         """Note that the peer `peer_id` has finished a handover, which passes its sums on."""
