@@ -10,7 +10,7 @@
 
 | Case | Result |
 |---|---|
-| A neighbor is killed, or gets new settings, before it has compensated; or it stops in any way before the vote | A member's upload is lost. A gossip partner's exchange counts on one side only. |
+| A neighbor is killed before it has compensated; or it stops or gets new settings before the vote | A member's upload is lost. A gossip partner's exchange counts on one side only. |
 | Half of the owner's other members are absent | No decision, since the absent ones may have a later checkpoint. |
 | A neighbor runs 0.3 | It keeps no shares. Its upload is lost, and any other share with it cancels the recovery. |
 

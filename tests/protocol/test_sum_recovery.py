@@ -253,6 +253,18 @@ def test_neighbors_that_close_during_the_delay_save_their_compensations():
     assert_has_updates(swarm, survivors, "abcdefgh")
 
 
+def test_new_settings_during_the_delay_lose_no_update():
+    swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
+    swarm.run_rounds(0.9)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    settings = replace(swarm.config.settings, min_aggregation_count=4)
+    for name in survivors:
+        swarm.devices[name].call(lambda core, now: core.apply_settings(settings, 1, now))
+    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors, "abcdefgh")
+
+
 def test_a_successor_cannot_read_a_compensation_while_the_owner_is_absent():
     swarm, owner, survivors = start_updates()
     swarm.run_rounds(0.6)

@@ -300,6 +300,11 @@ class GroupMixer(Component):
         self._apply_configuration()
         return withdrawal
 
+    def finish_recoveries(self) -> None:
+        self.recovery.end_delays()
+        if self.recovery.has_due_compensation:
+            self._route_events(self.recovery.advance(has_published=False))
+
     def cancel_handover(self) -> None:
         self._drain.cancel()
         self.recovery.cancel_handover()

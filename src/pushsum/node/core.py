@@ -22,7 +22,6 @@ from pushsum.ledger.records import CheckpointSaved
 from pushsum.ledger.state import ADOPTED_BLOB_NAME, PeerState
 from pushsum.ledger.weights import to_float, to_units
 from pushsum.mixing.member.step_scale import StepScaler
-from pushsum.mixing.mixer import GroupMixer
 from pushsum.node import updates
 from pushsum.node.dispatch import Dispatcher
 from pushsum.node.handover import Throttle
@@ -311,9 +310,7 @@ class PeerCore:
         self._protocol.metrics.recorder.record_value(name, value, example_count, metric_id)
 
     def prepare_close(self, now: float) -> None:
-        """Make this batch save the compensations for lost owners that are decided but delayed."""
-        if isinstance(mixer := self._set_time(now).mixer, GroupMixer):
-            mixer.recovery.end_delays()
+        self._set_time(now).save_compensations()
 
     def hand_over_metrics(self, now: float) -> bool:
         """Pass on the fleet metrics before a stop. Call it after each batch of events, until it returns True."""
