@@ -45,6 +45,7 @@ def test_a_successor_answers_for_an_owner_whose_first_inbox_is_elsewhere():
 
 @pytest.mark.parametrize("upload_mode", ["plain", "masked"])
 @pytest.mark.parametrize("has_second_successor", [False, True])
+@pytest.mark.usefixtures("without_sum_recovery")
 def test_a_doubt_lasts_while_the_upload_is_with_a_stopped_successor(upload_mode, has_second_successor):
     swarm = create_swarm("abcdef", size=400, stripe_count=1, upload_mode=upload_mode, min_aggregation_count=3)
     member, owner = swarm.devices[find_non_owner(swarm)], swarm.devices[list_owners(swarm)[0]]

@@ -226,6 +226,7 @@ def test_the_successor_of_a_suspended_former_owner_ends_a_doubt(monkeypatch):
     assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
+@pytest.mark.usefixtures("without_sum_recovery")
 def test_a_second_doubt_with_the_same_owner_leaves_the_updates_between_them_published():
     swarm, member, _, _ = stop_owner_before_publish("plain")
     swarm.run_rounds(4)
