@@ -34,6 +34,7 @@ A language model's independent check found four of these in the first version.
 | A handover waits for the vote | `suspend` took 30 s beside a paused gossip partner, and timed out. |
 | Upload a recovered step like a refund | After the heavy peers had stopped, it moved the model 16 times too far. It is now withheld like any other. |
 | No delay with `hold` | After one restart of an owner, updates counted 0.25 times until the next full batch. |
+| No delay in a partition of the only group | On real processes, an update counted down to -0.57 times until the partition healed. That was not traced. |
 | Ask only witnesses that have not voted | A gossip partner never heard the decision, and updates counted 0.5 and 1.5 times. |
 
 Prototypes, with the owner uninstalled at 44 moments:

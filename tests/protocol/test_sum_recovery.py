@@ -236,7 +236,7 @@ def test_a_member_that_leaves_during_the_recovery_takes_part_in_it():
     swarm.run_rounds(0.6)
     swarm.destroy_disk(owner)
     complete_handover(swarm, survivors[-1], is_permanent=True)
-    swarm.run_rounds(_RECOVERY_ROUNDS)
+    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors)
 
 
@@ -298,6 +298,16 @@ def test_a_short_outage_in_a_swarm_of_several_groups_causes_no_compensation(faul
     swarm.run_rounds(MAX_WITHHOLDING_ROUNDS - 5)
     swarm.devices[owner].start() if fault == "kill" else swarm.network.heal()
     assert_counts_once(swarm, survivors, names)
+    assert sum_counter(swarm, "shares_compensated") == 0
+
+
+def test_a_short_partition_of_one_group_causes_no_compensation():
+    swarm, owner, survivors = start_updates("abcdefgh")
+    swarm.run_rounds(0.7)
+    swarm.network.set_partition([owner, *survivors[:2]])
+    swarm.run_rounds(MAX_WITHHOLDING_ROUNDS - 5)
+    swarm.network.heal()
+    assert_counts_once(swarm, survivors, "abcdefgh")
     assert sum_counter(swarm, "shares_compensated") == 0
 
 

@@ -305,12 +305,15 @@ class SumRecovery(MixingComponent):
     def _is_awaiting_return(self, owner: _Owner, outage: _Outage) -> bool:
         """Return whether the neighbors of `owner` still delay their compensations, in case it returns.
 
-        Its sums would cancel them only in the same mean. That is slow between groups, with a dominant peer, or if
-        the refunds wait for a full batch.
+        Its sums would cancel them only in the same mean. That is slow between groups, across a partition, with a
+        dominant peer, or if the refunds wait for a full batch.
         """
-        is_early = self._clock.now < outage.started_at + tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
-        is_held = self._settings.small_batch_policy == "hold"
-        return is_early and (is_held or self._late_mass.has_dominant_peer or not owner.is_in_only_group)
+        if self._clock.now >= outage.started_at + tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s:
+            return False
+        if self._settings.small_batch_policy == "hold" or self._late_mass.has_dominant_peer:
+            return True
+        others = (each for each in owner.list_witnesses() if each.incarnation != self._incarnation)
+        return not (owner.is_in_only_group and all(map(self._connections.get_by_contact, others)))
 
     def _must_delay_compensation(self, owner: _Owner, outage: _Outage) -> bool:
         """Return whether the flows with `owner` wait for its return, or for a round in which gossip can spread them."""
