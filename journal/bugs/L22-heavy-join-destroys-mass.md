@@ -10,6 +10,9 @@
 group is over 4,096 times as large, the group rebases instead of the joiner. Gossip needs no change, since its share is scaled by the lighter
 weight, and in pairs the lighter peer already took the heavier one's estimate. Both peers must be upgraded.
 
+At first this also applied to a stale joiner, and any zero tensor met the second condition. A language model's independent check showed such a
+peer replacing a light seed's trained model in one step. A stale joiner now needs 2^40 times the group's weight.
+
 The earlier test also failed for another reason: the oracle does not round a weight of 1e-9 to units. The new one uses a power of two.
 
 **Test.** `test_the_join_of_far_heavier_peers_keeps_the_mass_of_light_ones` in `tests/protocol/test_extreme_values.py`.

@@ -10,10 +10,16 @@
 
 The oracle now checks every published update against each estimate that is served, also on copied disks. It requires a tenth of the final coefficient, where any past nonzero value used to pass.
 
-A rollback also writes off the updates in the peer's own sum, since the original may have died before that publish. A publish is not complete while a member's stale mass enters in installments or by halves: a doubt had ended with half of the sum still deferred.
+A rollback also writes off the updates in the peer's own sum, since the original may have died before that publish. A publish is not complete while a member's stale mass enters in installments or by halves: a doubt had ended with half of the sum still deferred. Nor is it while the only other group declines to gossip: a decline removed that partner, so the owner took its group for the whole swarm (seed 4000029). Nor is it once gossip has given up waiting for a correction (seed 36).
 
-Two cases remain. An owner of another group that stops with its gossiped sum dilutes the update until it returns, to 0.03 in one run; the oracle exempts that. And a correction for under an eighth of the group's weight does not make a publish incomplete.
+An owner of another group that stopped with its gossiped sum diluted the update, to 0.03 in one run. Its gossip partner now reports that, if their unconfirmed exchange was for an eighth of the connected weight. Its members' earlier updates then wait until that sum has returned or been recovered. Without the threshold, every group of a large swarm would always have such a partner.
 
-**Test.** `tests/protocol/test_published_after_faults.py`.
+**Still open.**
 
-**Cost.** After a fault, a wait for an earlier update also takes the rounds in which gossip waits. A wait raises for a written-off update that the other copy did upload, since no peer can tell.
+- The weight that has mixed an update is absent, and new peers have joined (seeds 3000081, 4000180, 4000310). The connected peers' average then lacks the update, and Convergence requires that average. Shares are anonymous sums, so the peer cannot read its coefficient, and a resumed phone sees the same as after any other rebase. The oracle exempts this only for a marker that has been served.
+- A restored owner answers for a sum that it has lost. Seed 4100017 appears to be this.
+- A correction for under an eighth of the group's weight does not make a publish incomplete, and only the direct partners of a stopped owner report it.
+
+**Test.** `tests/protocol/test_published_after_faults.py`, and the last two tests of `test_absent_peers.py`, of which the second is expected to fail.
+
+**Cost.** One field of `StripeStatus`. After an owner's failure in a swarm of two to four groups, a wait for an earlier update takes up to about 34 rounds. After a fault, a wait for an earlier update also takes the rounds in which gossip waits. A wait raises for a written-off update that the other copy did upload, since no peer can tell.

@@ -9,6 +9,10 @@
 **Fix.** At a start, and whenever the group loses weight, the scales in the unpublished receipts are compared with that weight. Below
 45%, the pending mass is withheld. It is then divided among other groups, or enters when the weight returns.
 
-**Test.** `tests/protocol/test_heavy_steps.py`.
+**Still open.** After a smaller loss, a step moves the estimate by up to 2.2 times its `delta`. A threshold of 90% was tried. It withheld the
+step in 7 of 8 runs, but the peers then lacked a saved contribution until the departure timeout. If the absent peers were uninstalled,
+Convergence requires that step at its receipt's scale within 60 rounds, and nobody can tell that from a partition. The threshold was undone.
 
-**Cost.** Such a step is in doubt meanwhile. A smaller loss, such as an even split, still magnifies a step up to 2.2 times.
+**Test.** `tests/protocol/test_heavy_steps.py`. The loss of half of the group is expected to fail.
+
+**Cost.** Such a step is in doubt meanwhile.

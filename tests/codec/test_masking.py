@@ -167,3 +167,13 @@ def test_invalid_declarations_are_refused(peak, step, count):
 def test_upload_of_the_wrong_size_is_refused(size_bytes):
     with pytest.raises(ProtocolError, match="payload"):
         BatchCodec((0, 100), [SegmentFormat(Rounding.UNROTATED, 1.0, 8)]).decode_residues(bytes(size_bytes))
+
+
+def test_an_upload_above_its_limit_changes_no_other_value():
+    values = np.zeros(4096)
+    values[:64] = np.random.default_rng(0).standard_normal(64)
+    codec = BatchCodec((0, len(values)), [SegmentFormat(Rounding.FINE, 1e-4, 16)])
+    decoded = decode_vector(codec.encode_plain(codec.round_values(values, [1000], random.Random(0))), (0, len(values)))
+    fraction = decoded @ values / (values @ values)
+    assert 0.1 < fraction < 0.5
+    assert np.abs(decoded - fraction * values).max() < 1e-3

@@ -13,6 +13,7 @@ from tests.protocol.support import (
     find_non_owner,
     list_owners,
     submit_update,
+    wait_until,
 )
 from tests.protocol.test_join_copies import suspend_peer
 from tests.protocol.test_provisional_release import get_value
@@ -70,14 +71,38 @@ def test_a_partition_that_missed_a_longer_period_does_not_move_the_swarm_round(m
     assert swarm.devices["a"].get_status().swarm_round_index - initial_index <= 31
 
 
-@pytest.mark.xfail(reason="W2", strict=True, raises=AssertionError)
-def test_an_update_is_not_published_while_a_stopped_owner_of_another_group_holds_part_of_it():
+@pytest.mark.parametrize("has_returned", [False, True])
+@pytest.mark.parametrize("fault", ["stop", "offline"])
+def test_an_update_is_not_published_while_a_stopped_owner_of_another_group_holds_part_of_it(fault, has_returned):
     swarm = create_swarm("abcdefgh", stripe_count=1, group_size=4, upload_mode="plain")
     swarm.run_rounds(6)
     name = find_non_owner(swarm)
+    device = swarm.devices[name]
     (owner,) = (each for each in list_owners(swarm) if find_coordinator(swarm, each) != find_coordinator(swarm, name))
     receipt = submit_update(swarm, name, 8.0)
     swarm.run_rounds(1)
-    swarm.devices[owner].stop()
-    swarm.run_rounds(15)
-    assert not is_published(swarm.devices[name], receipt) or get_value(swarm, name) > 1.9
+    swarm.devices[owner].stop() if fault == "stop" else swarm.network.set_offline(owner, True)
+    for _ in range(30):
+        swarm.run_rounds(0.5)
+        assert not is_published(device, receipt) or get_value(swarm, name) > 1.9
+    later = submit_update(swarm, name, 0.0)
+    wait_until(swarm, lambda: is_published(device, later), max_rounds=3)
+    if has_returned:
+        swarm.devices[owner].start() if fault == "stop" else swarm.network.heal()
+    wait_until(swarm, lambda: is_published(device, receipt), max_rounds=25)
+    assert get_value(swarm, name) > 1.9
+
+
+@pytest.mark.xfail(reason="W2", strict=True, raises=AssertionError)
+def test_an_update_is_not_published_in_a_swarm_that_lacks_all_weight_that_has_it():
+    swarm = create_swarm("a")
+    swarm.add_host("new", ["a"])
+    phone = add_peer(swarm, "phone", seeds=["a", "new"], is_dial_only=True)
+    receipt = submit_update(swarm, "phone", 2.0)
+    wait_until(swarm, lambda: is_published(phone, receipt))
+    complete_handover(swarm, "phone", is_permanent=False)
+    swarm.devices["a"].stop()
+    add_peer(swarm, "new")
+    phone.start()
+    swarm.run_rounds(20)
+    assert not is_published(phone, receipt) or get_value(swarm, "phone") > 1.1

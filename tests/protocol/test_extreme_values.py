@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restart_peer, sum_counter
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restart_peer, sum_counter, wait_until
 
 
 @pytest.mark.parametrize("mixing", ["groups", "pairs"])
@@ -63,3 +63,18 @@ def test_the_join_of_far_heavier_peers_keeps_the_mass_of_light_ones(
     swarm.run_rounds(50)
     for device in swarm.devices.values():
         assert device.get_estimate().tensors["w"].mean() == pytest.approx(-light_count / 2, rel=1e-3)
+
+
+def test_a_far_heavier_stale_peer_with_a_zero_tensor_enters_in_installments():
+    workload = FixedWorkload({"w": np.zeros(8), "bias": np.zeros(4)})
+    swarm = create_swarm("ab", workload=workload, stripe_count=1, staleness_limit_rounds=6)
+    heavy = add_peer(swarm, "heavy", 0.0, weight=1e5, is_dial_only=True)
+    swarm.run_rounds(5)
+    heavy.stop()
+    swarm.run_rounds(40)
+    swarm.submit_update("a", {"w": np.full(8, 10.0), "bias": np.ones(4)})
+    swarm.run_rounds(40)
+    assert swarm.devices["a"].get_estimate().tensors["w"] == pytest.approx(5)
+    heavy.start()
+    wait_until(swarm, lambda: swarm.devices["a"].get_estimate().tensors["w"].max() < 4.99)
+    assert swarm.devices["a"].get_estimate().tensors["w"].min() > 3.5

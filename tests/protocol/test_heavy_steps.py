@@ -10,7 +10,7 @@ from tests.protocol.support import assert_converges_to, create_swarm, restart_pe
     [
         ("cdefghijkl", False),
         ("cdefghijkl", True),
-        pytest.param("ghijkl", True, marks=pytest.mark.xfail(reason="W62", strict=False)),
+        pytest.param("ghijkl", False, marks=pytest.mark.xfail(reason="W62", strict=True, raises=AssertionError)),
     ],
 )
 def test_a_step_waits_for_the_weight_that_it_was_scaled_for(stopped_names, has_restarted):

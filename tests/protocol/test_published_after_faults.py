@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from pushsum.mixing.gate import Wait, WaitReason
 from pushsum.mixing.owner import publish
 from pushsum.testing.simulator.history import PromiseViolationError
 from pushsum.testing.simulator.marked_workload import RoundedMarkedWorkload
@@ -13,10 +14,12 @@ from pushsum.wire.messages import OwnerReport
 from tests.protocol.support import (
     add_peer,
     create_swarm,
+    find_coordinator,
     find_non_owner,
     get_protocol,
     list_owners,
     restart_peer,
+    set_owner,
     submit_update,
     wait_until,
 )
@@ -92,6 +95,48 @@ def test_a_doubt_lasts_while_other_members_have_their_parts_of_the_sum_pending(m
         assert member.get_status().mixed_update_index == 0
     wait_until(swarm, lambda: is_published(member, receipt))
     assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
+
+
+def test_a_publish_is_not_complete_while_the_other_group_awaits_a_correction(monkeypatch):
+    swarm = create_swarm("abcdef", stripe_count=1, group_size=4)
+    swarm.run_rounds(6)
+    owner, partner = list_owners(swarm)
+    flags = []
+
+    def record_flags(sender, receiver, message):
+        if sender == owner and isinstance(message, OwnerReport):
+            flags.extend(each.is_complete for each in message.stripes)
+        return message
+
+    with monkeypatch.context() as patch:
+        patch.setattr(get_protocol(swarm, partner).mixer.gate, "check_gossip", lambda: Wait(WaitReason.CORRECTION))
+        swarm.run_rounds(1.5)
+        swarm.network.intercept = record_flags
+        swarm.run_rounds(8)
+    assert flags and not any(flags)
+    wait_until(swarm, lambda: flags[-1])
+
+
+@pytest.mark.parametrize(
+    "weight", [3.0, pytest.param(0.3, marks=pytest.mark.xfail(reason="W126", strict=True, raises=AssertionError))]
+)
+def test_an_update_is_not_published_while_its_part_for_weight_in_transit_is_returned(weight, monkeypatch):
+    swarm = create_swarm("abc", stripe_count=1, upload_mode="plain")
+    phone = add_peer(swarm, "phone", weight=weight, is_dial_only=True)
+    wait_for_convergence(swarm)
+    coordinator = find_coordinator(swarm, "phone")
+    owner, name = (each for each in "abc" if each != coordinator)
+    set_owner(swarm, owner)
+    swarm.run_rounds(1.1 - swarm.scheduler.now / swarm.period_s % 1)
+    receipt = submit_update(swarm, name, 3 + weight)
+    swarm.run_rounds(0.1)
+    with monkeypatch.context() as patch:
+        patch.setattr(get_protocol(swarm, "phone").mixer.uploader, "advance", list)
+        peer_id = phone.state.ledger.peer_id
+        swarm.devices[coordinator].call(lambda core, now: core._protocol.mixer.formation.remove_member(peer_id))
+        swarm.run_rounds(3, lambda: is_published(swarm.devices[name], receipt))
+    wait_until(swarm, lambda: is_published(swarm.devices[name], receipt))
+    assert swarm.devices[name].get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
 def test_the_only_peer_keeps_its_update_published_across_a_restart():

@@ -23,6 +23,7 @@ from pushsum.codec.random_bits import draw_secret_words
 from pushsum.codec.rotation import compute_rotated_size, rotate_segment
 from pushsum.codec.vectors import IndexedSegment, encode_indexed
 from pushsum.errors import ProtocolError
+from pushsum.tensors.arithmetic import compute_max_magnitude
 
 _CACHED_SECRET_COUNT = 256
 _TAG_SIZE_BYTES = 32
@@ -59,11 +60,14 @@ class BatchCodec:
         ]
 
     def round_values(self, values: Float64Array, limits: Sequence[int], rng: random.Random) -> list[Array]:
-        """Return the indexes of `values`, clipped to `limits`. The dither of fine segments is drawn from `rng`."""
+        """Return the indexes of `values`, reduced to `limits`. The dither of fine segments is drawn from `rng`."""
         is_fine = [each.rounding is Rounding.FINE for each in self._formats]
         segments, words = [], draw_secret_words(rng, sum(compress(self._counts, is_fine)))
         for (start, end), each, limit in zip(pairwise(self._bounds), self._formats, limits, strict=True):
             coordinates = rotate_segment(values[start:end]) if each.is_rotated else values[start:end].copy()
+            # After the inverse rotation, the error of clipping would be in all values of the segment.
+            if each.is_rotated and (peak := compute_max_magnitude(coordinates)) > limit * each.step:
+                coordinates *= limit * each.step / peak
             coordinates.clip(-limit * each.step, limit * each.step, out=coordinates)
             coordinates *= 1 / each.step
             if each.rounding is Rounding.FINE:

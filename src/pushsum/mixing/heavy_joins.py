@@ -21,6 +21,8 @@ from pushsum.wire.versions import Feature
 _REQUEST = "heavy joiner's estimate"
 # This many times the float64 rounding error is below the 1e-12 to which mass is conserved.
 _MAX_RATIO = 2**12
+# A stale estimate must not replace a newer one, unless the rounding error would otherwise exceed 1e-4 of the average.
+_MAX_STALE_RATIO = 2**40
 
 
 class HeavyJoins(Component):
@@ -33,7 +35,8 @@ class HeavyJoins(Component):
             return False
         merged = (each for index, each in enumerate(group.members) if each.is_merged or index == 0)
         weight = sum(max(each.weight, each.joined_weight) for each in merged)
-        return joiner.weight > _MAX_RATIO * weight > 0 and joiner.contact.incarnation not in self._compared_incarnations
+        max_ratio = _MAX_STALE_RATIO if joiner.is_stale else _MAX_RATIO
+        return joiner.weight > max_ratio * weight > 0 and joiner.contact.incarnation not in self._compared_incarnations
 
     def request_estimate(self, connection: Connection) -> None:
         if not any(_REQUEST in each.requests for each in self._connections):

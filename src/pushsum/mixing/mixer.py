@@ -134,7 +134,7 @@ class GroupMixer(Component):
         self.masking = MaskedSender(context, self.slowness)
         self.uploader = Uploader(context, gate, late_mass, self.masking, replica, self.publication, pending_weight)
         self.gossip = gossip = Gossip(context, late_mass)
-        self.publisher = publisher = Publisher(context, gate, late_mass, replica, gossip)
+        self.publisher = publisher = Publisher(context, gate, late_mass, replica, gossip, self.recovery)
         self.batches = BatchCollector(context, publisher, gossip, late_mass)
         self._discovery = GroupDiscovery(context, self.formation, gate, self.heavy_shares, gossip)
         self._share_router = ShareRouter(
@@ -395,6 +395,9 @@ class GroupMixer(Component):
         self._late_mass.observe_heaviest(report.heaviest)
         if connection.contact.peer_id in self.configuration.stripes_by_owner and report.stripes:
             self._steps.record_totals(report.step_totals, self.configuration.group_id)
+        for status in report.stripes:
+            if self.configuration.owner_ids[status.stripe_index] == connection.contact.peer_id:
+                self.publication.record_dilution(status.stripe_index, is_diluted=status.is_diluted)
         self._route_events(self.replica.handle_report(connection, report))
 
     def _handle_masked_upload(self, connection: Connection, upload: MaskedUpload) -> None:
@@ -600,6 +603,8 @@ class GroupMixer(Component):
     def _record_report(self, report: Reported) -> None:
         if report.stripe_index in self._group.owned_stripes:
             self._steps.record_totals(self.gossip.step_totals, self.configuration.group_id)
+            is_diluted = report.stripe_index in self.publisher.diluted_stripes
+            self.publication.record_dilution(report.stripe_index, is_diluted=is_diluted)
         # A handover does not wait for a withheld publish, since its updates have left this disk.
         included_number = report.included_number if report.is_published or self._drain.is_leaving else None
         self.uploader.record_report(report.stripe_index, report.swarm_size, included_number)

@@ -73,6 +73,8 @@ class PublicationTracker(MixingComponent):
         self._receivers: list[dict[int, int]] = [{} for _ in self._stripes]
         # For each stripe, the updates up to this index may be missing from the estimate until a complete publish.
         self._unconfirmed_counts = [self._get_saved(index).sent_count for index in range(len(self._stripes))]
+        # The stripes for which the owner reports `StripeStatus.is_diluted`. No publish confirms their updates.
+        self._diluted_stripes: set[int] = set()
         self.record_owner_changes(range(len(self._stripes)))
 
     @property
@@ -128,6 +130,14 @@ class PublicationTracker(MixingComponent):
     def record_rebase(self, index: int) -> None:
         """Note that the stripe's estimate has been replaced by one that may lack the updates uploaded so far."""
         self._unconfirmed_counts[index] = self._get_saved(index).sent_count
+
+    def record_dilution(self, index: int, *, is_diluted: bool) -> None:
+        """Note the owner's `StripeStatus.is_diluted`. It concerns the updates uploaded before it was first set."""
+        if not is_diluted:
+            self._diluted_stripes.discard(index)
+        elif index not in self._diluted_stripes:
+            self._diluted_stripes.add(index)
+            self.record_rebase(index)
 
     def record_withholding(self, index: int) -> None:
         """Note that the stripe's pending mass has become a share to this peer itself."""
@@ -204,6 +214,8 @@ class PublicationTracker(MixingComponent):
 
     def record_complete_publish(self, index: int, included_number: float) -> None:
         """Note a complete publish with the shares up to `included_number`, and with the difference of every rebase."""
+        if index in self._diluted_stripes:
+            return
         progress, saved, self._unconfirmed_counts[index] = self._stripes[index], self._get_saved(index), 0
         if (release := progress.release) is not None:
             is_included = release.number is not None and release.number <= included_number

@@ -14,7 +14,7 @@ on their way at once, so `publication.py` follows them by their indexes.
 import enum
 from dataclasses import dataclass
 
-from pushsum.base.arrays import Float64Array
+from pushsum.base.arrays import Array, Float64Array
 
 
 class UploadState(enum.Enum):
@@ -80,6 +80,11 @@ class StripeUpload:
     steps: Float64Array | None = None
     # The coarsest grid onto which a publish has moved the estimate since.
     grid_steps: Float64Array | None = None
+    # The largest tolerances since the last upload, and the segments that were far below them at the last publish.
+    max_tolerances: Float64Array | float = 0.0
+    has_shrunk: Array | None = None
+    # Whether the remainder of such a segment needs an upload without a turn.
+    has_coarse_remainder: bool = False
     # As the stripe's owner last reported it.
     swarm_size: float = 1.0
 

@@ -33,6 +33,8 @@ from pushsum.wire.messages import GossipDecline, GossipMean, GossipOffer, Gossip
 from pushsum.wire.messages.group import StepTotals
 
 _EMPTY = np.zeros(0)
+# A partner that has declined is dropped, and a sample finds it again within this many rounds.
+_DECLINE_EXPIRY_ROUNDS = 4
 
 
 @dataclass(slots=True)
@@ -63,6 +65,10 @@ class _OwnedStripe:
     unconfirmed_count: int = 0
     # Whether its mean has been compared with a partner's since the last publish.
     has_compared: bool = False
+    # The last partner that has declined since the last comparison, when it did, and when the first one did.
+    decliner_id: int = 0
+    declined_at: float = -math.inf
+    first_declined_at: float = math.inf
 
 
 class Gossip(MixingComponent):
@@ -93,6 +99,15 @@ class Gossip(MixingComponent):
 
     def has_partners(self, index: int) -> bool:
         return bool(self._owned[index].partners)
+
+    def is_isolated(self, index: int) -> bool:
+        """Return whether the stripe has no partner. One that keeps declining counts for `MAX_WITHHOLDING_ROUNDS`."""
+        owned, now, period_s = self._owned[index], self._clock.now, self._clock.period_s
+        return not owned.partners and (
+            owned.decliner_id in self._group.configuration.by_peer_id
+            or now - owned.declined_at > _DECLINE_EXPIRY_ROUNDS * period_s
+            or now - owned.first_declined_at > tuning.MAX_WITHHOLDING_ROUNDS * period_s
+        )
 
     def measure_swarm(self) -> tuple[float, float]:
         """Return the weight and the number of the connected peers."""
@@ -188,6 +203,8 @@ class Gossip(MixingComponent):
         )
         owned.exchange = None
         owned.started_count -= 1
+        owned.decliner_id, owned.declined_at = connection.contact.peer_id, self._clock.now
+        owned.first_declined_at = min(owned.first_declined_at, self._clock.now)
         if decline.owner is None or decline.owner.peer_id != connection.contact.peer_id:
             owned.partners.pop(connection.contact.peer_id, None)
             if decline.owner is not None:
@@ -399,7 +416,7 @@ class Gossip(MixingComponent):
     def _record_distances(self, owned: _OwnedStripe, distances: Float64Array) -> bool:
         """Return whether the two means disagree."""
         disagrees = bool(distances.any())
-        owned.has_compared = True
+        owned.has_compared, owned.declined_at, owned.first_declined_at = True, -math.inf, math.inf
         owned.unconfirmed_count = 2 if disagrees else owned.unconfirmed_count - (owned.exchange is not None)
         return disagrees
 

@@ -207,6 +207,12 @@ class SumRecovery(MixingComponent):
             clock.schedule(self._check_at)
         return [*events, *self._doubts.release_doubts()]
 
+    def find_stranded_weight(self, index: int) -> float:
+        """Return the largest weight of an unconfirmed exchange of the stripe `index` with a disconnected owner."""
+        owners = (each for each in self._owners.values() if each.outage is not None)
+        blocks = (flow.block for each in owners for flow in each.log.flows if flow.location is Location.SUM)
+        return max((abs(each.scale) for each in blocks if each.stripe_index == index), default=0.0)
+
     @property
     def has_due_compensation(self) -> bool:
         """Whether a recovery is decided, and its flows are not compensated yet."""

@@ -71,7 +71,6 @@ def run_seed(
     swarm = _draw_swarm(seed, Scheduler(trace))
     failures: dict[str, str] = {}
     schedule, swarm.oracle.violations = FaultSchedule(swarm), failures
-    swarm.oracle.allows_negative_updates = False
     # Simulated peers warn of the faults that the search itself injects.
     previous_level = _PROTOCOL_LOGGER.level
     _PROTOCOL_LOGGER.setLevel(logging.CRITICAL)

@@ -68,6 +68,8 @@ class StripeStatus:
     is_withheld: bool = False
     # False if the last publish may lack a member's correction, or what other groups hold.
     is_complete: bool = True
+    # Whether a member, or a disconnected owner of another group, may hold a large part of the earlier updates.
+    is_diluted: bool = False
 
 
 @dataclass(frozen=True, slots=True)
