@@ -10,4 +10,4 @@
 
 **Test.** `tests/protocol/test_newest_estimate.py`.
 
-**Cost.** Two appended messages, and one copy of the model. A phone that arrives after the others have published an update takes their estimate.
+**Cost.** Two appended messages, and one copy of the model. A phone that arrives after the others have published an update is L52.

@@ -6,8 +6,8 @@
 
 **Cause.** Weightless estimates are ordered by their last mix, and a provisional update renews that time.
 
-**Fix.** Open, and not attempted. Ordering them by training distance may fix it.
+**Fix.** Fixed in groups. Provisional updates count in a distance of their own. A provisional group copies the estimate of a returning, weightless peer that training has moved further, and adds its own updates unless they are a trainer's. That peer no longer copies the group's estimate. In pairs the two are averaged.
 
-**Test.** `test_one_update_of_old_weightless_phones_does_not_replace_a_newer_model`, expected to fail.
+**Test.** `test_weightless_phones_continue_from_the_model_with_more_training`. Its case for pairs is expected to fail.
 
-**Cost.** None.
+**Cost.** A defaulted field in each distance report. A trainer's provisional steps leave the estimate when a longer training replaces it.

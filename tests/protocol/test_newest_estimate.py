@@ -194,36 +194,67 @@ def test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone(
     wait_until(swarm, lambda: not device.state.is_joining, 60)
 
 
-@pytest.mark.xfail(reason="L51", strict=True)
-def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightless_phones():
-    swarm = create_swarm("abc")
-    add_peer(swarm, "spare", weight=1e-6)
+def expect_failure(*values, bug_id):
+    return pytest.param(*values, marks=pytest.mark.xfail(reason=bug_id, strict=True))
+
+
+@pytest.mark.parametrize(
+    ("mixing", "spare_names", "delay_rounds"),
+    [
+        ("groups", "x", 0),
+        ("groups", "x", 20),
+        ("groups", "xy", 0),
+        expect_failure("groups", "xy", 20, bug_id="L51"),
+        expect_failure("pairs", "x", 0, bug_id="L51"),
+    ],
+)
+def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightless_phones(
+    mixing, spare_names, delay_rounds
+):
+    swarm = create_swarm("abc", mixing=mixing)
+    for name in spare_names:
+        add_peer(swarm, name, weight=1e-6)
     assert_converges_to(swarm, 1.0)
-    swarm.devices["spare"].stop()
+    for name in spare_names:
+        swarm.devices[name].stop()
     submit_update(swarm, "b", 3.0)
     swarm.run_rounds(45)
+    expected_value = read_value(swarm, "b")
     for name in "bc":
         complete_handover(swarm, name, is_permanent=False)
-    swarm.destroy_disk("a")
-    for name in ("spare", "b", "c"):
-        swarm.devices[name].start()
-    swarm.run_rounds(45)
-    assert swarm.devices["b"].get_estimate().tensors["w"][0] == pytest.approx(2.0, rel=0.01)
+    swarm.devices["a"].stop()
+    for names, round_count in ((spare_names, delay_rounds), ("bc", 45)):
+        for name in names:
+            swarm.devices[name].start()
+        swarm.run_rounds(round_count)
+    assert read_value(swarm, "b") == pytest.approx(expected_value, rel=0.01)
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 2.0)
 
 
-@pytest.mark.xfail(reason="L52", strict=True)
-def test_one_update_of_old_weightless_phones_does_not_replace_a_newer_model():
-    swarm = create_swarm("abcde")
+@pytest.mark.parametrize(
+    ("mixing", "seed", "update_value", "expected_value"),
+    [
+        *(("groups", seed, 0.4, 10.2) for seed in range(3)),
+        ("groups", 0, 60.0, 31.0),
+        expect_failure("pairs", 0, 0.4, 10.2, bug_id="L52"),
+    ],
+)
+def test_weightless_phones_continue_from_the_model_with_more_training(mixing, seed, update_value, expected_value):
+    swarm = create_swarm("abcde", mixing=mixing, seed=seed)
     for name in "bc":
         complete_handover(swarm, name, is_permanent=False)
     submit_update(swarm, "d", 45.0)
     swarm.run_rounds(45)
     for name in "de":
         complete_handover(swarm, name, is_permanent=False)
-    swarm.destroy_disk("a")
-    for names in ("bc", "de"):
-        for name in names:
-            swarm.devices[name].start()
-        submit_update(swarm, "b", 0.04)
-        swarm.run_rounds(20)
-    assert swarm.devices["d"].get_estimate().tensors["w"][0] > 9.9
+    swarm.devices["a"].stop()
+    for name in "bc":
+        swarm.devices[name].start()
+    submit_update(swarm, "b", update_value)
+    swarm.run_rounds(20)
+    for name in "de":
+        swarm.devices[name].start()
+    assert_converges_to(swarm, expected_value, list("bcde"))
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 10 + update_value / 5)

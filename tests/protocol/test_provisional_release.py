@@ -5,8 +5,8 @@ import pytest
 
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
 from pushsum.wire.messages import Delivery
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, wait_until
-from tests.protocol.test_provisional_weight import create_trained_swarm, for_each_mixing
+from tests.protocol.support import FixedWorkload, add_peer, assert_converges_to, create_swarm, submit_update, wait_until
+from tests.protocol.test_provisional_weight import create_trained_swarm, create_weightless_swarm, for_each_mixing
 
 
 def get_value(swarm, name):
@@ -151,6 +151,31 @@ def test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_
     assert_converges_to(swarm, 5.0, list_running_names(swarm))
     swarm.devices["a"].start()
     assert_converges_to(swarm, (4 * 4 + weight * 5) / (4 + weight), list_running_names(swarm))
+
+
+@for_each_mixing
+def test_the_rollback_of_a_restored_phone_does_not_move_the_provisional_estimate(mixing):
+    swarm = create_trained_swarm(mixing)
+    backup = swarm.take_backup("d")
+    complete_handover(swarm, "d", is_permanent=False)
+    device = swarm.restore_backup(backup, "d")
+    device.start()
+    wait_until(swarm, lambda: device.get_status().rollback_count == 1)
+    swarm.run_rounds(20)
+    assert get_value(swarm, "b") == pytest.approx(5.0, rel=1e-3)
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 4.0)
+
+
+def test_a_suspend_hands_over_a_change_that_is_small_for_its_stripe():
+    workload = FixedWorkload({"w": np.ones(4), "large": np.full(4, 1e6)})
+    swarm = create_weightless_swarm("groups", workload=workload, stripe_count=1)
+    swarm.submit_update("b", {"w": np.full(4, 12.0), "large": np.zeros(4)})
+    assert_converges_to(swarm, 5.0, list("bcd"))
+    complete_handover(swarm, "d", is_permanent=False)
+    swarm.destroy_disk("d")
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 4.0)
 
 
 @pytest.mark.xfail(reason="L65", strict=True)

@@ -27,6 +27,8 @@ class TrainingDistance:
     uncounted_round: SwarmRound = 0.0
     # For the last periods with training, in order: the first swarm round, and the largest id of a peer that published.
     publishers: Annotated[tuple[tuple[int, int], ...], MaxLength(_MAX_PUBLISHER_COUNT)] = ()
+    # By updates that were published with provisional weight, which `published` omits.
+    provisional: Distance = 0.0
 
     def merge(self, other: "TrainingDistance") -> "TrainingDistance":
         publishers = dict(sorted(self.publishers + other.publishers))
@@ -37,6 +39,7 @@ class TrainingDistance:
             max(self.diluted, other.diluted),
             max(self.uncounted_round, other.uncounted_round),
             tuple(publishers.items())[-_MAX_PUBLISHER_COUNT:],
+            max(self.provisional, other.provisional),
         )
 
     def has_different_training(self, other: "TrainingDistance", max_round: int) -> bool:

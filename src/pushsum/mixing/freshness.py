@@ -4,6 +4,8 @@
   after they have searched for a current peer.
 - A peer that is about to impose its estimate on others first copies any newer one: a coordinator, from a peer that
   asks to join, and a peer without weight, from another one. `Clock.mixed_round` orders the estimates.
+- Provisional updates renew that time. An estimate that has them is compared with a weightless peer's by how far
+  training has moved each.
 """
 
 import math
@@ -11,17 +13,22 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from pushsum.base import tuning
-from pushsum.base.arrays import Float64Array
-from pushsum.codec.vectors import decode_vector
+from pushsum.base.arrays import Buffer, Float64Array
+from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import ProtocolError
 from pushsum.ledger.records import StripeRebased
 from pushsum.ledger.state import PeerState
-from pushsum.mixing.provisional_weight import drop_provisional_weight, has_provisional_updates
+from pushsum.mixing.provisional_weight import (
+    compute_provisional_change,
+    drop_provisional_weight,
+    has_provisional_updates,
+    has_training,
+)
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.tensors.stripes import Stripe
-from pushsum.wire.messages import NewerEstimateReply, NewerEstimateRequest, Shuffle
+from pushsum.wire.messages import DistanceReport, NewerEstimateReply, NewerEstimateRequest, Shuffle
 
 _REQUEST = "newer estimate"
 # Members date one publish a little differently.
@@ -93,15 +100,28 @@ class Freshness(Component):
         """Return whether a mix among peers with `held_weight` in total only repeats an earlier estimate."""
         return held_weight <= 0 and not has_provisional_updates(self._state)
 
-    def is_newer(self, mixed_round: float, *, is_current: bool) -> bool:
-        """Return whether an estimate that last mixed in `mixed_round` should replace this peer's.
+    def is_newer(self, connection: Connection, mixed_round: float, *, is_current: bool) -> bool:
+        """Return whether the estimate on `connection`, which last mixed in `mixed_round`, should replace this peer's.
 
         If this peer `is_current` or has just joined, it must be newer by the staleness limit.
         """
-        clock = self._clock
+        clock, report = self._clock, connection.distance_report
+        if report and report.is_provisional and self._state.holding.weight <= 0 and self._compute_lead(report) < 0:
+            return False
         is_new_peer = clock.mixed_at is None and self._state.holding.weight > 0
         lead_rounds = clock.staleness_limit_s / clock.period_s if is_current or is_new_peer else MIN_LEAD_ROUNDS
         return mixed_round > clock.mixed_round + lead_rounds
+
+    def has_more_training(self, connection: Connection) -> bool:
+        """Return whether a returning, weightless peer on `connection` has more training than this provisional one."""
+        report = connection.distance_report
+        if report is None or report.is_current or report.weight or self._compute_lead(report) <= 0:
+            return False
+        return has_provisional_updates(self._state)
+
+    def _compute_lead(self, report: DistanceReport) -> float:
+        own, other = self._state.training.distance, report.distance
+        return other.published + other.provisional - own.published - own.provisional
 
     def request_estimate(self, connection: Connection) -> None:
         self._offered_at = self._clock.now
@@ -116,12 +136,29 @@ class Freshness(Component):
         # A malformed stripe must raise before any is replaced.
         for _ in decode_estimate(state, reply):
             pass
-        if not has_provisional_updates(state):
+        stripes = reply.stripes
+        if (report := connection.distance_report) and self.has_more_training(connection):
+            stripes = self._add_provisional_change(reply)
             drop_provisional_weight(self._writer)
-        for index, data in enumerate(reply.stripes):
+            distance = state.training.distance.merge(report.distance)
+            self._writer.write(replace(state.training, distance=distance))
+        elif not has_provisional_updates(state):
+            drop_provisional_weight(self._writer)
+        for index, data in enumerate(stripes):
             self._writer.write(StripeRebased(index, data))
         self._counters["stale_shares_limited"] += clock.is_stale and state.holding.weight > 0
         clock.record_mix(clock.local_time - reply.age_s, reply.mixed_round)
         self._writer.write(clock.build_record())
         self._offered_at = -math.inf
         return True
+
+    def _add_provisional_change(self, reply: NewerEstimateReply) -> tuple[Buffer, ...]:
+        """Return the estimate in `reply` with this peer's provisional updates, unless they repeat its training."""
+        state = self._state
+        if has_training(state):
+            return reply.stripes
+        change = compute_provisional_change(state)
+        return tuple(
+            encode_exact(state.holding.cast_values(values + stripe.select(change)), stripe.bounds)
+            for stripe, values in decode_estimate(state, reply)
+        )

@@ -348,11 +348,12 @@ class GroupMixer(Component):
     def _needs_estimate(self, connection: Connection, mixed_round: float) -> bool:
         """Return whether this peer coordinates, and a non-member on `connection` has a newer estimate."""
         is_unchanged = self._freshness.is_unchanged(self.configuration.summary.weight)
-        return (
-            self.formation.role is Role.COORDINATOR
-            and connection.contact.peer_id not in self.configuration.by_peer_id
-            and self._freshness.is_newer(mixed_round, is_current=self.replica.has_mixed_recently and not is_unchanged)
-        )
+        if self.formation.role is not Role.COORDINATOR or connection.contact.peer_id in self.configuration.by_peer_id:
+            return False
+        if self.configuration.summary.weight <= 0 and self._freshness.has_more_training(connection):
+            return True
+        is_current = self.replica.has_mixed_recently and not is_unchanged
+        return self._freshness.is_newer(connection, mixed_round, is_current=is_current)
 
     def _handle_member_report(self, connection: Connection, report: messages.MemberReport) -> None:
         if self._needs_estimate(connection, report.mixed_round):
@@ -544,6 +545,7 @@ class GroupMixer(Component):
             has_heavy_correction=has_heavy_correction,
             has_saved_step=self._steps.has_saved_step,
             expects_step=expects_step,
+            is_written_off=not self._state.ledger.joined_weight,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:
@@ -553,7 +555,8 @@ class GroupMixer(Component):
         if has_restarted or new.coordinator.peer_id not in old.by_peer_id:
             self._merge_stage = _MergeStage.SYNCING
             self._counters["groups_joined"] += 1
-            if not has_provisional_updates(self._state):
+            is_replaced = new.coordinator == old.coordinator and new.summary.weight <= 0
+            if is_replaced or not has_provisional_updates(self._state):
                 drop_provisional_weight(self._writer)
         self.pending_weight.reconfigure(change)
         self.publication.reconfigure(change)

@@ -40,10 +40,10 @@ class WeightSearch(Component):
     def is_searching(self) -> bool:
         return self._deadline < math.inf
 
-    def needs_estimate(self, mixed_round: float) -> bool:
+    def needs_estimate(self, connection: Connection, mixed_round: float) -> bool:
         """Return whether this peer's estimate stands for no mass, and is older than `mixed_round`."""
         is_unchanged = self._freshness.is_unchanged(self._state.holding.weight)
-        return is_unchanged and self._freshness.is_newer(mixed_round, is_current=False)
+        return is_unchanged and self._freshness.is_newer(connection, mixed_round, is_current=False)
 
     def advance(self, *, is_leaving: bool, is_offering: bool) -> None:
         """Assume provisional weight if the search has timed out, unless an open offer has stated the old weight."""
@@ -65,7 +65,7 @@ class WeightSearch(Component):
 
     def observe_partner(self, connection: Connection, partner: PairSummary) -> None:
         """Copy the estimate of `partner` if it is needed, and start or cancel the timeout of the search."""
-        if self.needs_estimate(partner.mixed_round or 0.0):
+        if self.needs_estimate(connection, partner.mixed_round or 0.0):
             self._freshness.request_estimate(connection)
         if partner.provisional_weight > 1 and 2 * partner.weight < partner.provisional_weight:
             self._has_provisional_partner = True
@@ -104,15 +104,14 @@ class WeightSearch(Component):
         absent_weights = state.holding.provisional_account.absent_weights
         if not absent_weights or len(state.ledger.observations) > tuning.VIEW_SIZE:
             return mean_weight
-        weights, cutoff = self._list_recent_weights(), self._handover_at + _SETTLING_ROUNDS * clock.period_s
+        cutoff = self._handover_at + _SETTLING_ROUNDS * clock.period_s
         partner_count = sum(
-            peer_id not in absent_weights
-            or state.ledger.observations[peer_id].seen_at > cutoff
-            or self._connections.get_by_peer_id(peer_id) is not None
-            for peer_id in weights
+            self._connections.get_by_peer_id(peer_id) is not None
+            or (clock.is_recent(each.seen_at) and (peer_id not in absent_weights or each.seen_at > cutoff))
+            for peer_id, each in state.ledger.observations.items()
         )
-        total_weight = sum((absent_weights | weights | {state.ledger.peer_id: state.joined_weight}).values())
-        return total_weight // (partner_count + 1)
+        weights = absent_weights | self._list_recent_weights() | {state.ledger.peer_id: state.ledger.joined_weight}
+        return sum(weights.values()) // (partner_count + 1)
 
     def release_mass_if_due(self) -> None:
         """Release the provisional mass if this peer holds nearly the mean joined weight.

@@ -196,7 +196,7 @@ class PairwiseMixer:
             self._handle_reply(connection, message)
         elif isinstance(message, NewerEstimateReply):
             self._freshness.handle_reply(
-                connection, message, is_needed=self._weight_search.needs_estimate(message.mixed_round)
+                connection, message, is_needed=self._weight_search.needs_estimate(connection, message.mixed_round)
             )
 
     def complete_shuffle(self, shuffle: Shuffle, request: Shuffle | None) -> Shuffle:
@@ -206,7 +206,10 @@ class PairwiseMixer:
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         self._freshness.handle_shuffle(connection, shuffle)
-        if self._weight_search.needs_estimate(shuffle.mixed_round) and not self._state.holding.provisional_weight:
+        if (
+            self._weight_search.needs_estimate(connection, shuffle.mixed_round)
+            and not self._state.holding.provisional_weight
+        ):
             self._freshness.request_estimate(connection)
 
     def handle_share(self, origin: Origin, share: WeightShare | MassShare | PublishShare) -> None:

@@ -12,6 +12,7 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.base import tuning
+from pushsum.base.arrays import Float64Array
 from pushsum.ledger.provisional_account import ProvisionalAccount, merge_weights
 from pushsum.ledger.records import ProvisionalMassReleased, ProvisionalWeightSet
 from pushsum.ledger.shares import Contact, MassShare, RawBlock, ShareKind
@@ -21,6 +22,7 @@ from pushsum.mixing.rebase_updates import save_rebase_update
 from pushsum.overlay.context import PeerContext
 from pushsum.overlay.writer import StateWriter
 from pushsum.settings import SwarmSettings
+from pushsum.tensors.arithmetic import compute_rms
 from pushsum.transfer.transfers import Transfers
 
 # The relative error that Convergence allows.
@@ -33,11 +35,12 @@ def compute_search_timeout_s(settings: SwarmSettings) -> float:
 
 
 def has_provisional_updates(state: PeerState) -> bool:
-    """Return whether the provisional mass is more than published rounding remainders leave."""
+    """Return whether the provisional mass of any tensor is more than published rounding remainders leave."""
     max_ratio, estimate = _MAX_REMAINDER_RATIO * to_float(state.joined_weight), state.holding.estimate
+    masses = ((state.stripes[index], mass) for index, mass in state.holding.provisional_mass.items())
     return any(
-        np.linalg.norm(mass) > max_ratio * np.linalg.norm(state.stripes[index].select(estimate).astype(np.float64))
-        for index, mass in state.holding.provisional_mass.items()
+        (compute_rms(mass, stripe.bounds) > max_ratio * compute_rms(stripe.select(estimate), stripe.bounds)).any()
+        for stripe, mass in masses
     )
 
 
@@ -90,22 +93,21 @@ def release_mass(context: PeerContext, fraction: float, *, is_rest_departed: boo
     account = _complete_account(state)
     weight = to_float(sum(account.inherited_weights.values()))
     distance = math.inf if is_rest_departed else account.concurrent_distance
-    blocks = [RawBlock(index, 1 / weight, mass) for index, mass in holding.provisional_mass.items()]
+    change = compute_provisional_change(state) if distance and account.has_training else None
     if fraction < 1:
         writer.write(ProvisionalMassReleased(fraction, holding.provisional_account))
     else:
         release_provisional_mass(writer)
-    if distance and account.has_training:
-        change = state.sum_blocks(blocks)
+    if change is not None:
         change *= -1 / max(1.0, float(np.linalg.norm(change)) / distance)
         scale = fraction * weight / to_float(state.joined_weight)
         save_rebase_update(context, change, scale, context.clock.local_time, is_correction=True)
 
 
-def expire_account(context: PeerContext) -> None:
-    """Stop counting with provisional weight. A trainer's mass is cancelled, and any other goes on waiting."""
+def expire_account(context: PeerContext, *, may_wait: bool) -> None:
+    """Stop counting with provisional weight. A trainer's mass is cancelled; other mass enters unless `may_wait`."""
     writer, state = context.writer, context.writer.state
-    if _has_training(state) or not has_provisional_updates(state):
+    if has_training(state) or not (may_wait and has_provisional_updates(state)):
         release_mass(context, 1.0, is_rest_departed=True)
     else:
         drop_provisional_weight(writer)
@@ -116,6 +118,9 @@ def hand_over_mass(writer: StateWriter, transfers: Transfers, successor: Contact
     """Commit the provisional mass to `successor`, with its account."""
     state = writer.state
     account = _complete_account(state)
+    if not state.ledger.joined_weight:
+        # The weight that a rolled-back disk joined with counts under another peer id.
+        account = replace(account, inherited_weights=state.holding.provisional_account.inherited_weights)
     group_weight = account.balance.present_weight + account.balance.missing_weight if account.balance else 0
     weight = to_float(max(state.joined_weight, int(tuning.MIN_REMAINING_WEIGHT_FRACTION * group_weight)))
     blocks = [RawBlock(index, weight, mass / weight) for index, mass in state.holding.provisional_mass.items()]
@@ -124,7 +129,14 @@ def hand_over_mass(writer: StateWriter, transfers: Transfers, successor: Contact
         transfers.commit(successor, MassShare(ShareKind.WITHHELD, block, provisional_account=account))
 
 
-def _has_training(state: PeerState) -> bool:
+def compute_provisional_change(state: PeerState) -> Float64Array:
+    """Return the change of the estimate that the provisional mass stands for."""
+    scale = 1 / to_float(sum(_complete_account(state).inherited_weights.values()))
+    return state.sum_blocks(RawBlock(index, scale, mass) for index, mass in state.holding.provisional_mass.items())
+
+
+def has_training(state: PeerState) -> bool:
+    """Return whether the provisional mass is from a trainer's peer."""
     return state.holding.provisional_account.has_training or bool(state.rebases.is_enabled)
 
 
@@ -134,6 +146,6 @@ def _complete_account(state: PeerState) -> ProvisionalAccount:
     return replace(
         account,
         inherited_weights=merge_weights(account.inherited_weights, {state.ledger.peer_id: state.joined_weight}),
-        has_training=_has_training(state),
+        has_training=has_training(state),
         concurrent_distance=max(account.concurrent_distance, end - start),
     )

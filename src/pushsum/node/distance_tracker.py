@@ -122,6 +122,7 @@ class DistanceTracker(Component):
             self._return.lead = max(self._return.lead, report.distance.compute_lead(self.distance))
         self._record_concurrent_training(report.distance.published)
         self._received[connection], previous = report, self.distance
+        connection.distance_report = report
         self._record_dilution(report)
         self._merge_reports([report])
         if connection not in self._sent:
@@ -156,7 +157,10 @@ class DistanceTracker(Component):
             settled_index = mixer.settled_update_index
             while self._unpublished and self._unpublished[0].update_index <= settled_index:
                 update = self._unpublished.popleft()
-                if self._clock.is_recent(update.saved_at) and not self._is_provisional:
+                if self._is_provisional:
+                    length = max(0.0, update.distance - self.distance.published)
+                    self._merge_distance(TrainingDistance(provisional=self.distance.provisional + length))
+                elif self._clock.is_recent(update.saved_at):
                     publisher = self._clock.swarm_round // _PERIOD_ROUNDS * _PERIOD_ROUNDS, self._state.ledger.peer_id
                     self._merge_distance(TrainingDistance(update.distance, update.distance, publishers=(publisher,)))
         if is_current and (self.distance != previous or not was_current):

@@ -8,7 +8,7 @@ from pushsum.base.hosts import join_address
 from pushsum.base.limits import BoundedDict, TokenBucket
 from pushsum.ledger.lineage import Lineage
 from pushsum.ledger.shares import Contact
-from pushsum.wire.messages import Addresses
+from pushsum.wire.messages import Addresses, DistanceReport
 from pushsum.wire.versions import REQUIRED_FEATURES, Feature
 
 _MAX_NAMED_COUNT = 256
@@ -56,6 +56,7 @@ class Connection:
     can_mix: bool = True
     # Whether the two ends have different generations with one number.
     has_generation_conflict: bool = False
+    distance_report: DistanceReport | None = None
     # Request key -> when it was sent.
     requests: dict[Hashable, float] = field(default_factory=dict)
     ping_number: int = 0

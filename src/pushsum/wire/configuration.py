@@ -73,6 +73,8 @@ class Member:
     expects_step: bool = False
     # Whether its former group has merged to get weight for a member that has not arrived yet.
     awaits_member: bool = False
+    # Whether its disk has rolled back, so that `joined_weight` is also that of another peer id.
+    is_written_off: bool = False
 
     @property
     def is_public(self) -> bool:

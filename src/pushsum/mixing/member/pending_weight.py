@@ -96,6 +96,7 @@ class PendingWeight(MixingComponent):
         if self._is_step_check_due and group.weight > 0:
             self._is_step_check_due = False
             self.withhold_heavy_steps(max(self._withheld_count, self._count_published()))
+        self._withhold_stale_rebase()
         self._weight_return.advance()
         if holding.provisional_weight:
             return
@@ -127,6 +128,17 @@ class PendingWeight(MixingComponent):
             self.units = int(tuning.MIN_REMAINING_WEIGHT_FRACTION * scale * state.joined_weight)
             self._reduce_weight(group_weight)
             self.units, self._withheld_count = units, state.receipts.count
+
+    def _withhold_stale_rebase(self) -> None:
+        """Withhold the difference of a stale estimate that would replace that of members whose weight is absent."""
+        state, group, units = self._state, self._group.configuration, self.units
+        if not self._group.own_member.is_stale or self._count_published() < state.receipts.count:
+            return
+        absent_weight = sum(each.joined_weight for each in group.members if each.weight <= 0)
+        if 0 < group.weight < tuning.STALE_WEIGHT_FRACTION * absent_weight:
+            self.units = absent_weight // 2
+            self._reduce_weight(group.weight)
+            self.units = units
 
     def _count_published(self) -> int:
         return min((each.published_count for each in self._state.publications.values()), default=0)

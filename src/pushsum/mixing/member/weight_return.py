@@ -38,7 +38,7 @@ class WeightReturn(MixingComponent):
         withdrawn_weights = {
             peer_id: old.joined_weight
             for peer_id, new in change.new.by_peer_id.items()
-            if not new.joined_weight and (old := old_members.get(peer_id)) and old.joined_weight
+            if not (new.joined_weight or new.is_written_off) and (old := old_members.get(peer_id)) and old.joined_weight
         }
         provisional_weight.record_withdrawals(self._writer, withdrawn_weights)
 
@@ -55,7 +55,7 @@ class WeightReturn(MixingComponent):
         elif holding.provisional_weight or holding.provisional_mass:
             self._advance_account(balance)
             if self._is_rest_departed():
-                provisional_weight.expire_account(self._context)
+                provisional_weight.expire_account(self._context, may_wait=not self._may_have_partners())
             elif self._group.own_member.provisional_weight and holding.provisional_weight > (
                 limit := self._compute_limit(balance.missing_weight)
             ):
@@ -86,12 +86,17 @@ class WeightReturn(MixingComponent):
             for each in group.members
         )
         joined_weights = account.absent_weights
-        joined_weights |= {key: each.joined_weight for key, each in group.by_peer_id.items() if each.joined_weight}
+        joined_weights |= {
+            peer_id: 0 if each.is_written_off else each.joined_weight
+            for peer_id, each in group.by_peer_id.items()
+            if each.joined_weight
+        }
         return WeightBalance(present_weight, sum(joined_weights.values()) - present_weight)
 
     def _compute_limit(self, missing_weight: int) -> int:
         """Return this member's part of `missing_weight`."""
         group, own = self._group.configuration, self._group.own_member
+        missing_weight += sum(each.joined_weight for each in group.members if each.is_written_off)
         other_weight = group.provisional_weight - (own.provisional_weight or 0)
         part = missing_weight * own.joined_weight // max(own.joined_weight, self._sum_lacking_members())
         return max(1, part, missing_weight - other_weight)
@@ -113,6 +118,10 @@ class WeightReturn(MixingComponent):
         min_weight = max(group.joined_weight // 2 + 1, *(each.joined_weight for each in group.members))
         return group.members[0].provisional_weight is not None and group.merged_weight >= min_weight
 
+    def _may_have_partners(self) -> bool:
+        """A smaller group merges with any other, so weight that has returned cannot be elsewhere."""
+        return len(self._group.configuration.members) >= get_min_size(self._settings.group_size)
+
     def _is_rest_departed(self) -> bool:
         return self._clock.now - self._majority_since > self._settings.departure_timeout_s
 
@@ -130,9 +139,10 @@ class WeightReturn(MixingComponent):
             return 2 * weight > group.joined_weight
         if not self._has_majority():
             return False
-        # A smaller group merges with any other, so weight that has returned cannot be elsewhere.
-        may_have_partners = len(group.members) >= get_min_size(self._settings.group_size)
-        if may_have_partners and group.merged_weight >= tuning.MIN_REMAINING_WEIGHT_FRACTION * group.joined_weight:
+        if (
+            self._may_have_partners()
+            and group.merged_weight >= tuning.MIN_REMAINING_WEIGHT_FRACTION * group.joined_weight
+        ):
             return True
         saved = state.holding.provisional_account.balance
         has_fallen = saved is None or balance.missing_weight < max(1, saved.missing_weight)
