@@ -104,16 +104,6 @@ def release_mass(context: PeerContext, fraction: float, *, is_rest_departed: boo
         save_rebase_update(context, change, scale, context.clock.local_time, is_correction=True)
 
 
-def expire_account(context: PeerContext, *, may_wait: bool) -> None:
-    """Stop counting with provisional weight. A trainer's mass is cancelled; other mass enters unless `may_wait`."""
-    writer, state = context.writer, context.writer.state
-    if has_training(state) or not (may_wait and has_provisional_updates(state)):
-        release_mass(context, 1.0, is_rest_departed=True)
-    else:
-        drop_provisional_weight(writer)
-        save_account(writer, replace(state.holding.provisional_account, is_expired=True))
-
-
 def hand_over_mass(writer: StateWriter, transfers: Transfers, successor: Contact) -> None:
     """Commit the provisional mass to `successor`, with its account."""
     state = writer.state

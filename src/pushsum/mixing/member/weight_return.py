@@ -8,9 +8,13 @@ peer's own weight therefore releases nothing, whether that peer stays or hands i
 import math
 from dataclasses import replace
 
+import numpy as np
+
 from pushsum.base import tuning
 from pushsum.ledger.provisional_account import WeightBalance
 from pushsum.ledger.records import ProvisionalWeightSet
+from pushsum.ledger.shares import MassShare, RawBlock, ShareKind
+from pushsum.ledger.weights import to_float
 from pushsum.mixing import provisional_weight
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.group_view import GroupChange
@@ -51,15 +55,39 @@ class WeightReturn(MixingComponent):
         balance = self._compute_balance()
         self._majority_since = min(self._majority_since, now) if self._has_majority() else math.inf
         if self._has_regained_weight(balance):
-            provisional_weight.release_mass(self._context, 1.0)
+            self._release_all(is_rest_departed=False)
         elif holding.provisional_weight or holding.provisional_mass:
             self._advance_account(balance)
             if self._is_rest_departed():
-                provisional_weight.expire_account(self._context, may_wait=not self._may_have_partners())
+                self._expire_account()
             elif self._group.own_member.provisional_weight and holding.provisional_weight > (
                 limit := self._compute_limit(balance.missing_weight)
             ):
                 self._writer.write(ProvisionalWeightSet(limit))
+
+    def _expire_account(self) -> None:
+        """Drop the provisional weight. In the swarm's only group, mass that is no trainer's goes on waiting."""
+        state = self._state
+        is_needed = provisional_weight.has_provisional_updates(state) and not provisional_weight.has_training(state)
+        if is_needed and not self._may_have_partners():
+            provisional_weight.drop_provisional_weight(self._writer)
+            provisional_weight.save_account(self._writer, replace(state.holding.provisional_account, is_expired=True))
+        else:
+            self._release_all(is_rest_departed=True)
+
+    def _release_all(self, *, is_rest_departed: bool) -> None:
+        """Release all mass. If it is for more weight than the group holds, other groups share it, or it waits."""
+        state, holding = self._state, self._state.holding
+        inherited_weights = holding.provisional_account.inherited_weights
+        total_weight = sum((inherited_weights | {state.ledger.peer_id: state.ledger.joined_weight}).values())
+        units = int(tuning.MIN_REMAINING_WEIGHT_FRACTION * total_weight) if inherited_weights else 0
+        is_cancelled = is_rest_departed and provisional_weight.has_training(state)
+        is_heavy = units > max(0, self._group.configuration.merged_weight) and not is_cancelled
+        previous = {index: np.copy(holding.pending.get(index, 0.0)) for index in holding.provisional_mass if is_heavy}
+        provisional_weight.release_mass(self._context, 1.0, is_rest_departed=is_rest_departed)
+        for index, mass in previous.items():
+            block = RawBlock(index, to_float(units), (holding.pending[index] - mass) / to_float(units))
+            self._transfers.commit(state.own_contact, MassShare(ShareKind.WITHHELD, block))
 
     def _advance_account(self, balance: WeightBalance) -> None:
         account = self._state.holding.provisional_account
