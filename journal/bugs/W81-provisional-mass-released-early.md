@@ -10,4 +10,4 @@
 
 **Test.** `test_weight_that_returns_in_parts_magnifies_no_update`, `test_the_weight_of_new_peers_does_not_repeat_the_updates_that_they_adopted`, `test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_adopted`.
 
-**Cost.** Provisional weight lasts longer, and no peer rebases on a provisional estimate. If the weight never returns, mass that no trainer has saved stays on a disk for good. Still open, with a test that is expected to fail: in pairs, new peers with 90% of the weight release the mass. A group that may have others beside it keeps the rule of 90%, since the returned weight may be in one of them.
+**Cost.** Provisional weight lasts longer, and no peer rebases on a provisional estimate. If the weight never returns, mass that no trainer has saved stays on a disk for good. Still open, with a test that is expected to fail: in pairs, new peers with 90% of the weight release the mass. A group that may have others beside it keeps the rule of 90%, since the returned weight may be in one of them. Inherited mass that outweighs it becomes a heavy share, which can count up to twice until the rest of the weight returns. A peer that has missed handovers releases early: a search of eight peers saw 12.3 for 10.

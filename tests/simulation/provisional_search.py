@@ -25,8 +25,8 @@ def read_value(device):
     return float(device.get_estimate().tensors["w"].mean())
 
 
-def create_provisional_swarm(seed):
-    swarm = create_swarm("", seed=seed, mixing=("groups", "pairs")[seed % 2])
+def create_provisional_swarm(seed, **settings):
+    swarm = create_swarm("", seed=seed, mixing=("groups", "pairs")[seed % 2], **settings)
     for name in HOLDER_NAMES + PHONE_NAMES:
         weight = HOLDER_WEIGHT if name in HOLDER_NAMES else 1.0
         add_peer(swarm, name, weight=weight, seeds=["a", "d"] if name > "d" else None)

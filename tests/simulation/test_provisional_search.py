@@ -1,8 +1,24 @@
 import pytest
 
-from tests.simulation.provisional_search import run_seed
+from pushsum.testing.simulator.swarm_checks import complete_handover
+from tests.protocol.support import add_peer, assert_converges_to
+from tests.simulation.provisional_search import MAX_VALUE, PHONE_NAMES, create_provisional_swarm, read_value, run_seed
 
 
 @pytest.mark.parametrize("seed", [0, pytest.param(1, marks=pytest.mark.xfail(reason="W161")), 2, 3])
 def test_updates_count_once_through_handovers_while_their_weight_is_absent(seed):
     run_seed(seed)
+
+
+def test_a_group_that_may_have_partners_does_not_release_inherited_mass_onto_part_of_its_weight():
+    swarm = create_provisional_swarm(0, group_size=4)
+    device = add_peer(swarm, "new", seeds=["d", "a"], adopt=True, weight=0.01)
+    swarm.run_rounds(15)
+    for name in PHONE_NAMES:
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.devices["a"].start()
+    swarm.run_rounds(30)
+    assert read_value(device) < MAX_VALUE
+    for name in "bc":
+        swarm.devices[name].start()
+    assert_converges_to(swarm, (5.03 + 45 + 0.1) / 5.04, ["a", "b", "c", "new"])
