@@ -89,11 +89,15 @@ def test_weight_that_returns_in_parts_magnifies_no_update(mixing, suspended_name
     assert_converges_to(swarm, 10.0, list_running_names(swarm))
 
 
-@for_each_mixing
-def test_suspends_to_light_new_seeds_do_not_move_the_estimate(mixing):
+@pytest.mark.parametrize(("mixing", "visitor_count"), [("groups", 0), ("pairs", 0), ("pairs", 33)])
+def test_suspends_to_light_new_seeds_do_not_move_the_estimate(mixing, visitor_count):
     swarm = create_trained_swarm(mixing)
     for name in "ef":
         add_peer(swarm, name, seeds=["c"], adopt=True, weight=0.01)
+    for index in range(visitor_count):
+        add_peer(swarm, f"visitor{index}", seeds=["e", "f"], adopt=True, weight=1e-6)
+        swarm.run_rounds(0.2)
+        swarm.destroy_disk(f"visitor{index}")
     swarm.run_rounds(15)
     for name in "bcd":
         complete_handover(swarm, name, is_permanent=False)
@@ -102,6 +106,22 @@ def test_suspends_to_light_new_seeds_do_not_move_the_estimate(mixing):
         swarm.devices[name].start()
     swarm.run_rounds(40)
     assert get_value(swarm, "e") == pytest.approx(5.0, rel=0.01)
+
+
+@for_each_mixing
+def test_light_new_seeds_keep_the_training_that_they_inherit_beyond_the_departure_timeout(mixing):
+    swarm = create_trained_swarm(mixing, departure_timeout_s=600.0)
+    for name in "bcd":
+        swarm.devices[name].call(lambda core, now: core.configure_rebase(now, is_enabled=True, acknowledged_index=0))
+    for name in "ef":
+        add_peer(swarm, name, seeds=["c"], adopt=True, weight=0.01)
+    swarm.run_rounds(15)
+    for name in "bcd":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.run_rounds(110)
+    for name in "abcd":
+        swarm.devices[name].start()
+    assert_converges_to(swarm, (4 * 4 + 0.02 * 5) / 4.02)
 
 
 @for_each_mixing

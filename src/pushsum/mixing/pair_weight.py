@@ -98,11 +98,12 @@ class WeightSearch(Component):
     def _compute_expected_weight(self, mean_weight: int) -> int:
         """Return what this peer holds once all weight has returned: `mean_weight`, unless peers have handed over.
 
-        Their weight spreads over the others. In a swarm that exceeds a view, they may have resumed unnoticed.
+        Their weight spreads over the others. In a swarm that exceeds a view, they may have resumed unnoticed,
+        so the recent partners need only hold the weight that the inherited mass is for.
         """
         state, clock = self._state, self._clock
-        absent_weights = state.holding.provisional_account.absent_weights
-        if not absent_weights or len(state.ledger.observations) > tuning.VIEW_SIZE:
+        account = state.holding.provisional_account
+        if not (absent_weights := account.absent_weights):
             return mean_weight
         cutoff = self._handover_at + _SETTLING_ROUNDS * clock.period_s
         partner_count = sum(
@@ -110,6 +111,8 @@ class WeightSearch(Component):
             or (clock.is_recent(each.seen_at) and (peer_id not in absent_weights or each.seen_at > cutoff))
             for peer_id, each in state.ledger.observations.items()
         )
+        if len(state.ledger.observations) > tuning.VIEW_SIZE:
+            return max(mean_weight, sum(account.inherited_weights.values()) // (partner_count + 1))
         weights = absent_weights | self._list_recent_weights() | {state.ledger.peer_id: state.ledger.joined_weight}
         return sum(weights.values()) // (partner_count + 1)
 
@@ -127,8 +130,9 @@ class WeightSearch(Component):
         samples.append((clock.swarm_round, state.holding.weight))
         held_weight = min(weight for _, weight in samples) if len(samples) == _SETTLING_ROUNDS else 0
         mean_weight = min(self.compute_mean_joined_weight(), self._partner_mean_weight)
-        self._majority_since = min(self._majority_since, clock.now) if 2 * held_weight > mean_weight else math.inf
-        if held_weight >= tuning.MIN_REMAINING_WEIGHT_FRACTION * max(1, self._compute_expected_weight(mean_weight)):
+        expected_weight = max(1, self._compute_expected_weight(mean_weight))
+        self._majority_since = min(self._majority_since, clock.now) if 2 * held_weight > expected_weight else math.inf
+        if held_weight >= tuning.MIN_REMAINING_WEIGHT_FRACTION * expected_weight:
             provisional_weight.release_mass(self._context, 1.0)
         elif clock.now - self._majority_since > self._settings.departure_timeout_s:
             provisional_weight.release_mass(self._context, 1.0, is_rest_departed=True)

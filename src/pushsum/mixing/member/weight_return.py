@@ -24,7 +24,7 @@ from pushsum.wire.configuration import Member, get_min_size
 class WeightReturn(MixingComponent):
     def __init__(self, context: MixingContext) -> None:
         super().__init__(context)
-        # Since when the group has held over half of its joined weight.
+        # Since when the group has held over half of the weight that its members and the withdrawn peers joined with.
         self._majority_since = math.inf
 
     @property
@@ -53,7 +53,8 @@ class WeightReturn(MixingComponent):
             # In a handover, the group no longer counts the weight that this peer's mass waits for.
             return
         balance = self._compute_balance()
-        self._majority_since = min(self._majority_since, now) if self._has_majority() else math.inf
+        has_majority = self._has_majority() and balance.present_weight > balance.missing_weight
+        self._majority_since = min(self._majority_since, now) if has_majority else math.inf
         if self._has_regained_weight(balance):
             self._release_all(is_rest_departed=False)
         elif holding.provisional_weight or holding.provisional_mass:
