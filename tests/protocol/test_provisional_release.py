@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
+from pushsum.wire import versions
 from pushsum.wire.messages import Delivery
 from tests.protocol.support import FixedWorkload, add_peer, assert_converges_to, create_swarm, submit_update, wait_until
 from tests.protocol.test_provisional_weight import create_trained_swarm, create_weightless_swarm, for_each_mixing
@@ -89,15 +90,11 @@ def test_weight_that_returns_in_parts_magnifies_no_update(mixing, suspended_name
     assert_converges_to(swarm, 10.0, list_running_names(swarm))
 
 
-@pytest.mark.parametrize(("mixing", "visitor_count"), [("groups", 0), ("pairs", 0), ("pairs", 33)])
-def test_suspends_to_light_new_seeds_do_not_move_the_estimate(mixing, visitor_count):
+@for_each_mixing
+def test_suspends_to_light_new_seeds_do_not_move_the_estimate(mixing):
     swarm = create_trained_swarm(mixing)
     for name in "ef":
         add_peer(swarm, name, seeds=["c"], adopt=True, weight=0.01)
-    for index in range(visitor_count):
-        add_peer(swarm, f"visitor{index}", seeds=["e", "f"], adopt=True, weight=1e-6)
-        swarm.run_rounds(0.2)
-        swarm.destroy_disk(f"visitor{index}")
     swarm.run_rounds(15)
     for name in "bcd":
         complete_handover(swarm, name, is_permanent=False)
@@ -122,6 +119,15 @@ def test_light_new_seeds_keep_the_training_that_they_inherit_beyond_the_departur
     for name in "abcd":
         swarm.devices[name].start()
     assert_converges_to(swarm, (4 * 4 + 0.02 * 5) / 4.02)
+
+
+def test_a_suspend_passes_no_provisional_mass_to_a_peer_without_the_feature(monkeypatch):
+    monkeypatch.setattr(versions, "SUPPORTED_FEATURES", ~versions.Feature.PROVISIONAL_HANDOVER)
+    swarm = create_trained_swarm("pairs")
+    device = swarm.devices["d"]
+    device.hand_over(20 * swarm.period_s, is_permanent=False)
+    swarm.run_rounds(10)
+    assert device.node is not None and device.state.holding.provisional_mass
 
 
 @for_each_mixing

@@ -24,6 +24,7 @@ from pushsum.transfer.handover_batches import pack_liability, split_inboxes, spl
 from pushsum.transfer.movable_inboxes import list_movable_inboxes, list_required_liabilities
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.messages import IdleReply
+from pushsum.wire.versions import Feature
 
 
 def detach_outboxes(context: PeerContext, channels: Sequence[Channel], successor: Contact) -> list[HandoverRecords]:
@@ -155,6 +156,8 @@ class ChannelHandover(Component):
             for each in self._connections
             if each.can_mix and each.contact.incarnation in eligible and each.contact.peer_id not in failed_ids
         ]
+        if has_provisional_updates(self._state):
+            connections = [each for each in connections if Feature.PROVISIONAL_HANDOVER in each.features]
         connections.sort(key=lambda each: (each.contact.incarnation in active, ranks.get(each.contact.incarnation, -1)))
         return next((each.contact for each in reversed(connections) if self._connections.confirm_alive(each)), None)
 

@@ -23,6 +23,8 @@ class Feature(enum.IntFlag):
     SUM_RECOVERY = 8
     # `DistanceReport`. The training of a peer without it counts in no distance.
     TRAINING_DISTANCE = 16
+    # `MassShare.provisional_account`. A receiver that ignored it could divide the mass by too little weight.
+    PROVISIONAL_HANDOVER = 32
 
 
 SUPPORTED_FEATURES = ~Feature(0)
