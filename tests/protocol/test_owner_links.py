@@ -35,6 +35,8 @@ def test_an_idle_peer_on_a_slow_link_gives_up_its_stripes(upload_mode):
     for _ in range(5):
         publish_updates(3)
     assert [device.get_status().is_leaf for device in swarm.devices.values()] == [False] * 4 + [True]
-    # The slow peer's own copy of the configuration can be queued behind publishes for tens of rounds.
     fast_ids = {swarm.devices[name].state.ledger.peer_id for name in fast_names}
     assert all(set(get_protocol(swarm, name).mixer.configuration.owner_ids) <= fast_ids for name in fast_names)
+    # A peer that has left its group to catch up owns the stripes of its group of one.
+    status = swarm.devices["slow"].get_status()
+    assert status.owned_stripe_count == 0 or status.group_size == 1

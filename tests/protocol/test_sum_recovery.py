@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from pushsum.base.tuning import MAX_WITHHOLDING_ROUNDS
-from pushsum.testing.simulator.swarm_checks import complete_handover
+from pushsum.testing.simulator.history import PromiseViolationError
+from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from pushsum.testing.simulator.traffic import list_payloads
 from pushsum.wire.messages import Delivery, Hello
 from pushsum.wire.versions import Feature
@@ -21,6 +22,8 @@ from tests.protocol.support import (
     sum_counter,
     wait_until,
 )
+from tests.protocol.test_exchange import create_lost_upload
+from tests.protocol.test_publication import is_published, stop_owner_before_publish
 
 _RECOVERY_ROUNDS = 8
 _DELAYED_RECOVERY_ROUNDS = _RECOVERY_ROUNDS + MAX_WITHHOLDING_ROUNDS
@@ -360,3 +363,42 @@ def test_the_return_of_an_owner_exposes_no_update_of_a_member_that_has_suspended
     swarm.devices[owner].start()
     swarm.run_rounds(16)
     assert swarm.oracle.record_counts["UploadUnsealed"] == 0
+
+
+@pytest.mark.parametrize("sender_leaves", [False, True])
+def test_an_undelivered_upload_is_recovered_and_counts_once_when_its_owner_returns(sender_leaves):
+    swarm, sender, owner = create_lost_upload()
+    swarm.devices[owner].stop(is_power_lost=True)
+    swarm.run_rounds(50)
+    if sender_leaves:
+        complete_handover(swarm, sender, is_permanent=True)
+    assert_converges_to(swarm, 1 + 8 / 3, sorted(swarm.devices.keys() - {owner}))
+    swarm.devices[owner].start()
+    assert_converges_to(swarm, 3.0)
+    assert check_audit(swarm).live_weight == 4
+
+
+@pytest.mark.parametrize("upload_mode", ["plain", "masked"])
+def test_a_recovered_update_is_not_published_while_other_members_have_their_parts_pending(monkeypatch, upload_mode):
+    swarm, member, receipt, owner = stop_owner_before_publish(upload_mode)
+    wait_until(swarm, lambda: is_published(member, receipt))
+    assert member.get_estimate().tensors["w"].min() > 1.99
+    with monkeypatch.context() as patch:
+        for name in swarm.devices.keys() - {member.name, owner.name}:
+            patch.setattr(get_protocol(swarm, name).mixer.uploader, "advance", list)
+        owner.start()
+        wait_until(swarm, lambda: not is_published(member, receipt), max_rounds=1)
+        assert not swarm.run_rounds(8, lambda: is_published(member, receipt))
+    wait_until(swarm, lambda: is_published(member, receipt))
+    assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
+
+
+@pytest.mark.xfail(reason="W102", strict=True, raises=PromiseViolationError)
+def test_a_recovered_update_never_counts_negatively_when_its_owner_returns():
+    swarm, _, _, owner = stop_owner_before_publish("plain")
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    settings = replace(swarm.config.settings, mixing="pairs")
+    owner.start()
+    for device in swarm.devices.values():
+        device.call(lambda core, now: core.apply_settings(settings, 1, now))
+    assert_converges_to(swarm, 2.0)

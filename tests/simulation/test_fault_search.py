@@ -13,26 +13,15 @@ from pushsum.cli.main import main
 from pushsum.testing.simulator.fault_search import FAULT_NAMES, run_seed
 from pushsum.transfer.fork_detector import ForkDetector
 
-# By seed and check, the open bug to which a failure has been traced.
-OPEN_BUGS = {(32, "progress"): "H63"}
-
 
 @pytest.mark.parametrize("first_seed", [0, 20])
 def test_fixed_seeds_pass_and_cover_every_fault(first_seed):
     counters = Counter()
     for seed in range(first_seed, first_seed + 20):
         result = run_seed(seed)
-        failures = {check: each for check, each in result.failures.items() if (seed, check) not in OPEN_BUGS}
-        assert not failures, f"pushsum simulate --seed {seed} --trace: {failures}"
+        assert not result.failures, f"pushsum simulate --seed {seed} --trace: {result.failures}"
         counters.update(result.counters)
     assert {*FAULT_NAMES, "RolledBack", "Left", "Adopted", "StripePublished", "ShareCredited"} <= counters.keys()
-
-
-@pytest.mark.parametrize(
-    ("seed", "check"), [pytest.param(*key, marks=pytest.mark.xfail(reason=bug)) for key, bug in OPEN_BUGS.items()]
-)
-def test_a_fixed_seed_that_meets_an_open_bug_passes(seed, check):
-    assert check not in run_seed(seed).failures
 
 
 def test_trace_is_identical_in_other_processes():
