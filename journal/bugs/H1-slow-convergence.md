@@ -9,7 +9,9 @@ and 812472 passed, with no fix aimed at them.
 **Cause.** Several, most of them a slow link that all mass has to cross. See [saturated links](../saturated-links.md), [NAT
 load](../nat-load.md) and [literal push-sum](../literal-push-sum.md).
 
-**Fix.** None, and no new attempt.
+**Fix.** None. In seed 810113, every peer is ten times slower and mixes in pairs, so it starts six exchanges in 60 rounds. Seed 704083 has
+ten slow peers on one public peer's link, and passes or fails as other changes reshuffle it. [H2](H2-lasting-overload.md) and
+[H47](H47-throttled-owner.md) were two other causes.
 
 **Test.** `tests/simulation/test_slow_recovery.py`, expected to fail. It is not strict, since any protocol change alters what
 a seed does.
