@@ -14,3 +14,5 @@ until then are added at that point. Optimizers are nearly linear in their copies
 **Cost.** Such state is sampled twice a step, and its missed moves take one copy of the weights. An origin under an unknown key is not
 moved, as in 0.3. An update that is saved within one step of the first write can hold a return that the next one cancels.
 In a pytree or a dict, that holds for the whole first update after the join.
+
+The state of excluded parameters had the same fault, and is now neither moved nor checked.

@@ -316,3 +316,21 @@ def test_unknown_state_in_a_dict_moves_only_once_training_has_written_it(join_tr
     trainer.synchronize()
     assert model["optimizer.target.w"].tolist() == [1, 1]
     assert trainer.mixed_estimate.tensors["w"] == pytest.approx([1.375, 6])
+
+
+def test_the_optimizer_of_an_excluded_parameter_is_neither_changed_nor_refused(join_trainer, module):
+    module["head"] = nn.Parameter(torch.ones(2))
+    optimizer = torch.optim.SGD(module.parameters(), lr=1)
+    state = optimizer.state[module["head"]] = {"z": -torch.ones(2), "n": torch.ones(2)}
+    trainer = join_trainer(module, exclude=["head"])
+    take_steps(trainer, optimizer, 1)
+    assert trainer.synchronize()
+    assert state["z"].tolist() == [-1, -1]
+
+
+def test_optimizer_state_may_have_any_type(join_trainer, module):
+    optimizer = MasterWeightSGD(module.parameters(), "master")
+    optimizer.defaults, optimizer.state[module["w"]] = None, {"history": np.ones(3)}
+    trainer = join_trainer(module)
+    take_steps(trainer, optimizer, 1)
+    assert trainer.synchronize()

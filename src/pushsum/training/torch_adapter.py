@@ -112,6 +112,7 @@ class TorchAdapter(ModelAdapter):
         return (not isinstance(value, torch.Tensor) or value.numel() == 1) and bool(value)
 
     def prepare_load(self, weights: Tensors, *, is_reset: bool) -> Tensors:
+        self.optimizers.shared_parameters = set(map(self._get_tensor, weights))
         self.optimizers.prepare_load(is_reset=is_reset)
         return {}
 

@@ -48,7 +48,7 @@ class OptimizerState:
         self.state_object = vars(optimizer).get("state")
         self._candidates: dict[str, _Candidate] = {}
         self._copy_keys: set[str] = set()
-        if {"kappa", "xi"} <= getattr(optimizer, "defaults", {}).keys():
+        if {"kappa", "xi"} <= set(getattr(optimizer, "defaults", None) or ()):
             # AccSGD keeps a second iterate under this name.
             self._copy_keys.add("momentum_buffer")
         self.list_copies(optimizer, parameters)
@@ -92,8 +92,7 @@ class OptimizerState:
 
     def reset_entries(self, optimizer: Optimizer, parameters: Collection[torch.Tensor]) -> None:
         """Return the state for `parameters` to what the constructor of `optimizer` created."""
-        # A wrapper, such as that of Accelerate, has no state of its own.
-        state = vars(optimizer).get("state", {})
+        state = _get_own_state(optimizer)
         for parameter in [each for each in parameters if each in state]:
             entries = state[parameter]
             if isinstance(optimizer, torch.optim.Adagrad) and entries:
@@ -102,10 +101,10 @@ class OptimizerState:
             elif initial_entries := self._initial_entries.get(parameter):
                 state[parameter] = {key: entries[key] for key in initial_entries if key in entries}
                 for key, value in state[parameter].items():
-                    if key in self._copy_keys:
-                        write_values(value, read_values(parameter))
-                    elif not isinstance(value, torch.Tensor):
+                    if not isinstance(value, torch.Tensor):
                         state[parameter][key] = initial_entries[key]
+                    elif key in self._copy_keys and value.shape == parameter.shape:
+                        write_values(value, read_values(parameter))
                     elif initial_entries[key] is not None:
                         write_values(value, np.array(initial_entries[key]))
             else:
@@ -118,7 +117,7 @@ class OptimizerState:
 
         A floating-point tensor stands as the value that fills it, and a copy or any other tensor as None.
         """
-        state, initial_entries = self.state_object or {}, dict[torch.Tensor, dict[str, Any]]()
+        state, initial_entries = _get_own_state(optimizer), dict[torch.Tensor, dict[str, Any]]()
         if type(optimizer).__module__.startswith("torch.optim."):
             return {}
         for parameter in [each for each in parameters if each in state and isinstance(state[each], dict)]:
@@ -131,6 +130,8 @@ class OptimizerState:
                         entries[key] = float(values.flat[0])
                         if (values != entries[key]).any():
                             return {}
+                elif not isinstance(value, int | float | str | None):
+                    return {}
                 if entries[key] and (key == "step" or is_moment(str(key))):
                     return {}
         return initial_entries
@@ -159,6 +160,12 @@ def collect_state(
     return dict(tensors)
 
 
+def _get_own_state(optimizer: Optimizer) -> dict[Any, Any]:
+    """A wrapper, such as that of Accelerate, has none."""
+    state = vars(optimizer).get("state")
+    return state if isinstance(state, dict) else {}
+
+
 def _sample_tensors(tensors: dict[torch.Tensor, torch.Tensor]) -> list[bytes]:
     # The stride is a prime, so that the sample has every row and column alike.
     return [read_sample(each, 1_000_003 * np.arange(_SAMPLE_SIZE)).tobytes() for each in tensors.values()]
@@ -168,8 +175,8 @@ def _iterate_state(optimizer: Optimizer) -> Iterator[tuple[object, torch.Tensor,
     """Yield the key, parameter and value of each entry in a dict by parameter, or in a list in their order."""
     groups = getattr(optimizer, "param_groups", ())
     owners = [(vars(optimizer), list_parameters(optimizer)), *((group, group.get("params", ())) for group in groups)]
-    if isinstance(state := vars(optimizer).get("state"), dict):
-        owners.append(({key: each for key, each in state.items() if isinstance(key, str)}, list_parameters(optimizer)))
+    nested_state = {key: each for key, each in _get_own_state(optimizer).items() if isinstance(key, str)}
+    owners.append((nested_state, list_parameters(optimizer)))
     for attributes, parameters in owners:
         for attribute, container in attributes.items():
             if isinstance(container, dict):

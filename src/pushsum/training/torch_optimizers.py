@@ -60,6 +60,8 @@ class ModuleOptimizers:
         self._module = module
         self._parameters: set[torch.Tensor] = set(module.parameters())
         self.parameter_ids = set(map(id, self._parameters))
+        # Those that the trainer writes. The others' optimizers need no help.
+        self.shared_parameters: set[torch.Tensor] = set()
         self._states: weakref.WeakKeyDictionary[Optimizer, OptimizerState] = weakref.WeakKeyDictionary()
         # By the tensor's `id`, since a wrapper may share its optimizer's state. From a replacement until the next step,
         # since the application may reverse it without a report. Otherwise only during a load.
@@ -148,7 +150,7 @@ class ModuleOptimizers:
 
     def check_state(self) -> None:
         for optimizer in self._states:
-            check_state_keys(collect_state(optimizer, self._parameters), type(optimizer).__name__)
+            check_state_keys(collect_state(optimizer, self.shared_parameters), type(optimizer).__name__)
 
     def reset_state(self) -> None:
         """Reset the state that any optimizer in this process holds for a parameter of the module."""
@@ -180,6 +182,8 @@ class ModuleOptimizers:
     def _record_copies(self, optimizer: Optimizer, *, is_reset: bool) -> None:
         state = self._states[optimizer]
         for key, parameter, tensor in state.list_copies(optimizer, self._parameters):
+            if parameter not in self.shared_parameters:
+                continue
             if (copy := self._copies.get(id(tensor))) and copy.is_unchanged():
                 copy.is_reset |= is_reset
             else:
