@@ -30,5 +30,10 @@ and record a dilution. A rebase across one omits what averaging can explain: a n
 moves toward it of which none passes it. Training in that direction is then omitted too. The fraction of the pull that
 is cancelled was not measured again. See `tests/training/test_rebase_dilution.py`.
 
-**Open.** A partition of under 4 rounds can go unnoticed. The pull of stale weight in flight, such as a deferred share
-in pairs, is not cancelled.
+**A side that stops before the heal.** No running peers then meet, so no dilution was recorded, and the rebases erased up to all of
+that side's training. A seeded search found it. A peer now saves who was connected when it last learned of training. A rebase on any
+other peer's estimate omits what averaging can explain, and records a dilution if that is anything. In a large swarm, this applies
+to most rebases. With random steps five times their drift, it cancelled over 99% of the pull, as without the rule (2 simulated runs).
+
+**Open.** A partition of under 4 rounds can go unnoticed. If the other side trained the same values further, a rebase takes its values.
+The pull of stale weight in flight, such as a deferred share in pairs, is not cancelled.

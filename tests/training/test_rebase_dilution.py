@@ -47,3 +47,20 @@ def test_absences_during_continuous_training_erase_no_step(monkeypatch, mixing, 
             fleet.start_phone(name)
     start_phones(fleet, return_times)
     assert (fleet.compute_average() >= 0.99 * fleet.compute_step_average() - 1e-6).all()
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_rebase_keeps_the_training_of_a_side_that_stopped_before_the_heal(monkeypatch, mixing, order):
+    fleet, (first_delta, second_delta) = Fleet(monkeypatch, mixing), np.eye(MODEL_SIZE)[:2]
+    names = fleet.names[:2]
+    fleet.swarm.network.set_partition(set(names))
+    fleet.swarm.run_rounds(8)
+    fleet.phones["phone0"].take_steps(3, first_delta)
+    fleet.swarm.run_rounds(15)
+    newest = train_without(fleet, *names, step_size=second_delta)
+    fleet.swarm.network.heal()
+    for name in names[::order]:
+        start_phones(fleet, [name])
+    assert fleet.compute_average()[0] >= 0.99 * fleet.compute_step_average()[0] > 0
+    # Half of the weight rebases by the lead, which is shorter than the other side's training by its own 3 steps.
+    assert fleet.compute_average()[1] >= newest[1] - 3 / 2

@@ -81,6 +81,8 @@ class SavedRebases:
     updates: tuple[RebaseUpdate, ...] = ()
     # The `update_index` up to which the application has read them.
     acknowledged_index: int = 0
+    # The peers that were connected when this one last learned of training. Any other may have been cut off from it.
+    witness_ids: tuple[int, ...] = ()
 
     def list_unacknowledged(self) -> list[RebaseUpdate]:
         return [each for each in self.updates if each.receipt.update_index > self.acknowledged_index]

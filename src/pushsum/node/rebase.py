@@ -37,6 +37,7 @@ _MAX_TRAILING_RATIO = 2.0
 _MIN_CROSSING_FRACTION = 0.1
 # How long a legacy peer is asked again. Unless it is current, its refusal does not say whether it is only busy.
 _LEGACY_TIMEOUT_ROUNDS = 4
+_MAX_WITNESS_COUNT = 32
 _REQUEST_KEY = "rebase"
 
 
@@ -54,8 +55,8 @@ class StaleHolding:
     is_base_trailing: bool = False
     # The peer's `Clock.mixed_round`.
     mixed_round: float = 0.0
-    # Whether `distance` is that of an earlier rebase's source, whose dilutions this holding still lacks.
-    is_rebased: bool = False
+    # Whether the other estimate may lack training of this holding that no distance shows.
+    has_unshared_training: bool = False
 
     def compute_delta(self, estimate: Array, distance: TrainingDistance) -> Float64Array:
         """Return the change of `mean` that adds the training which `estimate`, at `distance`, has had since.
@@ -74,7 +75,7 @@ class StaleHolding:
         uncertain_norm = abs(distance.reverted - own.reverted) + own.saved - own.published
         diluted_norm = max(uncertain_norm, self._estimate_dilution(delta))
         is_diluted = distance.diluted > own.diluted or distance.diluted >= own.published > 0
-        if is_diluted or self.has_uncounted_updates or self.is_rebased:
+        if is_diluted or self.has_uncounted_updates or self.has_unshared_training:
             uncertain_norm = diluted_norm
         deltas = [self._limit_delta(delta, uncertain_norm, distance.compute_lead(own))]
         if distance.uncounted_round > self.mixed_round:
@@ -124,6 +125,8 @@ class Rebaser(Component):
         self._current_compared_at: float | None = None
         # `Clock.mixed_at` when the trailing estimate last moved.
         self._trailed_mix_time = self._clock.mixed_at
+        # `TrainingDistance.published` when the witnesses were last recorded.
+        self._witnessed_distance = distances.distance.published
         # The saved updates that the mixer knows of. A release of provisional mass can add one.
         self._reported_updates = self._state.rebases.updates
 
@@ -163,6 +166,7 @@ class Rebaser(Component):
     def advance(self, mixer: Mixer | None, *, is_pairwise: bool, is_fenced: bool) -> None:
         """Request an estimate if a rebase is due, or else save the updates that concern the running `mixer`."""
         state = self._state
+        self._record_witnesses()
         if is_pairwise and state.rebases.is_enabled and state.trailing_estimate is None and not state.is_joining:
             self._writer.write(TrailingEstimateMoved(1.0))
         if state.rebases.is_enabled is None and self._proposal is None and (sources := self._list_sources()):
@@ -197,7 +201,12 @@ class Rebaser(Component):
         if not (stripes and self.is_due and connection in dict(self._list_sources())):
             return
         estimate, holding = self._decode_estimate(stripes), self._capture_holding()
-        delta = holding.compute_delta(estimate, report.distance)
+        delta = full_delta = holding.compute_delta(estimate, report.distance)
+        if holding.distance.published and not self._is_witness(connection):
+            delta = replace(holding, has_unshared_training=True).compute_delta(estimate, report.distance)
+        if not np.array_equal(delta, full_delta):
+            # Averaging will dilute the training that this peer keeps.
+            report = replace(report, distance=replace(report.distance, diluted=report.distance.published))
         self._compared_at[connection] = self._clock.local_time
         if report.is_current:
             self._current_compared_at = self._clock.local_time
@@ -213,6 +222,17 @@ class Rebaser(Component):
         self._counters["stale_shares_limited"] += 1
         self._save_rebase(delta, holding.weight)
         self._distances.record_rebase(report)
+
+    def _record_witnesses(self) -> None:
+        saved, published = self._state.rebases, self._distances.distance.published
+        if saved.is_enabled and published != self._witnessed_distance:
+            self._witnessed_distance = published
+            peer_ids = sorted(each.contact.peer_id for each in self._connections if each.can_mix)
+            if (witness_ids := tuple(peer_ids[:_MAX_WITNESS_COUNT])) != saved.witness_ids:
+                self._writer.write(replace(saved, witness_ids=witness_ids))
+
+    def _is_witness(self, connection: Connection) -> bool:
+        return connection.contact.peer_id in self._state.rebases.witness_ids
 
     def _replace_estimate(self, values: Array) -> None:
         """Change the estimate, but not the mass."""
@@ -304,6 +324,7 @@ class Rebaser(Component):
             has_uncounted_updates,
             is_base_trailing,
             self._clock.mixed_round,
+            # After a rebase, `distance` is that of its source, whose dilutions this holding still lacks.
             any(each.rebased_at > (self._clock.mixed_at or 0.0) for each in state.rebases.updates),
         )
 
