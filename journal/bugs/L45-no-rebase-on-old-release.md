@@ -18,3 +18,6 @@ in every round.
 
 **Open.** A new trainer on a 0.3 `pushsum peer` process gets no rebase. A pull back beyond the estimate that a peer
 adopted looks like training, as it did in 0.3.
+
+**Open, and caused by this fix.** If an outdated 0.3 phone returns first, upgraded phones that had adopted the model rebase on its estimate: 10 fell
+to 2.5 for 7.5. That rebase has no length limit, and protects only the training since the adoption. Release 0.3 loses this training too (L8). There is no test yet.

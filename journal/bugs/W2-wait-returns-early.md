@@ -23,3 +23,5 @@ An owner of another group that stopped with its gossiped sum diluted the update,
 **Test.** `tests/protocol/test_published_after_faults.py`, and the last two tests of `test_absent_peers.py`, of which the second is expected to fail.
 
 **Cost.** One field of `StripeStatus`. After an owner's failure in a swarm of two to four groups, a wait for an earlier update takes up to about 34 rounds. After a fault, a wait for an earlier update also takes the rounds in which gossip waits. A wait raises for a written-off update that the other copy did upload, since no peer can tell.
+
+**Untraced.** At 1945c5c, seeds 4200082, 4200110 and 4200137 of 160 new ones failed `published update`, and 4200009 failed `convergence`.

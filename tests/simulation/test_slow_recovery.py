@@ -12,6 +12,12 @@ def test_a_swarm_with_slow_peers_converges_in_time(seed):
     assert not run_seed(seed).failures
 
 
+@pytest.mark.xfail(reason="W2", raises=AssertionError)
+@pytest.mark.parametrize("seed", [4200082, 4200110, 4200137])
+def test_no_update_is_reported_as_published_early(seed):
+    assert not run_seed(seed).failures
+
+
 @pytest.mark.xfail(reason="H2", raises=AssertionError)
 def test_peers_that_stall_in_turn_make_fewer_handshakes_than_there_are_peers():
     swarm = create_swarm("ab", stripe_count=8)

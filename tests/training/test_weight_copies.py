@@ -196,6 +196,24 @@ def test_the_optimizer_of_another_module_compiles_to_one_graph(join_trainer, mod
     join_trainer(module)
     torch.compile(PlainSGD(other_module.parameters(), {}).step, backend="eager", fullgraph=True)()
     assert other_module["w"].tolist() == [2, 2]
+    optimizer = PlainSGD(other_module.parameters(), {})
+
+    def take_step():
+        optimizer.step()
+
+    torch.compile(take_step, backend="eager", fullgraph=True)()
+    assert other_module["w"].tolist() == [3, 3]
+
+
+@pytest.mark.xfail(reason="W113", strict=True, raises=AssertionError)
+def test_a_restored_snapshot_leaves_the_copy_of_an_idle_optimizer_alone(join_trainer, module):
+    trainer, optimizer = join_trainer(module, settings=SETTINGS), MasterWeightSGD(module.parameters(), "master")
+    take_steps(trainer, optimizer, 4)
+    snapshot, expected = copy.deepcopy(module.state_dict()), optimizer.state[module["w"]]["master"].tolist()
+    module["w"].grad = torch.ones(2)
+    torch.optim.SGD(module.parameters(), lr=1).step()
+    module.load_state_dict(snapshot)
+    assert optimizer.state[module["w"]]["master"].tolist() == pytest.approx(expected)
 
 
 @pytest.mark.parametrize("is_created_late", [False, True])

@@ -191,7 +191,8 @@ class _StepHook:
                 torch.compiler.disable(method)(hooks, optimizer)  # type: ignore[no-untyped-call]
 
     def _list_listeners(self) -> list[LoadHooks]:
-        return [hooks for reference in self._listeners if (hooks := reference()) is not None]
+        # torch.compile cannot trace an assignment expression in a comprehension.
+        return [hooks for hooks in [reference() for reference in self._listeners] if hooks is not None]
 
 
 _step_hook = _StepHook()

@@ -1,0 +1,13 @@
+# W113: restoring a snapshot moves an idle optimizer's copy of the weights (open)
+
+**Found by.** A language model's independent check of the fix for W20. Release 0.3 does not have it.
+
+**Symptom.** A loop took a snapshot, fine-tuned with a temporary optimizer, and loaded the snapshot. The inverse of the fine-tuning was submitted: a loss of 1.66, against 0.028.
+
+**Cause.** A load moves the main optimizer's copy by its change, although that copy had not followed the fine-tuning.
+
+**Fix.** Not attempted. A copy that is unchanged since the snapshot should stay. Inside `replace_weights()` the loop is right.
+
+**Test.** `test_a_restored_snapshot_leaves_the_copy_of_an_idle_optimizer_alone`, expected to fail.
+
+**Cost.** None.
