@@ -256,8 +256,13 @@ def test_neighbors_that_close_during_the_delay_save_their_compensations():
     assert_has_updates(swarm, survivors, "abcdefgh")
 
 
-def test_new_settings_during_the_delay_lose_no_update():
+@pytest.mark.parametrize(
+    "allows_negative_updates",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="W102", strict=True, raises=AssertionError))],
+)
+def test_new_settings_during_the_delay_lose_no_update(allows_negative_updates):
     swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
+    swarm.oracle.allows_negative_updates = allows_negative_updates
     swarm.run_rounds(0.9)
     swarm.destroy_disk(owner)
     swarm.run_rounds(_RECOVERY_ROUNDS)

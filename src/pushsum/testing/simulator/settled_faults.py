@@ -41,7 +41,8 @@ def run_mass_kill(swarm: Swarm, rng: random.Random) -> bool:
     victims = devices[len(survivors) :]
     fraction = rng.choice(_KILLED_FRACTIONS)
     missing_weight = sum(map(_get_weight, survivors)) * fraction / (1 - fraction) - sum(map(_get_weight, victims))
-    if missing_weight > 0:
+    # A smaller difference is a rounding error, and no valid weight.
+    if missing_weight > 1e-6:
         victims += _add_heavy_peers(swarm, rng, missing_weight)
     if any(each.name == next(iter(swarm.hosts)) for each in victims):
         # The first host may be the only common neighbor of the survivors.
