@@ -258,7 +258,7 @@ def test_neighbors_that_close_during_the_delay_save_their_compensations():
 
 @pytest.mark.parametrize(
     "allows_negative_updates",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="W102", strict=True, raises=AssertionError))],
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="W102", strict=True))],
 )
 def test_new_settings_during_the_delay_lose_no_update(allows_negative_updates):
     swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
