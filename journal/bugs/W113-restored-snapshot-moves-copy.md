@@ -1,4 +1,4 @@
-# W113: restoring a snapshot moves an idle optimizer's copy of the weights (open)
+# W113: restoring a snapshot moves an idle optimizer's copy of the weights
 
 **Found by.** A language model's independent check of the fix for W20. Release 0.3 does not have it.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A load moves the main optimizer's copy by its change, although that copy had not followed the fine-tuning.
 
-**Fix.** Not attempted. A copy that is unchanged since the snapshot should stay. Inside `replace_weights()` the loop is right.
+**Fix.** At each `state_dict` call, and when another optimizer begins to step, the trainer records digests of each copy and of its parameter. A load that returns to such a pair leaves the copy alone.
 
-**Test.** `test_a_restored_snapshot_leaves_the_copy_of_an_idle_optimizer_alone`, expected to fail.
+**Test.** `test_a_restored_snapshot_leaves_the_copy_of_an_idle_optimizer_alone`.
 
-**Cost.** None.
+**Cost.** One hash of the weights and their copies at those times, only if an optimizer has copies.

@@ -205,15 +205,33 @@ def test_the_optimizer_of_another_module_compiles_to_one_graph(join_trainer, mod
     assert other_module["w"].tolist() == [3, 3]
 
 
-@pytest.mark.xfail(reason="W113", strict=True, raises=AssertionError)
-def test_a_restored_snapshot_leaves_the_copy_of_an_idle_optimizer_alone(join_trainer, module):
+@pytest.mark.parametrize("has_other_load", [False, True])
+@pytest.mark.parametrize("is_exported", [False, True])
+def test_a_restored_snapshot_leaves_the_copy_of_an_idle_optimizer_alone(
+    join_trainer, module, is_exported, has_other_load
+):
     trainer, optimizer = join_trainer(module, settings=SETTINGS), MasterWeightSGD(module.parameters(), "master")
     take_steps(trainer, optimizer, 4)
-    snapshot, expected = copy.deepcopy(module.state_dict()), optimizer.state[module["w"]]["master"].tolist()
+    snapshot = copy.deepcopy(module.state_dict()) if is_exported else {"w": module["w"].detach().clone()}
+    expected = optimizer.state[module["w"]]["master"].tolist()
     module["w"].grad = torch.ones(2)
-    torch.optim.SGD(module.parameters(), lr=1).step()
-    module.load_state_dict(snapshot)
-    assert optimizer.state[module["w"]]["master"].tolist() == pytest.approx(expected)
+    for _ in range(3):
+        torch.optim.SGD(module.parameters(), lr=1).step()
+        if has_other_load:
+            module.load_state_dict({"w": torch.full((2,), 9)})
+        module.load_state_dict(snapshot)
+        assert optimizer.state[module["w"]]["master"].tolist() == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("local_name", ["personal.scale", "scale"])
+def test_the_copy_of_an_excluded_array_does_not_follow_a_shared_one(join_trainer, local_name):
+    names = ["shared.scale", local_name]
+    model = {f"{prefix}.{name}": np.ones(2) for prefix in ("params", "opt_state.z") for name in names}
+    trainer = join_trainer(model, trainer_class=pushsum.Trainer, exclude=[f"params.{local_name}"])
+    trainer.peer.submit_update({"params.shared.scale": np.full(2, 0.5)}, update_id="remote")
+    trainer.synchronize()
+    assert model["opt_state.z.shared.scale"] == pytest.approx([1.5, 1.5])
+    assert model[f"opt_state.z.{local_name}"].tolist() == [1, 1]
 
 
 @pytest.mark.parametrize("is_created_late", [False, True])

@@ -87,7 +87,8 @@ class ModelAdapter(abc.ABC):
         roles = self.get_roles()
         state_shapes = {name: self.get_shape(name) for name in roles if roles[name] is TensorRole.OPTIMIZER_STATE}
         parameter_shapes = {name: self.get_shape(name) for name in names if roles[name] is TensorRole.PARAMETER}
-        return match_state_names(state_shapes, parameter_shapes)
+        local_names = [name for name in roles if roles[name] is TensorRole.LOCAL]
+        return match_state_names(state_shapes, parameter_shapes, local_names)
 
     def set_peer_names(self, names: Collection[str]) -> None:  # noqa: B027
         """Record the tensors that the peer has. A buffer among them is averaged even if its values are not finite."""

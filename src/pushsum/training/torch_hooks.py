@@ -98,6 +98,7 @@ class LoadHooks:
             # `state_dict` must work on a module that the trainer cannot read. The next update reports why.
             with contextlib.suppress(InvalidInputError, RuntimeError):
                 self._tracker.record_export()
+                self._adapter.optimizers.record_snapshot()
 
     def end_pending_calls(self) -> None:
         """Call before a step or a save, in the thread that trains."""

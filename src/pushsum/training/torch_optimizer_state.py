@@ -87,6 +87,9 @@ class OptimizerState:
             candidate.sample = sample
             candidate.deferred_moves.clear()
 
+    def has_copies(self) -> bool:
+        return bool(self._list_keys())
+
     def _list_keys(self) -> set[str]:
         return self._copy_keys | self._candidates.keys()
 

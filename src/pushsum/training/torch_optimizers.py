@@ -8,7 +8,8 @@ trainer is open, and among the garbage collector's objects.
 """
 
 import weakref
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 import numpy as np
@@ -23,6 +24,7 @@ from pushsum.training.weight_copies import check_state_keys, move_weight_copy
 
 # Unlike `find_instances`, it also has those that `gc.freeze()` has hidden.
 _stepped_optimizers: weakref.WeakSet[Optimizer] = weakref.WeakSet()
+_MAX_SNAPSHOT_COUNT = 64
 
 
 @dataclass(slots=True)
@@ -37,6 +39,9 @@ class _WeightCopy:
     is_reset: bool
     # That of `OptimizerState.get_deferred_moves`.
     deferred_moves: dict[torch.Tensor, Array] | None
+    # The first `weights`, and the digests of the other values of `parameter` that `tensor` belonged to at that time.
+    first_weights: Array
+    equivalent_digests: Collection[str]
 
     def is_unchanged(self) -> bool:
         return compute_digest(self.tensor) == self.digest
@@ -47,11 +52,20 @@ class _WeightCopy:
         if has_moved and weights.shape == self.weights.shape and self.is_unchanged():
             values, moves = read_values(self.tensor), self.deferred_moves
             old_values = values + moves.get(self.parameter, 0) if moves else values
-            new_values = move_weight_copy(self.key, old_values, self.weights, weights, is_new=self.is_reset)
+            target = weights
+            if (
+                self.equivalent_digests
+                and not self.is_reset
+                and compute_digest(self.parameter) in self.equivalent_digests
+            ):
+                target, self.first_weights = self.first_weights, weights
+            new_values = move_weight_copy(self.key, old_values, self.weights, target, is_new=self.is_reset)
             if moves is None:
                 write_values(self.tensor, new_values)
             else:
                 moves[self.parameter] = new_values - values
+            if self.is_reset:
+                self.equivalent_digests = ()
             self.weights, self.is_reset, self.digest = weights, False, compute_digest(self.tensor)
 
 
@@ -67,6 +81,9 @@ class ModuleOptimizers:
         # since the application may reverse it without a report. Otherwise only during a load.
         self._copies: dict[int, _WeightCopy] = {}
         self._has_replacement = False
+        # By the `id` and digest of a copy, the digests of its parameter at the possible snapshots since the last load.
+        self._snapshot_digests: dict[tuple[int, str], deque[str]] = {}
+        self._last_optimizer_id = 0
         # `step_count`, `list_mode_flags` and whether a parameter had a gradient, when the last replacement began.
         self._replacement_step_count = 0
         self._mode_flags: list[list[bool]] = []
@@ -89,6 +106,17 @@ class ModuleOptimizers:
             self._copies = {}
         for optimizer in {*found, *self._states}:
             self._record_copies(optimizer, is_reset=self._add_optimizer(optimizer) or is_reset)
+        self._snapshot_digests, self._last_optimizer_id = {}, 0
+
+    def record_snapshot(self) -> None:
+        """A return to the current weights leaves alone each copy that has not followed the steps in between."""
+        previous, self._snapshot_digests = self._snapshot_digests, {}
+        for optimizer, state in self._states.items():
+            for _, parameter, tensor in state.list_copies(optimizer, self._parameters) if state.has_copies() else ():
+                key = id(tensor), compute_digest(tensor)
+                digests = self._snapshot_digests[key] = previous.get(key) or deque(maxlen=_MAX_SNAPSHOT_COUNT)
+                if (digest := compute_digest(parameter)) not in digests:
+                    digests.append(digest)
 
     def finish_load(self) -> None:
         self._move_copies()
@@ -134,6 +162,9 @@ class ModuleOptimizers:
             copy.is_reset = copy.is_reset and not is_fresh_copy(copy.parameter, copy.tensor)
         self._has_replacement = False
         self.finish_load()
+        if self._last_optimizer_id != id(optimizer):
+            self._last_optimizer_id = id(optimizer)
+            self.record_snapshot()
 
     def record_step(self) -> None:
         """Call when the application reports a step."""
@@ -189,7 +220,10 @@ class ModuleOptimizers:
             else:
                 weights, digest = np.array(read_values(parameter)), compute_digest(tensor)
                 moves = state.get_deferred_moves(key)
-                self._copies[id(tensor)] = _WeightCopy(key, parameter, tensor, weights, digest, is_reset, moves)
+                digests = self._snapshot_digests.get((id(tensor), digest), ())
+                self._copies[id(tensor)] = _WeightCopy(
+                    key, parameter, tensor, weights, digest, is_reset, moves, weights, digests
+                )
 
     def _move_copies(self) -> None:
         for copy in self._copies.values():

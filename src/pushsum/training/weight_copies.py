@@ -84,9 +84,15 @@ def move_weight_copy(key: str, copy: Array, old_weights: Array, new_weights: Arr
 
 
 def match_state_names(
-    state_shapes: dict[str, tuple[int, ...]], parameter_shapes: dict[str, tuple[int, ...]]
+    state_shapes: dict[str, tuple[int, ...]],
+    parameter_shapes: dict[str, tuple[int, ...]],
+    local_names: Collection[str],
 ) -> dict[str, dict[str, str]]:
-    """Return, by subtree, the parameter of each optimizer state leaf: the one with the longest common path suffix."""
+    """Return, by subtree, the parameter of each optimizer state leaf: the one with the longest common path suffix.
+
+    The state of a tensor in `local_names` is omitted, if that is in the same tree of parameters and matches as well.
+    """
+    local_paths = set(map(split_name, local_names))
     paths = {name: split_name(name) for name in state_shapes | parameter_shapes}
     subtrees: dict[str, dict[str, str]] = {}
     for name, shape in state_shapes.items():
@@ -97,8 +103,11 @@ def match_state_names(
         ):
             matches, length = longer, length + 1
         if matches and (length or len(matches) == 1):
-            subtree = subtrees.setdefault(".".join(path[: len(path) - length]), {})
-            subtree[name] = min(matches, key=lambda other: len(paths[other]))
+            match = min(matches, key=lambda other: len(paths[other]))
+            roots = [paths[match][:end] for end in range(len(paths[match]))]
+            suffixes = [path[-count:] for count in range(max(length, 1), len(path))]
+            if not any(root + each in local_paths for root in roots for each in suffixes):
+                subtrees.setdefault(".".join(path[: len(path) - length]), {})[name] = match
     return subtrees
 
 
