@@ -16,8 +16,12 @@ copies one current estimate, from a 0.3 peer too, and rebases on all of the diff
 **Cost.** A feature bit. Beside 0.3 peers, each long absence costs a download even if nobody trained, and reports flow
 in every round.
 
-**Open.** A new trainer on a 0.3 `pushsum peer` process gets no rebase. A pull back beyond the estimate that a peer
-adopted looks like training, as it did in 0.3.
+**Later finds,** both fixed.
 
-**Open, and caused by this fix.** If an outdated 0.3 phone returns first, upgraded phones that had adopted the model rebase on its estimate: 10 fell
-to 2.5 for 7.5. That rebase has no length limit, and protects only the training since the adoption. Release 0.3 loses this training too (L8). There is no test yet.
+| Cause | Fix | Cost |
+|---|---|---|
+| This fix's rebase had no length limit, and protected only the training since an adoption. If an outdated 0.3 phone returned first, adopters rebased on it: 10 fell to 3.1, for 7.5. | A peer saves its application's initial model, also on a directory that adopted earlier. A rebase omits a return toward it. | A rounded blob, which is empty if the two are equal. |
+| A new trainer on a 0.3 `pushsum peer` process got no rebase. | The trainer saves it, by the same rule (`training/legacy_rebase.py`). | Two more copies of the model in that trainer. |
+
+An application that opens its peer with a trained model, or with none, gives no direction in which to recognize an older estimate
+of a 0.3 peer. Release 0.3 counts no distance, so that estimate is the same as one that training has produced.

@@ -35,5 +35,11 @@ that side's training. A seeded search found it. A peer now saves who was connect
 other peer's estimate omits what averaging can explain, and records a dilution if that is anything. In a large swarm, this applies
 to most rebases. With random steps five times their drift, it cancelled over 99% of the pull, as without the rule (2 simulated runs).
 
-**Open.** A partition of under 4 rounds can go unnoticed. If the other side trained the same values further, a rebase takes its values.
-The pull of stale weight in flight, such as a deferred share in pairs, is not cancelled.
+**Dense steps.** All tests gave each step its own values, and the rule worked value by value. With the same runs rotated, rebases kept
+63 to 70% of a partition's training. Each protected direction now also has its dot product fixed (`node/stale_holding.py`), and they keep
+all of it. The training of the last rounds before a stop counts as unshared, which covers a partition that is too short to notice.
+See `tests/training/test_rebase_directions.py`.
+
+**Open, after a failed attempt.** If earlier common training is longer and has the same values, that direction hides the partition's:
+33% of it was kept in groups, and 4 to 19% in pairs. A three-way merge needs the estimate from before the cut, and a peer cannot keep one for
+each peer that it may meet. The pull of stale weight in flight, such as a deferred share in pairs, is not cancelled either.

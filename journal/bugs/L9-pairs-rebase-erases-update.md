@@ -22,5 +22,7 @@ recent updates.
 
 **Cost.** In pairs, a rebase writes the estimate twice.
 
-**Open.** An update can stay among a few peers for over 5 exchanges. `tests/training/test_rebase.py` shows that for the rule alone.
-The trailing estimate can also pass through the value of a spreading update. 2 of 36 simulated runs left a step at 90% and 97% of its receipt.
+**The last cases,** now fixed. An update could stay in one pair for longer than the trailing estimate lags, which left 4% of it.
+A peer now saves the distance that has had 12 rounds to spread, and who was connected by then. The rest counts as a possible dilution.
+The rule also worked value by value, so a dense unmixed step counted 1.55 times. It now fixes the dot product with that step too.
+See `tests/training/test_rebase_directions.py`. What remains of a partition is [L8](L8-oldest-phone-first.md).

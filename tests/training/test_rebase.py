@@ -9,7 +9,7 @@ import pytest
 from pushsum import Trainer
 from pushsum.ledger.rebase_state import TrainingDistance
 from pushsum.mixing.pairwise import PairwiseMixer
-from pushsum.node.rebase import StaleHolding
+from pushsum.node.stale_holding import StaleHolding
 from pushsum.testing.simulator.network import format_address
 from tests.protocol.support import add_peer, wait_until
 from tests.training.night_search import MODEL_SIZE, PHONE_WEIGHT, Fleet, NightSearch
@@ -101,7 +101,7 @@ def test_a_rebase_keeps_an_update_that_an_earlier_release_merged_into_the_estima
     assert holding.compute_delta(np.array([0.0, 50.0]), TrainingDistance(100, 100)).tolist() == [0, 50]
 
 
-@pytest.mark.parametrize("round_count", [1, 2, 4, pytest.param(9, marks=pytest.mark.xfail(reason="L9", strict=True))])
+@pytest.mark.parametrize("round_count", [1, 2, 4, 9])
 def test_a_rebase_keeps_an_unmixed_update_that_the_trailing_estimate_has_partly_followed(round_count):
     mean = np.array([1.0, 0.0])
     base = (1 - 0.8**round_count) * mean

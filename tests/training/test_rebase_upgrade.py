@@ -9,8 +9,10 @@ from pushsum.node.distance_tracker import DistanceTracker
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.handshake import Handshake
 from pushsum.wire.versions import Feature
-from tests.training.night_search import MODEL_SIZE, Fleet
-from tests.training.test_rebase import start_phones, train_without
+from tests.protocol.support import add_peer
+from tests.training.night_search import MODEL_SIZE, PHONE_WEIGHT, Fleet
+from tests.training.simulated_peer import SimulatedPeer
+from tests.training.test_rebase import save_and_stop, start_phones, train_without
 
 pytestmark = pytest.mark.parametrize("mixing", ["groups", "pairs"])
 
@@ -79,3 +81,71 @@ def test_a_rebase_omits_the_pull_of_a_stale_legacy_peer(monkeypatch, mixing):
     average, step_average = fleet.compute_average(), fleet.compute_step_average()
     assert average[0] == pytest.approx(step_average[0], rel=0.01)
     assert average[1] == pytest.approx(newest[1], rel=0.01)
+
+
+def add_adopter(fleet, name):
+    add_peer(fleet.swarm, name, 0.0, weight=PHONE_WEIGHT, adopt=True)
+    fleet.swarm.run_rounds(8)
+    fleet.start_phone(name)
+    fleet.swarm.run_rounds(15)
+
+
+def test_an_adopter_does_not_rebase_on_an_outdated_legacy_peer(monkeypatch, mixing):
+    fleet = Fleet(monkeypatch, mixing, phone_count=2)
+    downgrade_peers(monkeypatch, fleet, ["phone0"])
+    train_without(fleet, "phone0")
+    add_adopter(fleet, "adopter")
+    fleet.stop_phones()
+    fleet.wait_until_stale()
+    average = fleet.compute_average()
+    fleet.start_phone("phone0", rebase=False)
+    fleet.swarm.run_rounds(15)
+    start_phones(fleet, ["adopter", "phone1"])
+    assert fleet.compute_average() == pytest.approx(average, rel=0.01)
+
+
+def test_an_adopter_rebases_on_the_training_of_a_legacy_peer(monkeypatch, mixing):
+    fleet = Fleet(monkeypatch, mixing, phone_count=1)
+    downgrade_peers(monkeypatch, fleet, ["phone0"])
+    fleet.phones["phone0"].take_steps(20)
+    add_adopter(fleet, "adopter")
+    newest = train_without(fleet, "adopter")
+    start_phones(fleet, ["adopter"])
+    assert fleet.compute_average() == pytest.approx(newest, rel=0.01)
+
+
+def create_legacy_fleet(monkeypatch, mixing, phone_count):
+    """Return a fleet whose peers leave the rebase to their trainers, as a process of release 0.3 does."""
+    get_status = SimulatedPeer.get_status
+    monkeypatch.setattr(
+        SimulatedPeer, "get_status", lambda peer: replace(get_status(peer), unacknowledged_rebase_count=None)
+    )
+    return Fleet(monkeypatch, mixing, phone_count)
+
+
+def test_a_trainer_rebases_its_legacy_peer(monkeypatch, mixing):
+    fleet = create_legacy_fleet(monkeypatch, mixing, 3)
+    newest = train_without(fleet, "phone0")
+    fleet.start_phone("phone0").take_steps(12, 0.0)
+    assert fleet.phones["phone0"].trainer.counters["rebases"] == 1
+    assert 0.93 * newest[0] <= fleet.compute_average()[0] <= 1.001 * newest[0]
+
+
+def test_a_trainer_does_not_rebase_its_legacy_peer_on_an_older_estimate(monkeypatch, mixing):
+    fleet = create_legacy_fleet(monkeypatch, mixing, 3)
+    train_without(fleet, "phone0")
+    fleet.stop_phones()
+    fleet.wait_until_stale()
+    for name in fleet.names:
+        fleet.start_phone(name).take_steps(12, 0.0)
+    assert fleet.compute_average()[0] >= 0.999 * fleet.compute_step_average()[0]
+
+
+def test_the_rebase_of_a_legacy_peer_repeats_no_unpublished_step(monkeypatch, mixing):
+    fleet = create_legacy_fleet(monkeypatch, mixing, 3)
+    for name in fleet.names:
+        save_and_stop(fleet, name, 1.0)
+    fleet.wait_until_stale()
+    for name in fleet.names:
+        fleet.start_phone(name).take_steps(12, 0.0)
+    assert fleet.compute_average() == pytest.approx(fleet.compute_step_average(), rel=0.01)

@@ -29,6 +29,8 @@ class TrainingDistance:
     publishers: Annotated[tuple[tuple[int, int], ...], MaxLength(_MAX_PUBLISHER_COUNT)] = ()
     # By updates that were published with provisional weight, which `published` omits.
     provisional: Distance = 0.0
+    # The value of `provisional` when a peer last released all of its provisional mass.
+    released: Distance = 0.0
 
     def merge(self, other: "TrainingDistance") -> "TrainingDistance":
         publishers = dict(sorted(self.publishers + other.publishers))
@@ -40,6 +42,7 @@ class TrainingDistance:
             max(self.uncounted_round, other.uncounted_round),
             tuple(publishers.items())[-_MAX_PUBLISHER_COUNT:],
             max(self.provisional, other.provisional),
+            max(self.released, other.released),
         )
 
     def has_different_training(self, other: "TrainingDistance", max_round: int) -> bool:
@@ -51,6 +54,10 @@ class TrainingDistance:
         """Return how far training has moved this estimate beyond `other`. It is positive only if this one is newer."""
         return self.published - other.saved - abs(self.reverted - other.reverted)
 
+    def compute_total_lead(self, other: "TrainingDistance") -> float:
+        """Return `compute_lead`, including the updates that were published with provisional weight."""
+        return self.compute_lead(other) + max(0.0, self.provisional - other.provisional)
+
 
 @dataclass(frozen=True, slots=True)
 class SavedDistance:
@@ -59,6 +66,8 @@ class SavedDistance:
     published_at: float = 0.0
     # The range of `published` that other peers have covered since this peer has had provisional mass.
     concurrent_range: tuple[float, float] | None = None
+    # The value of `distance.published` up to which training has had the time to spread from this peer.
+    settled: Distance = 0.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,8 +90,13 @@ class SavedRebases:
     updates: tuple[RebaseUpdate, ...] = ()
     # The `update_index` up to which the application has read them.
     acknowledged_index: int = 0
-    # The peers that were connected when this one last learned of training. Any other may have been cut off from it.
+    # The peers that were connected when the last training arrived or settled. Any other may have been cut off from it.
     witness_ids: tuple[int, ...] = ()
+    # The archive blob with the application's initial model minus any adopted estimate, rounded.
+    model_blob_name: str | None = None
 
     def list_unacknowledged(self) -> list[RebaseUpdate]:
         return [each for each in self.updates if each.receipt.update_index > self.acknowledged_index]
+
+    def list_blob_names(self) -> list[str]:
+        return [*(each.blob_name for each in self.updates), *filter(None, [self.model_blob_name])]

@@ -275,7 +275,7 @@ class PeerState:
             *(mass.blob_name for chain in chains for entry in chain for mass in entry.resumed if mass.blob_name),
             *(outbox.archived.blob_name for outbox in self.outboxes.values() if outbox.archived),
             *(staged.blob_name for staged in self.staged.values()),
-            *(update.blob_name for update in self.rebases.updates),
+            *self.rebases.list_blob_names(),
         }
 
     def verify(self) -> None:

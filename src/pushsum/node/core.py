@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping, Sequence
 import numpy as np
 
 from pushsum.base import tuning
-from pushsum.base.arrays import Array, Buffer
+from pushsum.base.arrays import Array, Buffer, Tensors
 from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.errors import PeerStateError, UpdateConflictError
 from pushsum.fleet.metrics_results import FleetMetrics
@@ -274,6 +274,10 @@ class PeerCore:
 
     def configure_rebase(self, now: float, *, is_enabled: bool, acknowledged_index: int = 0) -> None:
         self._set_time(now).rebaser.configure(is_enabled=is_enabled, acknowledged_index=acknowledged_index)
+
+    def record_initial_model(self, model: Tensors) -> None:
+        """Note the `model` with which the application has opened the peer. Its schema must be the peer's."""
+        self._protocol.rebaser.record_initial_model(model)
 
     def get_rebase(self) -> Rebase | None:
         return self._protocol.rebaser.get_unacknowledged()

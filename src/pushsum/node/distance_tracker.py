@@ -30,8 +30,9 @@ _SETTLED_PERIOD_AGE_ROUNDS = 4
 
 class _UnpublishedUpdate(NamedTuple):
     update_index: int
-    # `TrainingDistance.published` once the update is.
+    # `TrainingDistance.published` once the update is, or `TrainingDistance.provisional` if the weight is absent then.
     distance: float
+    provisional_distance: float
     saved_at: float
 
 
@@ -52,6 +53,7 @@ class DistanceTracker(Component):
         self._unpublished: deque[_UnpublishedUpdate] = deque()
         self._return = _Return(self._state.holding.weight) if self._clock.mixed_at is None else None
         self._is_current = False
+        self._was_provisional = self._is_provisional
         self._jumps = JumpDetector()
         self._relay_count = 0
         # Whether a peer that counts no distance has been connected in this round.
@@ -80,8 +82,10 @@ class DistanceTracker(Component):
     def record_update(self, update_index: int, norm: float) -> None:
         """Count an update of the application, whose delta has the L2 norm `norm`."""
         if norm:
-            total = max(self.distance.published, self._unpublished[-1].distance if self._unpublished else 0.0) + norm
-            self._unpublished.append(_UnpublishedUpdate(update_index, total, self._clock.local_time))
+            last = self._unpublished[-1] if self._unpublished else _UnpublishedUpdate(0, 0.0, 0.0, 0.0)
+            total = max(self.distance.published, last.distance) + norm
+            provisional_total = max(self.distance.provisional, last.provisional_distance) + norm
+            self._unpublished.append(_UnpublishedUpdate(update_index, total, provisional_total, self._clock.local_time))
             self._merge_distance(TrainingDistance(saved=total))
 
     def record_rebase(self, report: DistanceReport) -> None:
@@ -158,11 +162,14 @@ class DistanceTracker(Component):
             while self._unpublished and self._unpublished[0].update_index <= settled_index:
                 update = self._unpublished.popleft()
                 if self._is_provisional:
-                    length = max(0.0, update.distance - self.distance.published)
-                    self._merge_distance(TrainingDistance(provisional=self.distance.provisional + length))
+                    self._merge_distance(TrainingDistance(provisional=update.provisional_distance))
                 elif self._clock.is_recent(update.saved_at):
                     publisher = self._clock.swarm_round // _PERIOD_ROUNDS * _PERIOD_ROUNDS, self._state.ledger.peer_id
                     self._merge_distance(TrainingDistance(update.distance, update.distance, publishers=(publisher,)))
+        # A peer without weight has only handed its provisional mass over.
+        if self._was_provisional and not self._is_provisional and self._state.holding.weight > 0:
+            self._merge_distance(TrainingDistance(released=self.distance.provisional))
+        self._was_provisional = self._is_provisional
         if is_current and (self.distance != previous or not was_current):
             self._announce_distance()
 

@@ -5,12 +5,14 @@ update. Its old mass therefore never reaches the estimate that it rebases on, an
 """
 
 import math
+from collections import deque
 from dataclasses import dataclass, replace
 
 import numpy as np
 
-from pushsum.base.arrays import Array, Buffer, Float64Array
-from pushsum.codec.vectors import decode_vector, encode_exact
+from pushsum.base.arrays import Array, Buffer, Float64Array, Tensors
+from pushsum.codec.batch_plan import MIN_STEP
+from pushsum.codec.vectors import decode_vector, encode_exact, encode_rounded
 from pushsum.errors import ProtocolError
 from pushsum.ledger.ledger import MODEL_MASS_NAME
 from pushsum.ledger.rebase_state import RebaseUpdate, TrainingDistance
@@ -21,9 +23,11 @@ from pushsum.ledger.weights import to_float, to_units
 from pushsum.mixing.interface import Mixer
 from pushsum.mixing.rebase_updates import save_rebase_update
 from pushsum.node.distance_tracker import DistanceTracker, is_legacy_peer
+from pushsum.node.stale_holding import StaleHolding, omit_unmixed_mass
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.results import Rebase
+from pushsum.tensors.arithmetic import compute_rms
 from pushsum.transfer.share_receiver import Origin
 from pushsum.wire.messages import DistanceReport, EstimateReply, EstimateRequest, RebaseReply, RebaseRequest
 
@@ -31,75 +35,14 @@ from pushsum.wire.messages import DistanceReport, EstimateReply, EstimateRequest
 MAX_UNACKNOWLEDGED_REBASE_COUNT = 8
 # In each round with an exchange. The trailing estimate must follow more slowly than exchanges halve an update.
 _TRAILING_FRACTION = 0.2
-# In 5 rounds, it takes this multiple of what it still lacks of an update that has not spread.
-_MAX_TRAILING_RATIO = 2.0
-# Noisy training moves values back, a few of them past the first estimate: by at least this fraction of the norm.
-_MIN_CROSSING_FRACTION = 0.1
+# In this many rounds with a mix, training spreads in pairs, and the connections across a partition close.
+_SETTLING_ROUNDS = {False: 4, True: 12}
+# The rounding step of the saved initial model, over its RMS distance from the adopted estimate.
+_MODEL_STEP_RATIO = 1 / 256
 # How long a legacy peer is asked again. Unless it is current, its refusal does not say whether it is only busy.
 _LEGACY_TIMEOUT_ROUNDS = 4
 _MAX_WITNESS_COUNT = 32
 _REQUEST_KEY = "rebase"
-
-
-@dataclass(frozen=True, slots=True)
-class StaleHolding:
-    weight: int
-    distance: TrainingDistance
-    # Mass over weight, which includes unmixed updates and shares; the estimate without those; and the first estimate.
-    mean: Float64Array
-    base: Array
-    origin: Array
-    # Whether the peer has updates from a release that counted no distance.
-    has_uncounted_updates: bool
-    # Whether `base` is the trailing estimate, which has a part of the unmixed updates.
-    is_base_trailing: bool = False
-    # The peer's `Clock.mixed_round`.
-    mixed_round: float = 0.0
-    # Whether the other estimate may lack training of this holding that no distance shows.
-    has_unshared_training: bool = False
-
-    def compute_delta(self, estimate: Array, distance: TrainingDistance) -> Float64Array:
-        """Return the change of `mean` that adds the training which `estimate`, at `distance`, has had since.
-
-        A value moves only by what separates `estimate` from both `mean` and `base`. Unmixed mass is therefore neither
-        erased nor, if `estimate` already has it, added again.
-        """
-        delta: Float64Array = estimate - np.clip(
-            estimate, np.minimum(self.mean, self.base), np.maximum(self.mean, self.base)
-        )
-        if self.is_base_trailing:
-            unmixed = _MAX_TRAILING_RATIO * (self.mean - self.base) * (delta * (self.mean - self.origin) < 0)
-            delta += np.clip(-delta, np.minimum(unmixed, 0), np.maximum(unmixed, 0))
-        # Up to this length, a move toward `origin` may only mean that `estimate` lacks updates that this holding has.
-        own = self.distance
-        uncertain_norm = abs(distance.reverted - own.reverted) + own.saved - own.published
-        diluted_norm = max(uncertain_norm, self._estimate_dilution(delta))
-        is_diluted = distance.diluted > own.diluted or distance.diluted >= own.published > 0
-        if is_diluted or self.has_uncounted_updates or self.has_unshared_training:
-            uncertain_norm = diluted_norm
-        deltas = [self._limit_delta(delta, uncertain_norm, distance.compute_lead(own))]
-        if distance.uncounted_round > self.mixed_round:
-            deltas.append(self._limit_delta(delta, diluted_norm, math.inf))
-        return max(deltas, key=lambda each: float(np.linalg.norm(each)))
-
-    def _estimate_dilution(self, delta: Float64Array) -> float:
-        """Return the length of the part of `delta` that averaging with less trained estimates can explain.
-
-        That scales earlier steps down, so it moves the model toward `origin` as a whole, and no value past it.
-        """
-        progress = self.mean - self.origin
-        backward = np.where(delta * progress < 0, np.abs(delta), 0)
-        noise_norm = np.linalg.norm(np.maximum(backward - np.abs(progress), 0)) / _MIN_CROSSING_FRACTION
-        return max(math.sqrt(max(0.0, -float(delta @ progress))), float(np.linalg.norm(backward) - noise_norm))
-
-    def _limit_delta(self, delta: Float64Array, uncertain_norm: float, max_norm: float) -> Float64Array:
-        """Return `delta` with its move toward `origin` shorter by `uncertain_norm`, and no longer than `max_norm`."""
-        delta, is_backward = delta.copy(), delta * (self.mean - self.origin) < 0
-        if backward_norm := float(np.linalg.norm(delta[is_backward])):
-            delta[is_backward] *= max(0.0, 1 - uncertain_norm / backward_norm)
-        if norm := float(np.linalg.norm(delta)):
-            delta *= np.clip(max_norm / norm, 0, 1)
-        return delta
 
 
 @dataclass(slots=True)
@@ -123,8 +66,9 @@ class Rebaser(Component):
         # An estimate without a lead is copied only once: from each of these peers, and from one current peer.
         self._compared_at: dict[Connection, float] = {}
         self._current_compared_at: float | None = None
-        # `Clock.mixed_at` when the trailing estimate last moved.
-        self._trailed_mix_time = self._clock.mixed_at
+        # `Clock.mixed_at` at the end of the last round with a mix, and `TrainingDistance.published` at the last few.
+        self._counted_mix_time = self._clock.mixed_at
+        self._recent_distances: deque[float] = deque()
         # `TrainingDistance.published` when the witnesses were last recorded.
         self._witnessed_distance = distances.distance.published
         # The saved updates that the mixer knows of. A release of provisional mass can add one.
@@ -151,14 +95,27 @@ class Rebaser(Component):
 
     def discard_pending_work(self) -> None:
         self._late_blocks.clear()
+        self._recent_distances.clear()
         self._proposal = None
+
+    def record_initial_model(self, model: Tensors) -> None:
+        """Save the application's `model` once, if a rebase may need it and no generation has replaced it."""
+        state, saved, bounds = self._state, self._state.rebases, self._state.schema.bounds
+        is_needed = state.has_adopted or (saved.is_enabled and not state.is_joining)
+        if is_needed and state.generation is None and saved.model_blob_name is None:
+            offset = np.subtract(state.schema.flatten(model), self._load_adopted_estimate(), dtype=np.float64)
+            steps = np.maximum(_MODEL_STEP_RATIO * compute_rms(offset, bounds), MIN_STEP)
+            blob_name = self._writer.save_blob("initial-model", [encode_rounded(offset, bounds, steps)])
+            self._writer.write(replace(saved, model_blob_name=blob_name), sync=True)
 
     def start_round(self, *, is_pairwise: bool, is_current: bool) -> None:
         """Move the trailing estimate. In pairs, the estimate itself has updates that few other peers have yet."""
         self._compared_at = {key: each for key, each in self._compared_at.items() if self._clock.is_recent(each)}
+        if has_mixed := is_current and self._clock.mixed_at != self._counted_mix_time:
+            self._counted_mix_time = self._clock.mixed_at
+            self._settle_training(_SETTLING_ROUNDS[is_pairwise])
         if is_pairwise and self._state.rebases.is_enabled:
-            if is_current and self._clock.mixed_at != self._trailed_mix_time:
-                self._trailed_mix_time = self._clock.mixed_at
+            if has_mixed:
                 self._writer.write(TrailingEstimateMoved(_TRAILING_FRACTION))
         elif self._state.trailing_estimate is not None:
             self._writer.write(TrailingEstimateMoved(None))
@@ -166,7 +123,8 @@ class Rebaser(Component):
     def advance(self, mixer: Mixer | None, *, is_pairwise: bool, is_fenced: bool) -> None:
         """Request an estimate if a rebase is due, or else save the updates that concern the running `mixer`."""
         state = self._state
-        self._record_witnesses()
+        if self._witnessed_distance != self._distances.distance.published:
+            self._record_witnesses()
         if is_pairwise and state.rebases.is_enabled and state.trailing_estimate is None and not state.is_joining:
             self._writer.write(TrailingEstimateMoved(1.0))
         if state.rebases.is_enabled is None and self._proposal is None and (sources := self._list_sources()):
@@ -210,7 +168,7 @@ class Rebaser(Component):
         self._compared_at[connection] = self._clock.local_time
         if report.is_current:
             self._current_compared_at = self._clock.local_time
-        if not delta.any() and report.distance.compute_lead(holding.distance) <= 0:
+        if not delta.any() and report.distance.compute_total_lead(holding.distance) <= 0:
             return
         rebased = self._state.holding.estimate + delta
         if (trailing := self._state.trailing_estimate) is not None:
@@ -223,9 +181,17 @@ class Rebaser(Component):
         self._save_rebase(delta, holding.weight)
         self._distances.record_rebase(report)
 
+    def _settle_training(self, round_count: int) -> None:
+        """Count the training from before the last `round_count` rounds with a mix as spread to the connected peers."""
+        saved, distances = self._state.training, self._recent_distances
+        distances.append(saved.distance.published)
+        if len(distances) > round_count and (settled := distances.popleft()) != saved.settled:
+            self._writer.write(replace(saved, settled=settled))
+            self._record_witnesses()
+
     def _record_witnesses(self) -> None:
         saved, published = self._state.rebases, self._distances.distance.published
-        if saved.is_enabled and published != self._witnessed_distance:
+        if saved.is_enabled:
             self._witnessed_distance = published
             peer_ids = sorted(each.contact.peer_id for each in self._connections if each.can_mix)
             if (witness_ids := tuple(peer_ids[:_MAX_WITNESS_COUNT])) != saved.witness_ids:
@@ -262,9 +228,9 @@ class Rebaser(Component):
             return []
         reports = self._distances.list_reports()
         reports += [(each, self._build_legacy_report()) for each in self._connections if is_legacy_peer(each)]
-        sources = [(connection, report.distance) for connection, report in reports if not report.is_provisional]
-        sources.sort(key=lambda each: -each[1].compute_lead(own))
-        return [each for each in sources if each[1].compute_lead(own) > 0 or self._needs_comparison(*each)]
+        sources = [(connection, report.distance) for connection, report in reports]
+        sources.sort(key=lambda each: -each[1].compute_total_lead(own))
+        return [each for each in sources if each[1].compute_total_lead(own) > 0 or self._needs_comparison(*each)]
 
     def _needs_comparison(self, connection: Connection, distance: TrainingDistance) -> bool:
         """Return whether only the values of the estimate at `distance` can show if it is newer."""
@@ -289,9 +255,11 @@ class Rebaser(Component):
         if not any(_REQUEST_KEY in connection.requests for connection, _ in sources) and clock.is_due(self._retry_at):
             self._retry_at = clock.now + clock.poll_s
             # A random choice among nearly equal estimates avoids a peer that has reached its limit of copies.
-            max_lead = sources[0][1].compute_lead(own)
+            max_lead = sources[0][1].compute_total_lead(own)
             min_lead = 0.95 * max_lead if max_lead > 0 else -math.inf
-            connection = self._rng.choice([each for each, other in sources if other.compute_lead(own) >= min_lead])
+            connection = self._rng.choice(
+                [each for each, other in sources if other.compute_total_lead(own) >= min_lead]
+            )
             legacy_request = EstimateRequest(needs_current=not self._is_last_partner(connection), accepts_stale=True)
             request = legacy_request if is_legacy_peer(connection) else RebaseRequest()
             self._connections.send_request(connection, request, _REQUEST_KEY)
@@ -303,14 +271,28 @@ class Rebaser(Component):
         parts = [decode_vector(data, stripe.bounds) for stripe, data in zip(state.stripes, stripes, strict=True)]
         return state.holding.cast_values(np.concatenate(parts))
 
+    def _load_adopted_estimate(self) -> Array:
+        """Return zeros if the peer has not adopted."""
+        state = self._state
+        if not state.has_adopted:
+            return np.zeros(state.schema.size)
+        return np.frombuffer(self._writer.archive.load_blob(ADOPTED_BLOB_NAME), state.schema.estimate_dtype)
+
+    def _load_initial_model(self) -> Float64Array:
+        """Return the model before any training in this generation, or zeros if it is unknown."""
+        state, blob_name = self._state, self._state.rebases.model_blob_name
+        if state.generation is not None or blob_name is None:
+            return state.sum_blocks(self._writer.load_blocks(MODEL_MASS_NAME, to_units(1.0)))
+        data = self._writer.archive.load_blob(blob_name)
+        model = decode_vector(data, state.schema.bounds) if len(data) else np.zeros(state.schema.size)
+        model += self._load_adopted_estimate()
+        return model
+
     def _capture_holding(self) -> StaleHolding:
         state, weight = self._state, self._state.holding.weight
         base = state.holding.estimate if state.trailing_estimate is None else state.trailing_estimate
-        origin: Array
-        if state.has_adopted:
-            origin = np.frombuffer(self._writer.archive.load_blob(ADOPTED_BLOB_NAME), state.schema.estimate_dtype)
-        else:
-            origin = state.sum_blocks(self._writer.load_blocks(MODEL_MASS_NAME, to_units(1.0)))
+        initial_model = self._load_initial_model()
+        origin = self._load_adopted_estimate() if state.has_adopted else initial_model
         mean = state.compute_mass() / to_float(weight)
         distance = self._distances.distance
         has_uncounted_updates = bool(state.receipts.count and not distance.saved)
@@ -326,6 +308,10 @@ class Rebaser(Component):
             self._clock.mixed_round,
             # After a rebase, `distance` is that of its source, whose dilutions this holding still lacks.
             any(each.rebased_at > (self._clock.mixed_at or 0.0) for each in state.rebases.updates),
+            # In pairs, a step moves its own peer's estimate by up to twice its size.
+            (1 + is_base_trailing) * (distance.published - state.training.settled),
+            origin - initial_model,
+            min(1.0, state.joined_weight / weight),
         )
 
     def _advance_proposal(self, mixer: Mixer) -> None:
@@ -353,7 +339,7 @@ class Rebaser(Component):
         late_delta = state.sum_blocks(self._late_blocks) / (to_float(state.joined_weight) * last.receipt.scale)
         self._late_blocks.clear()
         rebased = sum(self._load_delta(each) for each in state.rebases.updates if each.rebased_at == last.rebased_at)
-        delta = -np.clip(late_delta, np.minimum(rebased, 0), np.maximum(rebased, 0))
+        delta = omit_unmixed_mass(rebased - late_delta, late_delta) - rebased
         save_rebase_update(self._context, delta, last.receipt.scale, last.rebased_at, is_correction=True)
 
     def _save_rebase(self, delta: Float64Array, weight: int) -> None:

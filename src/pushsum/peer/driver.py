@@ -346,6 +346,7 @@ class PeerDriver:
         self._resources.callback(self._discard_refused_join, core, data_directory)
         if config.rebase is not None:
             core.configure_rebase(now, is_enabled=config.rebase)
+        await run(self._record_initial_model, core, config)
         wakeup = asyncio.Event()
         self._transport = Transport(
             credentials,
@@ -390,6 +391,7 @@ class PeerDriver:
 
         if self._core.state.is_joining:
             await self._wait_for_result(poll, config.join_timeout_s, describe_timeout, "join_timeout_s")
+            await self._batches.submit_call(lambda core, now: self._record_initial_model(core, config))
         # Others should know of the join, and the peer how long it was away, before the application acts. A peer that
         # reaches nobody opens all the same.
         deadline = read_clock() + _FIRST_CONTACT_TIMEOUT_S
@@ -397,6 +399,10 @@ class PeerDriver:
             lambda core, now: PENDING if core.is_making_first_contact and now < deadline else None, deadline
         )
         await self._wait_for_result(poll, config.join_timeout_s, describe_timeout, "join_timeout_s")
+
+    def _record_initial_model(self, core: PeerCore, config: PeerConfig) -> None:
+        if config.model is not None and self.model_schema == core.state.schema:
+            core.record_initial_model(config.model)
 
     def _record_failed_opening(self, error: BaseException) -> None:
         if self._budget and isinstance(error, InvalidInputError):

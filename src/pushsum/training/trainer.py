@@ -32,6 +32,7 @@ from pushsum.storage.store import STATE_NAME
 from pushsum.training.adapters import ModelAdapter, NumpyAdapter, copy_shared_tensors, select_adapter
 from pushsum.training.checkpoint import Checkpoint, decode_checkpoint
 from pushsum.training.interruption import CallInterruptedError, Waiter
+from pushsum.training.legacy_rebase import LegacyRebaser
 from pushsum.training.local_model import LocalModel
 from pushsum.training.peer_monitor import POLL_INTERVAL_ROUNDS, PeerMonitor
 from pushsum.training.peer_opening import close_peer, open_peer
@@ -83,6 +84,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._weight = checkpoint.weight or self._monitor.status.joined_weight
         estimate = self._monitor.estimate
         self._adapter = select_adapter(self.create_adapter(model, TensorSelection(include, exclude)), estimate.tensors)
+        needs_legacy_rebase = self.settings.rebase and not session.is_supported
+        legacy_rebaser = LegacyRebaser(copy_shared_tensors(self._adapter)) if needs_legacy_rebase else None
         self._local_model = LocalModel(
             self._adapter,
             estimate.tensors,
@@ -103,6 +106,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             checkpoint,
             lambda: Checkpoint(proxy.step_count, proxy.user_state, proxy.weight),
             on_update,
+            legacy_rebaser,
         )
         self._next_poll_time = self._next_update_time = 0.0
         self._start_interval()

@@ -22,6 +22,7 @@ from pushsum.training.checkpoint import Checkpoint, Deferral, decode_checkpoint,
 from pushsum.training.completion import run_to_completion
 from pushsum.training.divergence import DivergenceGuard
 from pushsum.training.interruption import Waiter
+from pushsum.training.legacy_rebase import LegacyRebaser
 from pushsum.training.local_model import LocalModel
 from pushsum.training.peer_monitor import PeerMonitor, UnpublishedUpdate
 from pushsum.training.peer_session import PeerSession
@@ -37,7 +38,7 @@ class _Update:
     """Kept until the peer answers, because a retry must repeat the same id and the same data."""
 
     delta: Tensors
-    checkpoint: bytes
+    checkpoint: bytes | None
     generation: int
     base: Estimate | None = None
     # None unless the update is a step.
@@ -62,6 +63,7 @@ class UpdateSaver:
         checkpoint: Checkpoint,
         build_checkpoint: Callable[[], Checkpoint],
         on_update: UpdateCallback | None,
+        legacy_rebaser: LegacyRebaser | None,
     ) -> None:
         self._peer = peer
         self._session = session
@@ -72,6 +74,9 @@ class UpdateSaver:
         self._counters = counters
         self._build_checkpoint = build_checkpoint
         self._on_update = on_update
+        self._legacy_rebaser = legacy_rebaser
+        if legacy_rebaser:
+            legacy_rebaser.observe_peer(monitor.status, monitor.estimate)
         # That of the estimate from which the model's progress was trained.
         self.generation = monitor.estimate.generation
         self._divergence_guard = DivergenceGuard(settings, checkpoint.recent_steps)
@@ -110,6 +115,8 @@ class UpdateSaver:
         if self._unsaved_update:
             self._save_update(self._unsaved_update)
         self._monitor.refresh_state()
+        if self._legacy_rebaser:
+            self._legacy_rebaser.observe_peer(self._monitor.status, self._monitor.estimate)
 
     def follow_peer(self, *, is_resuming: bool = False) -> None:
         """Act on the state that was last read: settle an absence that has ended, and load a new estimate.
@@ -367,6 +374,18 @@ class UpdateSaver:
                 self._counters["rebases"] += not rebase.is_correction
                 self._report_update(rebase.delta, rebase.receipt)
             run_call(partial(peer.configure_rebase, is_enabled=self._settings.rebase, acknowledged_index=index))
+        if self._legacy_rebaser:
+            self._save_legacy_rebase(self._legacy_rebaser)
+
+    def _save_legacy_rebase(self, rebaser: LegacyRebaser) -> None:
+        monitor, steps = self._monitor, self._divergence_guard.recent_steps
+        unpublished_norm = max(steps[-1].norm if steps else 0, self._deferral.unpublished_norm if self._deferral else 0)
+        if (delta := rebaser.take_delta(monitor.status, monitor.estimate, unpublished_norm)) is None:
+            return
+        try:
+            self._counters["rebases"] += self._save_update(_Update(delta, None, self.generation))
+        except InvalidInputError as error:
+            logger.warning("skipped the rebase, which the peer's process of release 0.3 has refused: %s", error)
 
     def _report_update(self, delta: Tensors, receipt: Receipt) -> None:
         self._counters["updates"] += 1
