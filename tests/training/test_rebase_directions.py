@@ -27,8 +27,9 @@ def train_apart(fleet, deltas, delay_rounds, step_count):
     fleet.swarm.run_rounds(delay_rounds)
     fleet.start_phone("phone0").take_steps(step_count, deltas[0])
     fleet.swarm.run_rounds(20)
-    newest = train_without(fleet, *names, step_size=deltas[1])
+    fleet.stop_phones(names[0])
     fleet.swarm.network.heal()
+    newest = train_without(fleet, names[1], step_size=deltas[1])
     start_phones(fleet, names)
     assert fleet.compute_average() @ deltas[1] > 0.8 * (newest @ deltas[1])
 
