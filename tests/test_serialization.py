@@ -34,7 +34,9 @@ MEMBER_NAMES = {
         ReleaseRequest ReleaseReply PairOffer PairReply Keepalive KeepaliveReply DocumentInventory DocumentDelivery
         DistanceReport RebaseRequest RebaseReply NewerEstimateRequest NewerEstimateReply
         IdleRequest IdleReply MetricHandover MetricHandoverReply JoinCopies
-        CheckpointReport RecoveryRequest RecoveryReply""",
+        CheckpointReport RecoveryRequest RecoveryReply
+        FlowOffer FlowOfferRefusal FlowInvitation MaskedFlows RecoveredSum RecoveredSumAcknowledgment
+        MissedPublishRequest MissedPublishReply""",
     Record: """
         Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
         StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged

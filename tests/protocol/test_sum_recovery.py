@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from pushsum.base.tuning import MAX_WITHHOLDING_ROUNDS
-from pushsum.testing.simulator.history import PromiseViolationError
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from pushsum.testing.simulator.traffic import list_payloads
-from pushsum.wire.messages import Delivery, Hello
+from pushsum.wire.messages import Acknowledgment, Delivery, Hello, UploadOutcome
+from pushsum.wire.messages.recovery import RecoveredSum
 from pushsum.wire.versions import Feature
 from tests.protocol.support import (
     add_peer,
@@ -26,7 +26,7 @@ from tests.protocol.test_exchange import create_lost_upload
 from tests.protocol.test_publication import is_published, stop_owner_before_publish
 
 _RECOVERY_ROUNDS = 8
-_DELAYED_RECOVERY_ROUNDS = _RECOVERY_ROUNDS + MAX_WITHHOLDING_ROUNDS
+DELAYED_RECOVERY_ROUNDS = _RECOVERY_ROUNDS + MAX_WITHHOLDING_ROUNDS
 
 
 def start_updates(names="abcde", *, min_aggregation_count=3, **settings):
@@ -77,7 +77,7 @@ def test_gossip_partners_revert_to_the_same_checkpoint(delay_rounds):
     assert len(list_owners(swarm)) > 1
     swarm.run_rounds(delay_rounds)
     swarm.destroy_disk(owner)
-    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors, "abcdefgh")
 
 
@@ -86,23 +86,31 @@ def test_a_recovered_update_is_published(names, group_size):
     swarm, owner, survivors = start_updates(names, group_size=group_size)
     swarm.run_rounds(0.45)
     swarm.destroy_disk(owner)
-    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
     for status in (swarm.devices[name].get_status() for name in survivors):
         assert (status.mixed_update_index, status.in_doubt_update_count) == (1, 0)
 
 
-def test_a_recovered_update_is_in_doubt_again_until_its_owner_has_returned_its_sum():
+def stop_owner_before_outcome():
+    """Return what `start_updates` does, once the owner has summed the batch and stopped without telling its members."""
     swarm, owner, survivors = start_updates()
-    swarm.run_rounds(0.6)
+    swarm.network.intercept = lambda sender, _, message: (
+        None if sender == owner and isinstance(message, UploadOutcome | Acknowledgment) else message
+    )
+    wait_until(swarm, lambda: swarm.devices[owner].get_status().staged_share_count)
     swarm.devices[owner].stop()
+    swarm.network.intercept = None
+    return swarm, owner, survivors
+
+
+def test_an_unacknowledged_update_is_in_doubt_again_until_its_owner_has_returned_its_sum():
+    swarm, owner, survivors = stop_owner_before_outcome()
     swarm.run_rounds(_RECOVERY_ROUNDS)
     member = swarm.devices[survivors[0]]
     assert member.get_status().mixed_update_index == 1
-    swarm.network.intercept = lambda sender, _, message: None if sender == owner and list_payloads(message) else message
     swarm.devices[owner].start()
     wait_until(swarm, lambda: member.get_status().counters.get("uploads_refunded"))
     assert member.get_status().in_doubt_update_count == 1
-    swarm.network.intercept = None
     wait_until(swarm, lambda: member.get_status().mixed_update_index == 1)
     assert_counts_once(swarm, survivors)
 
@@ -113,9 +121,7 @@ def drop_publishes(swarm, owner, receivers):
     )
 
 
-@pytest.mark.parametrize(
-    "missed_count", [pytest.param(1, marks=pytest.mark.xfail(reason="L61", strict=True, raises=AssertionError)), 2, 3]
-)
+@pytest.mark.parametrize("missed_count", [1, 2, 3])
 def test_a_publish_that_has_missed_members_loses_no_update(missed_count):
     swarm, owner, survivors = start_updates()
     swarm.run_rounds(0.6)
@@ -164,7 +170,7 @@ def test_a_recovered_step_waits_for_the_weight_that_it_was_scaled_for():
     wait_until(swarm, lambda: swarm.devices[owner].get_status().staged_share_count)
     for name in "abc":
         swarm.devices[name].stop()
-    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
     assert swarm.devices["z"].get_status().counters["shares_compensated"] == 1
     assert swarm.devices["z"].get_estimate().tensors["w"].max() < 1 + 1 / 0.45
     swarm.devices[owner].start()
@@ -202,7 +208,7 @@ def test_an_owner_that_returns_reads_no_update_and_none_counts_twice(fault, name
     swarm, owner, survivors = start_updates(names, group_size=group_size)
     swarm.run_rounds(0.7)
     swarm.devices[owner].stop() if fault == "kill" else swarm.network.set_partition([owner])
-    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors, names)
     swarm.devices[owner].start() if fault == "kill" else swarm.network.heal()
     deliveries = []
@@ -239,7 +245,7 @@ def test_a_member_that_leaves_during_the_recovery_takes_part_in_it():
     swarm.run_rounds(0.6)
     swarm.destroy_disk(owner)
     complete_handover(swarm, survivors[-1], is_permanent=True)
-    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors)
 
 
@@ -252,31 +258,46 @@ def test_neighbors_that_close_during_the_delay_save_their_compensations():
         swarm.devices[name].call(lambda core, now: core.prepare_close(now))
         restart_peer(swarm, name)
         swarm.run_rounds(2)
-    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors, "abcdefgh")
+    assert all(swarm.devices[name].get_status().mixed_update_index == 1 for name in survivors)
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_member_that_restarts_during_the_delay_changes_no_coefficient(is_closed):
+    swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
+    swarm.run_rounds(0.45)
+    swarm.destroy_disk(owner)
+    members = []
+
+    def record_member(sender, receiver, message):
+        if isinstance(message, RecoveredSum) and message.data:
+            members.append(receiver)
+        return message
+
+    swarm.network.intercept = record_member
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    if is_closed:
+        swarm.devices[members[0]].call(lambda core, now: core.prepare_close(now))
+    restart_peer(swarm, members[0])
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors, "abcdefgh")
 
 
-@pytest.mark.parametrize(
-    "allows_negative_updates",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="W102", strict=True))],
-)
-def test_new_settings_during_the_delay_lose_no_update(allows_negative_updates):
+def test_new_settings_during_the_delay_lose_no_update():
     swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
-    swarm.oracle.allows_negative_updates = allows_negative_updates
     swarm.run_rounds(0.9)
     swarm.destroy_disk(owner)
     swarm.run_rounds(_RECOVERY_ROUNDS)
     settings = replace(swarm.config.settings, min_aggregation_count=4)
     for name in survivors:
         swarm.devices[name].call(lambda core, now: core.apply_settings(settings, 1, now))
-    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors, "abcdefgh")
 
 
 def test_a_successor_cannot_read_a_compensation_while_the_owner_is_absent():
-    swarm, owner, survivors = start_updates()
-    swarm.run_rounds(0.6)
-    swarm.devices[owner].stop()
+    swarm, _, survivors = stop_owner_before_outcome()
     swarm.run_rounds(_RECOVERY_ROUNDS)
     (outbox,) = (each for key, each in swarm.devices[survivors[-1]].state.outboxes.items() if key.is_upload)
     secrets = bytes(outbox.shares[0].block.data), outbox.sealing_key
@@ -290,7 +311,7 @@ def test_hold_exposes_no_update_in_a_recovery_or_after_it(min_aggregation_count)
     swarm, owner, survivors = start_updates(small_batch_policy="hold", min_aggregation_count=min_aggregation_count)
     swarm.run_rounds(0.7)
     swarm.devices[owner].stop()
-    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors)
     swarm.devices[owner].start()
     assert_counts_once(swarm, survivors)
@@ -342,11 +363,10 @@ def test_a_member_that_restarts_before_the_recovery_loses_no_update():
     swarm.run_rounds(0.6)
     swarm.destroy_disk(owner)
     restart_peer(swarm, survivors[-1])
-    swarm.run_rounds(_DELAYED_RECOVERY_ROUNDS)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors)
 
 
-@pytest.mark.xfail(reason="W100", strict=True, raises=AssertionError)
 def test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_returns():
     swarm, owner, survivors = start_updates()
     swarm.run_rounds(0.6)
@@ -358,7 +378,6 @@ def test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_re
     assert_has_updates(swarm, survivors)
 
 
-@pytest.mark.xfail(reason="W101", strict=True, raises=AssertionError)
 def test_the_return_of_an_owner_exposes_no_update_of_a_member_that_has_suspended():
     swarm, owner, survivors = start_updates()
     swarm.run_rounds(0.6)
@@ -384,7 +403,7 @@ def test_an_undelivered_upload_is_recovered_and_counts_once_when_its_owner_retur
 
 
 @pytest.mark.parametrize("upload_mode", ["plain", "masked"])
-def test_a_recovered_update_is_not_published_while_other_members_have_their_parts_pending(monkeypatch, upload_mode):
+def test_a_recovered_update_stays_published_while_other_members_have_their_parts_pending(monkeypatch, upload_mode):
     swarm, member, receipt, owner = stop_owner_before_publish(upload_mode)
     wait_until(swarm, lambda: is_published(member, receipt))
     assert member.get_estimate().tensors["w"].min() > 1.99
@@ -392,13 +411,13 @@ def test_a_recovered_update_is_not_published_while_other_members_have_their_part
         for name in swarm.devices.keys() - {member.name, owner.name}:
             patch.setattr(get_protocol(swarm, name).mixer.uploader, "advance", list)
         owner.start()
-        wait_until(swarm, lambda: not is_published(member, receipt), max_rounds=1)
-        assert not swarm.run_rounds(8, lambda: is_published(member, receipt))
-    wait_until(swarm, lambda: is_published(member, receipt))
+        assert not swarm.run_rounds(8, lambda: member.get_estimate().tensors["w"].min() < 1.99)
+        assert member.get_status().counters["uploads_refunded"]
+    swarm.run_rounds(4)
+    assert is_published(member, receipt)
     assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
-@pytest.mark.xfail(reason="W102", strict=True, raises=PromiseViolationError)
 def test_a_recovered_update_never_counts_negatively_when_its_owner_returns():
     swarm, _, _, owner = stop_owner_before_publish("plain")
     swarm.run_rounds(_RECOVERY_ROUNDS)

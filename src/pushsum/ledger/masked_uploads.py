@@ -34,6 +34,11 @@ def get_cursor(ledger: Ledger, channel: Channel) -> int | None:
     return None if inbox is None else inbox.cursors.get(channel.cursor_key, 0)
 
 
+def is_private(share: Share) -> bool:
+    """Return False if `share`, from an upload channel, is a compensation that reveals no masked upload."""
+    return not (isinstance(share, MassShare) and share.kind is ShareKind.RETURN)
+
+
 def commit_upload(state: PeerState, record: records.UploadCommitted) -> None:
     stripe, values, scale = read_block(record.share.block, state.stripes)
     state.holding.add_pending(stripe, values, -scale)
@@ -75,7 +80,7 @@ def check_tags(outbox: Outbox) -> None:
 
 def seal_outbox(outbox: Outbox) -> Outbox:
     """Return `outbox`, which must not be archived, as a successor may see it."""
-    if not outbox.sealing_key:
+    if not outbox.sealing_key or not any(map(is_private, outbox.shares)):
         return outbox
     numbered_shares = enumerate(outbox.shares, outbox.first_number)
     shares = [seal_share(number, share, outbox.sealing_key) for number, share in numbered_shares]
@@ -104,8 +109,7 @@ def refund_upload(state: PeerState, record: records.UploadRefunded) -> None:
     if isinstance(share := outbox.shares[record.number - outbox.first_number], MassShare):
         stripe, values, scale = read_block(share.block, state.stripes)
         state.holding.add_pending(stripe, values, -scale if record.is_reversal else scale)
-        # Only the compensation of a flow without an update has this kind.
-        if share.kind is not ShareKind.RETURN:
+        if is_private(share):
             state.holding.set_private_bit(stripe.index)
     state.ledger.inboxes[refunds.receiver].cursors[refunds.cursor_key] = record.number - record.is_reversal
     state.ledger.head.sequence += SHARE_INCREMENT

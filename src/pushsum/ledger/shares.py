@@ -112,6 +112,8 @@ class MassShare:
     correction: Correction = Correction()
     # Set if it is provisional mass in a handover. A receiver that ignores it has a withheld share.
     provisional_account: ProvisionalAccount | None = None
+    # For a part of a sum or a returned upload, the owner's incarnation that had the sum or was sent the upload.
+    owner_incarnation: int | None = None
 
 
 @dataclass(frozen=True, slots=True)

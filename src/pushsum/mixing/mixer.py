@@ -14,7 +14,7 @@ import enum
 import math
 from collections.abc import Callable, Iterable
 from functools import lru_cache, partial
-from typing import Any
+from typing import Any, get_args
 
 from pushsum.base import tuning
 from pushsum.ledger.channels import Channel
@@ -301,7 +301,7 @@ class GroupMixer(Component):
         return withdrawal
 
     def finish_recoveries(self) -> None:
-        self.recovery.end_delays()
+        self.recovery.end_delays(may_wait=False)
         if self.recovery.has_due_compensation:
             self._route_events(self.recovery.advance(has_published=False))
 
@@ -458,9 +458,7 @@ class GroupMixer(Component):
             messages.UploadOutcome: self._handle_upload_outcome,
             messages.ReleaseRequest: self.sum_release.handle_request,
             messages.ReleaseReply: self._handle_release_reply,
-            messages.CheckpointReport: self.recovery.handle_report,
-            messages.RecoveryRequest: self.recovery.handle_request,
-            messages.RecoveryReply: self.recovery.handle_reply,
+            **dict.fromkeys(get_args(messages.RecoveryMessage), self.recovery.handle_message),
         }
 
     def _handle_upload_outcome(self, connection: Connection, outcome: messages.UploadOutcome) -> None:
@@ -475,6 +473,8 @@ class GroupMixer(Component):
 
     def handle_settlement(self, settlement: Settlement) -> None:
         self._route_events(self.recovery.record_settlement(settlement))
+        if settlement.is_deferred:
+            return
         self.uploader.record_settlement(settlement)
         if (refund := settlement.refund) is not None and not settlement.is_inherited:
             self._late_mass.add_pending(settlement.stripe_index, refund.correction)

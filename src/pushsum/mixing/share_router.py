@@ -94,7 +94,8 @@ class ShareRouter(MixingComponent):
         else:
             # Without its sender's weight, this group could magnify the upload.
             self._credit_share(origin, received, Location.PENDING)
-            self._transfers.commit(sender, MassShare(ShareKind.RETURN, share.block, correction.mark_late()))
+            returned = MassShare(ShareKind.RETURN, share.block, correction.mark_late())
+            self._transfers.commit(sender, replace(returned, owner_incarnation=origin.channel.receiver))
             return
         self._record_credit(origin, index, correction, location)
 

@@ -15,7 +15,7 @@ from pushsum.transfer.join_replication import JoinReplication
 from pushsum.transfer.outbox_retention import restore_outbox
 from pushsum.transfer.share_receiver import Arrival
 from pushsum.transfer.transfers import LocalDelivery, Transfers
-from pushsum.wire.messages import Acknowledgment, Delivery
+from pushsum.wire.messages import Acknowledgment, Delivery, LocateRequest
 from pushsum.wire.validation import check_handover_records
 
 
@@ -38,7 +38,9 @@ class ShareDispatcher:
         """
         transfers, channel = self.transfers, delivery.channel
         if channel.is_upload and mixer is not None:
-            is_open = mixer.is_in_open_batch(channel)
+            is_open = mixer.is_in_open_batch(channel) or transfers.compensations.has_undelivered_part(channel)
+            if is_open and channel.is_compensation:
+                self.connections.send(connection, LocateRequest({channel.sender: connection.contact.peer_id}))
             outcome = transfers.uploads.build_acknowledgment(channel, delivery.first_number, is_open=is_open)
             self.connections.send(connection, outcome)
             return
@@ -49,9 +51,11 @@ class ShareDispatcher:
         transfers.receiver.acknowledge_delivery(connection, channel, arrival)
 
     def handle_acknowledgment(self, connection: Connection, message: Acknowledgment, mixer: Mixer | None) -> None:
-        settlement = self.transfers.handle_acknowledgment(connection, message)
-        if settlement is not None and mixer is not None:
-            mixer.handle_settlement(settlement)
+        is_requested = message.channel in connection.requests
+        refunds = self.transfers.compensations.handle_refusal(message) if is_requested else []
+        for settlement in (*refunds, self.transfers.handle_acknowledgment(connection, message)):
+            if settlement is not None and mixer is not None:
+                mixer.handle_settlement(settlement)
 
     def deliver_outboxes(self, mixer: Mixer) -> None:
         """Send the committed shares that are due, and have `mixer` credit those whose inbox is on this disk."""
@@ -69,15 +73,21 @@ class ShareDispatcher:
     def _settle_local_upload(self, delivery: LocalDelivery, mixer: Mixer) -> None:
         channel, uploads = delivery.origin.channel, self.transfers.uploads
         restore_outbox(self.writer, channel)
-        outcome = uploads.build_acknowledgment(channel, delivery.first_number, is_open=mixer.is_in_open_batch(channel))
-        if (settlement := uploads.settle_upload(outcome, self.writer.state.ledger.head.incarnation)) is not None:
-            mixer.handle_settlement(settlement)
+        is_open = mixer.is_in_open_batch(channel) or self.transfers.compensations.has_undelivered_part(channel)
+        outcome = uploads.build_acknowledgment(channel, delivery.first_number, is_open=is_open)
+        refunds = self.transfers.compensations.handle_refusal(outcome)
+        for settlement in (*refunds, uploads.settle_upload(outcome, self.writer.state.ledger.head.incarnation)):
+            if settlement is not None:
+                mixer.handle_settlement(settlement)
 
     def _credit_shares(self, arrival: Arrival, mixer: Mixer) -> None:
         receiver, origin, ledger = self.transfers.receiver, arrival.origin, self.writer.state.ledger
         for share in receiver.iterate_due_shares(arrival):
             if isinstance(share, MassShare) and share.provisional_account and not origin.is_stale:
                 receiver.credit_share(origin.channel, share, Location.PROVISIONAL)
+            elif (channel := self.transfers.compensations.find_channel(origin, share)) is not None:
+                for settlement in self.transfers.compensations.credit_part(channel, origin, share):
+                    mixer.handle_settlement(settlement)
             elif isinstance(share, MassShare | PublishShare | WeightShare):
                 credited_count = receiver.count_credited(arrival)
                 mixer.handle_share(origin, share)

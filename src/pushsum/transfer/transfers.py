@@ -34,6 +34,7 @@ from pushsum.ledger.shares import (
 )
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
+from pushsum.transfer.compensation_refunds import CompensationRefunds
 from pushsum.transfer.forwarding import PublishForwarder, replace_data_by_hash
 from pushsum.transfer.handover_batches import split_into_batches
 from pushsum.transfer.outbox_retention import apply_retention, fill_expired_gap, restore_outbox
@@ -110,6 +111,7 @@ class Transfers(Component):
         self.receiver = ShareReceiver(context)
         self.forwarder = PublishForwarder(context)
         self.uploads = UploadSettlement(context)
+        self.compensations = CompensationRefunds(context, self.receiver, self.uploads, self._defer_share)
         self._attempts: dict[Channel, _Attempts] = {}
         # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
         self._active = dict.fromkeys(self._state.outboxes)
@@ -181,6 +183,10 @@ class Transfers(Component):
     def delay_delivery(self, receiver: Contact) -> None:
         """Deliver the shares for `receiver` no sooner than one round from now."""
         self._get_attempts(self._get_channel(receiver)).retry_at = self._clock.now + self._clock.period_s
+
+    def _defer_share(self, share: Share) -> None:
+        self.commit(self._state.own_contact, share)
+        self.delay_delivery(self._state.own_contact)
 
     def restart_deliveries(self) -> None:
         """Forget all attempts, whose shares and stripes a switch of generation has replaced."""

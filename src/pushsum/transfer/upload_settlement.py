@@ -24,6 +24,8 @@ class Settlement:
     is_stale: bool = False
     # Whether a leaver had committed the upload.
     is_inherited: bool = False
+    # Whether the refund has already become a share to this peer itself.
+    is_deferred: bool = False
 
 
 class UploadSettlement(Component):
@@ -32,10 +34,20 @@ class UploadSettlement(Component):
         if (inbox := self._state.ledger.inboxes.get(channel.receiver)) is None:
             return Acknowledgment(channel, None, (), self._writer.sequence)
         cursor = inbox.cursors.get(channel.cursor_key, 0)
-        sealing_key = None if is_open or cursor >= number else derive_sealing_key(inbox.key, channel.cursor_key)
+        is_refused = channel.is_compensation or (not is_open and cursor < number)
+        sealing_key = derive_sealing_key(inbox.key, channel.cursor_key) if is_refused else None
         return Acknowledgment(
             channel, number - is_open, (), self._writer.sequence, cursor, sealing_key, requires_tag(inbox.key)
         )
+
+    def unseal_outbox(self, outcome: Acknowledgment) -> None:
+        """Decrypt the unarchived outbox of `outcome.channel`, if it is sealed and `outcome` has the key."""
+        outbox = self._state.outboxes[outcome.channel]
+        if outcome.sealing_key and not outbox.sealing_key:
+            if outcome.requires_tag:
+                check_tags(outbox)
+            self._writer.write(records.UploadUnsealed(outcome.channel, outcome.sealing_key))
+            self._counters["exposed_uploads"] += 1
 
     def settle_upload(self, outcome: Acknowledgment, acknowledger_incarnation: int) -> Settlement | None:
         """Apply `outcome` from `acknowledger_incarnation`. Return None if it settles no mass of an outbox in memory."""
@@ -43,11 +55,7 @@ class UploadSettlement(Component):
         outbox = self._state.outboxes.get(channel)
         if outbox is None or outbox.archived or not outbox.first_number <= number <= outbox.last_number:
             return None
-        if outcome.sealing_key and not outbox.sealing_key:
-            if outcome.requires_tag:
-                check_tags(outbox)
-            self._writer.write(records.UploadUnsealed(channel, outcome.sealing_key))
-            self._counters["exposed_uploads"] += 1
+        self.unseal_outbox(outcome)
         share = outbox.shares[number - outbox.first_number] if outbox.sealing_key else None
         # Without the member's inbox, this disk has lost a fork, and the winner gets the refund.
         refunded_number = get_cursor(self._state.ledger, channel.refund_channel)

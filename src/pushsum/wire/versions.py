@@ -19,15 +19,16 @@ class Feature(enum.IntFlag):
     METRIC_HANDOVER = 2
     # `NewerEstimateRequest` is answered, so a coordinator can make a join wait for the reply.
     NEWER_ESTIMATE = 4
-    # Compensation of flows with a lost owner, which counts mass twice unless every neighbor takes part.
-    SUM_RECOVERY = 8
+    # 8 was the recovery of release 0.4, in which each neighbor reverted its own flows.
     # `DistanceReport`. The training of a peer without it counts in no distance.
     TRAINING_DISTANCE = 16
     # `MassShare.provisional_account`. A receiver that ignored it could divide the mass by too little weight.
     PROVISIONAL_HANDOVER = 32
+    # Recovery of a lost owner's sums, which counts mass twice unless every neighbor takes part.
+    SUM_RECOVERY = 64
 
 
-SUPPORTED_FEATURES = ~Feature(0)
+SUPPORTED_FEATURES = Feature(sum(Feature))
 # Add a feature here to delete the code for peers that lack it. Only those peers become incompatible.
 REQUIRED_FEATURES = Feature(0)
 

@@ -17,6 +17,7 @@ from pushsum.ledger.channels import Channel
 from pushsum.ledger.shares import Contact
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.overlay.connections import Connection
+from pushsum.wire.configuration import GroupConfiguration
 from pushsum.wire.messages.recovery import MAX_WITNESS_COUNT, ChannelCursors, CheckpointReport, SumCheckpoint
 from pushsum.wire.versions import Feature
 
@@ -41,6 +42,7 @@ class _Reported(NamedTuple):
     confirmed_sequence: int
     untracked_sequence: int
     witnesses: tuple[Contact, ...] | None
+    weights: tuple[int, int]
 
 
 class Checkpointer(MixingComponent):
@@ -116,7 +118,8 @@ class Checkpointer(MixingComponent):
         if inbox is None or Feature.SUM_RECOVERY not in connection.features:
             return
         is_member, previous = incarnation in self._members, self._reported.get(connection)
-        taken_at = previous.taken_at if previous else -math.inf
+        group, taken_at = self._group.configuration, previous.taken_at if previous else -math.inf
+        is_member &= connection.contact.peer_id in group.by_peer_id
         entries = [
             each
             for each in self._entries
@@ -129,6 +132,7 @@ class Checkpointer(MixingComponent):
             self._confirmed_sequence,
             self._untracked_sequence * is_member,
             None if is_member else self._list_witnesses(),
+            (group.by_peer_id[connection.contact.peer_id].weight, group.weight) if is_member else (0, 0),
         )
         if reported != previous:
             self._reported[connection] = reported
@@ -140,6 +144,7 @@ class Checkpointer(MixingComponent):
                 reported.witnesses,
                 derive_sealing_key(inbox.key, channel.cursor_key),
                 self._writer.sequence,
+                *reported.weights,
             )
             self._connections.send(connection, report, resets_idle_time=False)
 
@@ -204,10 +209,17 @@ class Checkpointer(MixingComponent):
         )
 
     def _list_witnesses(self) -> tuple[Contact, ...]:
-        """Return connected members that take part in recovery, preferably ones that can be dialed."""
-        connections = filter(None, map(self._connections.get_by_contact, self._members.values()))
-        contacts = [each.contact for each in connections if Feature.SUM_RECOVERY in each.features]
-        return tuple(sorted(contacts, key=lambda each: each.address is None)[:MAX_WITNESS_COUNT])
+        """Return the first connected members in `rank_witnesses` that take part in recovery."""
+        connections = filter(None, map(self._connections.get_by_contact, rank_witnesses(self._group.configuration)))
+        return tuple(each.contact for each in connections if Feature.SUM_RECOVERY in each.features)[:MAX_WITNESS_COUNT]
+
+
+def rank_witnesses(configuration: GroupConfiguration) -> list[Contact]:
+    """Return the members of `configuration` in the order in which all neighbors choose a collector of their flows."""
+    members = sorted(
+        configuration.members, key=lambda each: (-each.connectivity, -each.capability, each.contact.peer_id)
+    )
+    return [each.contact for each in members]
 
 
 def _select_cursors(checkpoint: SumCheckpoint, incarnation: int) -> SumCheckpoint:

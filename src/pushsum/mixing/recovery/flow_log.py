@@ -61,6 +61,20 @@ class FlowLog:
             default=0,
         )
 
+    def find_committed_number(self, sequence: int) -> int:
+        """Return the number of the last share for this peer in the checkpoint `sequence`, or 0 if it is unknown."""
+        checkpoint = self.checkpoints.get(sequence)
+        cursors = checkpoint.cursors.get(self.own_incarnation) if checkpoint else None
+        return cursors.committed_number if cursors else 0
+
+    def may_lack_shares(self, credited_number: int) -> bool:
+        """Return whether the confirmed checkpoint counted this peer, and may have a share after `credited_number`."""
+        checkpoint = self.checkpoints.get(self.confirmed_sequence)
+        if checkpoint is None or self.own_incarnation not in checkpoint.voters:
+            return False
+        cursors = checkpoint.cursors.get(self.own_incarnation)
+        return cursors is None or cursors.committed_number > credited_number
+
     def _is_included(self, flow: Flow, checkpoint: SumCheckpoint) -> bool:
         if (cursors := checkpoint.cursors.get(self.own_incarnation)) is None:
             # A voter with another one's copy lags, and cannot tell which of its flows came later.

@@ -9,33 +9,57 @@ the owner holds of other peers' mass. If it vanishes, all neighbors revert to th
     member <- RecoveryReply: vote --                     (`flow_log.py`), once a majority has lost the owner too
     partner <- RecoveryReply: decision -- a witness      which is one of the members
 
-Each then *compensates* its later flows: it commits their negatives to the owner, which returns their mass to its own
-disk. These are committed shares like any other, so conservation does not depend on the decision. They stay in doubt if
-the owner's disk is lost, and cancel its sums if it returns. A member's compensation would reveal its update, so it is
-a masked upload that is never sent: the owner refuses it, and the refund takes the recovered mass back.
+The neighbors then add up their later flows under masks (`flow_collector.py`), which gives the owner's sums. Each member
+*compensates* its part of those by weight: it commits the negative to the owner, which leaves the part on its own disk.
+If the owner returns, it sends each member the same part, and the compensation is refunded with it
+(`transfer/compensation_refunds.py`). So a member that is absent by then lacks both, and nothing counts twice.
+
+A flow that the owner has not acknowledged is most likely not in its sums, and would come back to its sender whole. So
+that sender compensates it alone. Compensations are committed shares, so conservation depends on none of these steps.
 """
 
 import math
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 from pushsum.base import tuning
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.masked_uploads import get_cursor
-from pushsum.ledger.records import Location, ShareCommitted, UploadCommitted
-from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, ShareKind
+from pushsum.ledger.records import Location, PrivateBitSet, ShareCommitted, UploadCommitted
+from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, ShareKind, read_block
+from pushsum.ledger.weights import to_float
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.events import Recovered, Released
 from pushsum.mixing.heavy_shares import would_magnify
 from pushsum.mixing.late_mass import LateMass
-from pushsum.mixing.recovery.checkpointer import Checkpointer
+from pushsum.mixing.recovery.checkpointer import Checkpointer, rank_witnesses
+from pushsum.mixing.recovery.flow_collector import FlowCollector
+from pushsum.mixing.recovery.flow_contributor import FlowContributor
 from pushsum.mixing.recovery.flow_log import Flow, FlowLog, choose_checkpoint
+from pushsum.mixing.recovery.flow_sender import FlowSender
+from pushsum.mixing.recovery.publish_log import PublishLog
 from pushsum.mixing.recovery.recovered_doubts import RecoveredDoubts
 from pushsum.overlay.connections import Connection
 from pushsum.transfer.share_receiver import Origin
 from pushsum.transfer.upload_settlement import Settlement
 from pushsum.wire.configuration import GroupConfiguration
-from pushsum.wire.messages.recovery import CheckpointReport, RecoveryReply, RecoveryRequest, RecoveryStatus
+from pushsum.wire.messages.recovery import (
+    CheckpointReport,
+    FlowInvitation,
+    FlowMessage,
+    FlowOffer,
+    FlowOfferRefusal,
+    MaskedFlows,
+    MissedPublishReply,
+    MissedPublishRequest,
+    RecoveredSum,
+    RecoveredSumAcknowledgment,
+    RecoveryMessage,
+    RecoveryReply,
+    RecoveryRequest,
+    RecoveryStatus,
+)
 from pushsum.wire.versions import Feature
 
 # An owner confirms a flow within two rounds. After this long without a report, its neighbor asks it for one.
@@ -59,6 +83,14 @@ class _Outage:
     replies: dict[int, RecoveryReply] = field(default_factory=dict)
     # DECIDED or CANCELED.
     result: RecoveryStatus | None = None
+    # None before the decision, and after the compensation.
+    contributor: FlowContributor | None = None
+    collector: FlowCollector | None = None
+    # The sums that have arrived, without their data, each with the parts that are yet to be compensated.
+    sums: list[tuple[RecoveredSum, list[CodedBlock]]] = field(default_factory=list)
+    is_compensated: bool = False
+    # This peer's parts of the publishes that it has missed, or None until another member has sent them.
+    missed_parts: list[CodedBlock] | None = None
 
 
 @dataclass(slots=True)
@@ -71,24 +103,39 @@ class _Owner:
     # The last configuration of this peer that had the owner.
     configuration: GroupConfiguration | None = None
     outage: _Outage | None = None
-    # Whether, at the last flow, this peer's group had every known peer that has not left.
-    is_in_only_group: bool = False
+    # The members of `configuration` that have finished a handover.
+    departed_ids: set[int] = field(default_factory=set)
+    # Whether `configuration` had every known peer that has not left.
+    is_only_group: bool = False
+    publishes: PublishLog = field(default_factory=PublishLog)
 
     @property
     def is_in_group(self) -> bool:
         return self.report is not None and self.report.witnesses is None
 
+    @property
+    def is_in_only_group(self) -> bool:
+        return self.is_only_group and self.is_in_group
+
+    @property
+    def has_due_compensation(self) -> bool:
+        if (outage := self.outage) is None or outage.result is None:
+            return False
+        return any([self.log.flows, outage.contributor, outage.missed_parts, *(parts for _, parts in outage.sums)])
+
     def list_witnesses(self) -> list[Contact]:
         """Return the owner's other members: all of them if this peer is one, and otherwise those that it has named."""
         if self.is_in_group and self.configuration is not None:
-            return [each.contact for each in self.configuration.members if each.contact.peer_id != self.contact.peer_id]
+            return [each for each in rank_witnesses(self.configuration) if each.peer_id != self.contact.peer_id]
         return list(self.report.witnesses or ()) if self.report else []
 
 
 class SumRecovery(MixingComponent):
     def __init__(self, context: MixingContext, late_mass: LateMass) -> None:
         super().__init__(context)
+        self._mixing_context = context
         self._late_mass = late_mass
+        self._sender = FlowSender(self._connections)
         self._incarnation = self._state.ledger.head.incarnation
         self.checkpointer = Checkpointer(context)
         self._doubts = RecoveredDoubts(context)
@@ -97,7 +144,8 @@ class SumRecovery(MixingComponent):
         self._owners: dict[int, _Owner] = {}
         self._check_at = self._clock.now
         self._has_open_outage = False
-        self._is_stopping = False
+        # How long this peer waits for a `RecoveredSum`. It is finite once the peer is about to stop.
+        self._max_collection_wait_s = math.inf
 
     def record_commits(self) -> None:
         """Record the flows among the shares that this peer has committed since the previous call."""
@@ -125,12 +173,13 @@ class SumRecovery(MixingComponent):
         if isinstance(block, CodedBlock) and (kind is ShareKind.RETURN or kind in _SUM_KINDS):
             # A restored copy of the owner's disk delivers the shares in its outboxes under another id.
             owner = self._find_owner(sender) if origin.is_direct else self._owners.get(channel.sender)
-            is_heavy = would_magnify(abs(block.scale), max(abs(state.holding.mixing_weight), state.joined_weight))
-            location = Location.SUM if is_heavy or kind in _SUM_KINDS else Location.PENDING
+            location = Location.SUM if self._is_heavy(block) or kind in _SUM_KINDS else Location.PENDING
             if owner is not None:
                 number, negated = get_cursor(state.ledger, channel) or 0, replace(block, scale=-block.scale)
                 flow = Flow(channel, number, negated, location, self._find_sequence(owner))
                 self._add_flow(owner, flow._replace(is_publish=isinstance(share, PublishShare)))
+                if isinstance(share, PublishShare):
+                    owner.publishes.add_publish(number, share.publish)
 
     def record_settlement(self, settlement: Settlement) -> list[Recovered]:
         """Forget the upload of `settlement` if it has been refunded. Return an event if it had recovered an update."""
@@ -150,24 +199,48 @@ class SumRecovery(MixingComponent):
         for owner in self._owners.values():
             if owner.contact.peer_id == peer_id:
                 owner.outage, owner.log.flows = _Outage(self._clock.now, result=RecoveryStatus.CANCELED), []
+            elif owner.configuration is not None and peer_id in owner.configuration.by_peer_id:
+                owner.departed_ids.add(peer_id)
 
     def _apply_configuration(self) -> None:
         if self._configuration is self._group.configuration:
             return
-        self._configuration = self._group.configuration
+        old, self._configuration = self._configuration, self._group.configuration
+        for stripe, owner_id in zip(self._state.stripes, old.owner_ids, strict=True):
+            if (owner := self._owners.get(old.by_peer_id[owner_id].contact.incarnation)) is not None:
+                owner.publishes.digests[stripe.index] = self._state.holding.get_digest(stripe)
         self.checkpointer.reconfigure()
         for member in self._group.configuration.members:
             if (owner := self._owners.get(member.contact.incarnation)) is not None:
-                owner.configuration = self._group.configuration
+                self._record_configuration(owner)
 
-    def handle_report(self, connection: Connection, report: CheckpointReport) -> None:
+    def handle_message(self, connection: Connection, message: RecoveryMessage) -> None:
+        match message:
+            case CheckpointReport():
+                self._handle_report(connection, message)
+            case RecoveryRequest():
+                self._handle_request(connection, message)
+            case RecoveryReply():
+                self._handle_reply(connection, message)
+            case MissedPublishRequest():
+                owner = self._owners.get(message.owner_incarnation)
+                publishes = owner.publishes.list_missed(owner.log, message) if owner else ()
+                self._connections.send(connection, MissedPublishReply(message.owner_incarnation, publishes))
+            case MissedPublishReply():
+                self._handle_missed_publishes(connection, message)
+            case _:
+                self._handle_flow_message(connection, message)
+                self._drain_loopback()
+
+    def _handle_report(self, connection: Connection, report: CheckpointReport) -> None:
         if (owner := self._find_owner(connection.contact)) is not None:
             self._record_acknowledgments(owner)
             owner.report, owner.waiting_since, owner.outage = replace(report, checkpoints=()), self._clock.now, None
             owner.log.add_checkpoints(report.checkpoints)
             owner.log.confirm_checkpoint(report.confirmed_sequence)
+            owner.publishes.discard_confirmed(owner.log)
 
-    def handle_request(self, connection: Connection, request: RecoveryRequest) -> None:
+    def _handle_request(self, connection: Connection, request: RecoveryRequest) -> None:
         if request.owner_incarnation == self._incarnation:
             self.checkpointer.repeat_report(connection)
             return
@@ -178,12 +251,14 @@ class SumRecovery(MixingComponent):
             reply = self._build_reply(owner)
         self._connections.send(connection, reply)
 
-    def handle_reply(self, connection: Connection, reply: RecoveryReply) -> None:
+    def _handle_reply(self, connection: Connection, reply: RecoveryReply) -> None:
         self._connections.complete_request(connection, RecoveryRequest(reply.owner_incarnation))
         owner = self._owners.get(reply.owner_incarnation)
-        if owner is None or (outage := owner.outage) is None or outage.result is not None:
+        if owner is None or (outage := owner.outage) is None:
             return
         outage.replies[connection.contact.incarnation] = reply
+        if outage.result is not None:
+            return
         owner.log.confirm_checkpoint(reply.confirmed_sequence, reply.checkpoints)
         if reply.status in (RecoveryStatus.DECIDED, RecoveryStatus.CANCELED):
             outage.result = reply.status
@@ -191,6 +266,88 @@ class SumRecovery(MixingComponent):
             self._count_votes(owner, outage)
         if outage.result is not None:
             self._check_at = self._clock.now
+
+    def _handle_flow_message(self, connection: Connection | None, message: FlowMessage) -> None:
+        """Handle `message`, which this peer has sent to itself if `connection` is None."""
+        owner = self._owners.get(message.owner_incarnation)
+        outage = self._update_outage(owner) if owner else None
+        if outage is None or outage.result is RecoveryStatus.CANCELED:
+            owner, outage = None, _Outage(self._clock.now)
+        outage.is_requested, self._check_at = True, self._clock.now
+        match message:
+            case FlowOffer():
+                if owner is not None and (collector := self._find_collector(owner, outage, message)) is not None:
+                    collector.handle_offer(connection, message)
+                else:
+                    self._sender.send_message(connection, FlowOfferRefusal(message.owner_incarnation))
+            case FlowOfferRefusal() if outage.contributor is not None:
+                outage.contributor.handle_refusal(connection)
+            case FlowInvitation() if outage.contributor is not None:
+                self._sender.send_message(connection, outage.contributor.mask_flows(connection, message))
+            case FlowInvitation():
+                self._sender.send_message(connection, MaskedFlows(message.owner_incarnation, message.batch_id, {}))
+            case MaskedFlows():
+                if connection is not None:
+                    self._connections.complete_request(connection, message.batch_id)
+                if outage.collector is not None:
+                    outage.collector.handle_flows(connection, message)
+            case RecoveredSum():
+                if owner is not None and message.receiver_incarnation == self._incarnation:
+                    self._store_sum(owner, outage, message)
+                is_claimed = self._claims_part(message)
+                acknowledgment = RecoveredSumAcknowledgment(message.owner_incarnation, message.batch_id, is_claimed)
+                self._sender.send_message(connection, acknowledgment)
+            case RecoveredSumAcknowledgment() if connection is not None:
+                self._connections.complete_request(connection, (message.owner_incarnation, message.batch_id))
+                if outage.collector is not None:
+                    outage.collector.handle_acknowledgment(connection, message)
+
+    def _claims_part(self, total: RecoveredSum) -> bool:
+        """Return whether this peer can compensate its part of `total`, or may have done so before it stopped."""
+        member, owner, state = total.receiver_incarnation, total.owner_incarnation, self._state
+        is_saved = Channel.for_compensation(member, owner) in state.outboxes
+        if member == self._incarnation:
+            return is_saved or owner in self._owners
+        return is_saved or member not in state.ledger.inboxes
+
+    def _drain_loopback(self) -> None:
+        while self._sender.loopback:
+            self._handle_flow_message(None, self._sender.loopback.popleft())
+
+    def _find_collector(self, owner: _Owner, outage: _Outage, offer: FlowOffer) -> FlowCollector | None:
+        """Return the collector for `offer`. Create it if this peer is a member, and a connected member has a part."""
+        report, members, own_id = owner.report, owner.configuration, self._state.ledger.peer_id
+        if report is None or report.total_weight <= 0 or members is None:
+            return None
+        has_weight = any(
+            each.weight > 0 and (each.contact.peer_id == own_id or self._connections.get_by_contact(each.contact))
+            for each in members.members
+        )
+        if outage.collector is None and has_weight and not self._is_stopping:
+            find_due_time = partial(self._find_due_time, owner, outage)
+            # Between groups, the owner's own part has more of its members' updates than its weight is due.
+            divisor_weight = report.total_weight - members.by_peer_id[owner.contact.peer_id].weight
+            if owner.is_in_only_group or would_magnify(to_float(report.total_weight), max(0, divisor_weight)):
+                divisor_weight = report.total_weight
+            weights = report.total_weight, divisor_weight
+            outage.collector = FlowCollector(
+                self._mixing_context, self._sender, offer, owner.list_witnesses(), *weights, find_due_time
+            )
+        collector = outage.collector
+        return collector if collector and collector.checkpoint_sequence == offer.checkpoint_sequence else None
+
+    def _store_sum(self, owner: _Owner, outage: _Outage, total: RecoveredSum) -> None:
+        """Keep this peer's parts of `total`, unless another sum has the flows of one of its contributors."""
+        header, report, parts = replace(total, data={}), owner.report, []
+        known = [each for each, _ in outage.sums if each.checkpoint_sequence == total.checkpoint_sequence]
+        if header in known or any(set(each.contributors).intersection(total.contributors) for each in known):
+            return
+        if report is not None and report.counted_weight and report.total_weight > 0:
+            scale = to_float(report.counted_weight) * (total.total_weight / report.total_weight)
+            parts = [CodedBlock(index, scale, data) for index, data in total.data.items()]
+        for block in parts:
+            read_block(block, self._state.stripes)
+        outage.sums.append((header, parts))
 
     def advance(self, *, has_published: bool) -> list[Recovered | Released]:
         """Take the due steps as an owner and as a neighbor. `Checkpointer.advance` describes `has_published`."""
@@ -216,12 +373,22 @@ class SumRecovery(MixingComponent):
     @property
     def has_due_compensation(self) -> bool:
         """Whether a recovery is decided, and its flows are not compensated yet."""
-        return any(each.log.flows and each.outage and each.outage.result for each in self._owners.values())
+        collectors = (each.outage.collector for each in self._owners.values() if each.outage)
+        is_delivering = any(each and each.is_delivering for each in collectors)
+        return is_delivering or any(each.has_due_compensation for each in self._owners.values())
 
-    def end_delays(self) -> None:
-        """Compensate without a delay from now on, since this peer is about to stop and to lose its flows."""
-        if not self._is_stopping or self.has_due_compensation:
-            self._is_stopping, self._check_at = True, self._clock.now
+    @property
+    def _is_stopping(self) -> bool:
+        return self._max_collection_wait_s < math.inf
+
+    def end_delays(self, *, may_wait: bool = True) -> None:
+        """Compensate without a delay from now on, since this peer is about to stop and to lose its flows.
+
+        With `may_wait`, it first waits for a `RecoveredSum` for `Timeouts.request_s`.
+        """
+        if not (self._is_stopping and may_wait):
+            self._max_collection_wait_s = self._connections.timeouts.request_s * may_wait
+            self._check_at = self._clock.now
             self._clock.schedule(self._check_at)
 
     def discard_flows(self) -> None:
@@ -229,15 +396,14 @@ class SumRecovery(MixingComponent):
         self._owners.clear()
 
     def cancel_handover(self) -> None:
-        self._is_stopping = False
+        self._max_collection_wait_s = math.inf
 
     def _find_owner(self, contact: Contact) -> _Owner | None:
         """Return the entry of `contact`. Create it if `contact` is connected and has the feature."""
-        owner, configuration = self._owners.get(contact.incarnation), self._group.configuration
-        connection = self._connections.get_by_contact(contact)
+        owner, connection = self._owners.get(contact.incarnation), self._connections.get_by_contact(contact)
         if owner is None and connection is not None and Feature.SUM_RECOVERY in connection.features:
             owner = self._owners[contact.incarnation] = _Owner(contact, FlowLog(self._incarnation), self._clock.now)
-            owner.configuration = configuration if contact.peer_id in configuration.by_peer_id else None
+            self._record_configuration(owner)
         return owner
 
     def _find_sequence(self, owner: _Owner) -> int:
@@ -260,8 +426,16 @@ class SumRecovery(MixingComponent):
         if not owner.log.flows:
             owner.waiting_since = self._clock.now
         owner.log.flows.append(flow)
+        self._record_configuration(owner)
+
+    def _record_configuration(self, owner: _Owner) -> None:
+        """Keep this peer's configuration if it has `owner`."""
         members, observations = self._group.configuration.by_peer_id, self._state.ledger.observations
-        owner.is_in_only_group = all(key in members or each.has_left for key, each in observations.items())
+        member = members.get(owner.contact.peer_id)
+        if member is not None and member.contact.incarnation == owner.contact.incarnation:
+            owner.configuration = self._group.configuration
+            owner.departed_ids.intersection_update(members)
+            owner.is_only_group = all(key in members or each.has_left for key, each in observations.items())
 
     def _update_outage(self, owner: _Owner) -> _Outage | None:
         """Return the outage of `owner`, after starting, canceling or ending it as the connections require."""
@@ -295,40 +469,128 @@ class SumRecovery(MixingComponent):
             self._poll_witnesses(owner, outage)
         if clock.now - outage.started_at > _RETENTION_ROUNDS * max(clock.period_s, self._connections.timeouts.base_s):
             del self._owners[owner.contact.incarnation]
+        if outage.result is RecoveryStatus.CANCELED:
+            owner.log.flows, outage.sums, outage.contributor, outage.collector = [], [], None, None
+            outage.missed_parts = []
+            return []
+        if outage.collector is not None:
+            outage.collector.advance()
+            self._drain_loopback()
+            for member, total in outage.collector.take_unclaimed_sums(owner.departed_ids):
+                _store_unclaimed_parts(owner, outage, member, total)
+            self._has_open_outage |= outage.collector.is_active
         if outage.result is None:
             return []
         owner.log.confirm_checkpoint(owner.log.confirmed_sequence)
-        if outage.result is RecoveryStatus.DECIDED and self._must_delay_compensation(owner, outage):
+        outage.sums = [each for each in outage.sums if each[0].checkpoint_sequence == owner.log.confirmed_sequence]
+        self._request_missed_publishes(owner, outage)
+        if not self._contribute_flows(owner, outage) or self._must_delay_compensation(owner, outage):
             self._has_open_outage = True
             return []
-        flows, owner.log.flows = owner.log.flows, []
-        if outage.result is RecoveryStatus.CANCELED or owner.report is None:
-            return []
-        # Only a handover gets here early. Reverting its publishes would remove updates that nobody has recovered yet.
-        flows = [each for each in flows if not (each.is_publish and self._is_awaiting_return(owner, outage))]
-        return [event for each in flows for event in self._compensate(owner.contact, each, owner.report.sealing_key)]
+        return self._compensate_outage(owner, outage)
 
-    def _is_awaiting_return(self, owner: _Owner, outage: _Outage) -> bool:
-        """Return whether the neighbors of `owner` still delay their compensations, in case it returns.
+    def _request_missed_publishes(self, owner: _Owner, outage: _Outage) -> None:
+        """If this member lacks a share of the chosen checkpoint, ask a member that has all of its own."""
+        sequence, request_key = owner.log.confirmed_sequence, (MissedPublishRequest, owner.contact.incarnation)
+        credited_number = get_cursor(self._state.ledger, Channel(owner.contact.incarnation, self._incarnation))
+        if credited_number is None or not owner.log.may_lack_shares(credited_number) or outage.missed_parts is not None:
+            return
+        self._has_open_outage = True
+        if owner.contact.peer_id in self._configuration.stripes_by_owner:
+            return
+        for contact in owner.list_witnesses():
+            reply, connection = outage.replies.get(contact.incarnation), self._connections.get_by_contact(contact)
+            if connection is None or Feature.SUM_RECOVERY not in connection.features:
+                continue
+            if reply is None or reply.complete_sequence >= sequence:
+                if request_key not in connection.requests:
+                    request = MissedPublishRequest(owner.contact.incarnation, sequence, dict(owner.publishes.digests))
+                    self._connections.send_request(connection, request, request_key)
+                return
 
-        Its sums would cancel them only in the same mean. That is slow between groups, across a partition, with a
-        dominant peer, or if the refunds wait for a full batch.
+    def _handle_missed_publishes(self, connection: Connection, reply: MissedPublishReply) -> None:
+        duration_s = self._connections.complete_request(connection, (MissedPublishRequest, reply.owner_incarnation))
+        owner = self._owners.get(reply.owner_incarnation)
+        if duration_s is None or not (owner and owner.report and owner.outage) or owner.outage.missed_parts is not None:
+            return
+        scale, publishes = to_float(owner.report.counted_weight), owner.publishes.take_missed(reply.publishes)
+        parts = [CodedBlock(each.stripe_index, scale, each.data) for each in publishes if scale]
+        for block in parts:
+            read_block(block, self._state.stripes)
+        owner.outage.missed_parts, self._check_at = parts, self._clock.now
+
+    def _contribute_flows(self, owner: _Owner, outage: _Outage) -> bool:
+        """Offer the flows that are known to be in the sums of `owner`. Return whether the wait for a total has ended.
+
+        A member's publishes are left out, since they are the part of the sums that it already has.
         """
-        if self._clock.now >= outage.started_at + tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s:
-            return False
-        if self._settings.small_batch_policy == "hold" or self._late_mass.has_dominant_peer:
+        if outage.contributor is None and not outage.is_compensated and (owner.log.flows or owner.is_in_group):
+            flows = [each for each in owner.log.flows if each.owner_sequence < math.inf]
+            outage.contributor = FlowContributor(
+                self._mixing_context,
+                self._sender,
+                owner.contact.incarnation,
+                owner.log.confirmed_sequence,
+                [each for each in flows if not (each.is_publish and owner.is_in_group)],
+                owner.list_witnesses(),
+            )
+        if (contributor := outage.contributor) is None:
             return True
-        others = (each for each in owner.list_witnesses() if each.incarnation != self._incarnation)
-        return not (owner.is_in_only_group and all(map(self._connections.get_by_contact, others)))
+        for total, _ in outage.sums:
+            if self._incarnation in total.contributors or not (total.contributors and contributor.flows):
+                return True
+        if self._is_stopping and self._clock.is_due(contributor.started_at + self._max_collection_wait_s):
+            return True
+        has_collector = contributor.send_offer()
+        self._drain_loopback()
+        return not has_collector
+
+    def _find_due_time(self, owner: _Owner, outage: _Outage) -> float:
+        """Return the swarm time until which the neighbors of `owner` delay their compensations, in case it returns.
+
+        They wait if the flows of a gossip partner or an absent member may be missing from the total, which can magnify
+        an update, and if refunds would wait for a full batch.
+        """
+        if outage.sums:
+            return outage.sums[0][0].due_at
+        clock, others = self._clock, (each for each in owner.list_witnesses() if each.incarnation != self._incarnation)
+        is_complete = owner.is_in_only_group and all(map(self._connections.get_by_contact, others))
+        if is_complete and self._settings.small_batch_policy != "hold" and not self._late_mass.has_dominant_peer:
+            return clock.swarm_time
+        first_round = math.ceil((clock.swarm_time + outage.started_at - clock.now) / clock.period_s)
+        return (first_round + tuning.MAX_WITHHOLDING_ROUNDS) * clock.period_s
 
     def _must_delay_compensation(self, owner: _Owner, outage: _Outage) -> bool:
-        """Return whether the flows with `owner` wait for its return, or for a round in which gossip can spread them."""
-        clock, flows = self._clock, owner.log.flows
-        if not flows or self._is_stopping:
+        """Return whether to wait for the return of `owner`, or for a round in which gossip can spread the mass."""
+        clock = self._clock
+        if not owner.has_due_compensation or self._is_stopping:
             return False
-        is_late = clock.now > clock.get_time(clock.swarm_round + tuning.GOSSIP_START_PHASE)
-        has_sum_flow = any(each.location is Location.SUM for each in flows)
-        return self._is_awaiting_return(owner, outage) or (is_late and has_sum_flow)
+        is_late = clock.now > clock.get_time(clock.swarm_round + tuning.BATCH_PHASES[0])
+        return clock.swarm_time < self._find_due_time(owner, outage) or (is_late and not owner.is_in_only_group)
+
+    def _compensate_outage(self, owner: _Owner, outage: _Outage) -> list[Recovered]:
+        """Compensate this peer's parts of the sums of `owner`, and the flows that are in none of those sums."""
+        contributor, flows, events = outage.contributor, owner.log.flows, list[Recovered]()
+        outage.contributor, owner.log.flows, outage.is_compensated = None, [], True
+        if owner.report is None:
+            return []
+        due_at = max(self._clock.swarm_time, self._find_due_time(owner, outage))
+        is_summed = any(self._incarnation in each.contributors for each, _ in outage.sums)
+        is_refused = any(not each.contributors for each, _ in outage.sums)
+        if contributor is not None and (is_summed or (contributor.has_uploaded and not is_refused)):
+            share_ids = {(each.channel, each.number) for each in contributor.flows}
+            flows = [each for each in flows if (each.channel, each.number) not in share_ids]
+            for index in sorted({each.block.stripe_index for each in contributor.flows if each.has_update}):
+                self._doubts.record_sum(owner.contact, index, due_at if is_summed else math.inf)
+        if self._clock.swarm_time < due_at and not any(each.contributors for each, _ in outage.sums):
+            # Reverting the publishes would remove updates that nobody has recovered yet.
+            flows = [each for each in flows if not each.is_publish]
+        for parts in (outage.missed_parts or [], *(each for _, each in outage.sums)):
+            events += [self._compensate_part(owner.contact, each, owner.report.sealing_key) for each in parts]
+            parts.clear()
+        for flow in flows:
+            events += self._compensate_flow(owner.contact, flow, owner.report.sealing_key)
+        return events
 
     def _poll_witnesses(self, owner: _Owner, outage: _Outage) -> None:
         """Dial `owner`. Once it has had the time to answer, ask each witness for its vote or decision."""
@@ -336,9 +598,10 @@ class SumRecovery(MixingComponent):
         if connections.connect(owner.contact) is not None:
             return
         is_urgent = self._is_stopping and connections.has_failed(owner.contact, owner.waiting_since)
-        if not is_urgent and clock.now < outage.started_at + connections.timeouts.owner_unreachable_s:
+        is_early = clock.now < outage.started_at + connections.timeouts.owner_unreachable_s
+        if is_early and not (is_urgent or outage.is_requested):
             return
-        outage.polled_at, outage.is_requested = min(outage.polled_at, clock.now), False
+        outage.polled_at = min(outage.polled_at, clock.now)
         request = RecoveryRequest(owner.contact.incarnation)
         for contact in owner.list_witnesses():
             if contact.peer_id != self._state.ledger.peer_id:
@@ -393,19 +656,42 @@ class SumRecovery(MixingComponent):
             reply = outage.vote = outage.vote or reply
         return reply
 
-    def _compensate(self, owner: Contact, flow: Flow, sealing_key: bytes) -> list[Recovered]:
-        """Commit the negative of `flow` to `owner`. Return an event if that has changed the pending mass."""
-        block, index = replace(flow.block, scale=-flow.block.scale), flow.block.stripe_index
-        correction = Correction(late_weight=abs(block.scale))
+    def _compensate_part(self, owner: Contact, block: CodedBlock, sealing_key: bytes) -> Recovered:
+        """Add `block` to this disk, as if `owner` had returned that part of its sum."""
+        correction = self._commit_negative(owner, block, ShareKind.RETURN, sealing_key)
+        if self._is_heavy(block):
+            self._transfers.commit(self._state.own_contact, MassShare(ShareKind.RETURN, block, correction))
+        else:
+            self._late_mass.add_pending(block.stripe_index, correction)
+        return Recovered(block.stripe_index, None)
+
+    def _commit_negative(self, owner: Contact, block: CodedBlock, kind: ShareKind, sealing_key: bytes) -> Correction:
+        """Add `block` to the pending mass by committing its negative on the compensation channel to `owner`."""
+        share = MassShare(kind, replace(block, scale=-block.scale), Correction(late_weight=abs(block.scale)))
+        self._writer.write(UploadCommitted(owner, share, sealing_key, is_compensation=True), sync=True)
+        self._transfers.schedule_delivery([Channel.for_compensation(self._incarnation, owner.incarnation)])
         self._counters["shares_compensated"] += 1
+        return share.correction
+
+    def _is_heavy(self, block: CodedBlock) -> bool:
+        """Return whether `block` is meant for too much weight to be this peer's pending mass."""
+        return would_magnify(abs(block.scale), max(abs(self._state.holding.mixing_weight), self._state.joined_weight))
+
+    def _compensate_flow(self, owner: Contact, flow: Flow, sealing_key: bytes) -> list[Recovered]:
+        """Commit the negative of `flow` to `owner`. Return an event if that has changed the pending mass."""
+        index = flow.block.stripe_index
         if flow.location is Location.PENDING:
-            share = MassShare(ShareKind.UPDATE if flow.has_update else ShareKind.RETURN, block, correction)
-            self._writer.write(UploadCommitted(owner, share, sealing_key, is_compensation=True), sync=True)
-            self._transfers.schedule_delivery([Channel.for_compensation(self._incarnation, owner.incarnation)])
-            self._late_mass.add_pending(index, correction)
+            kind = ShareKind.UPDATE if flow.channel.is_upload else ShareKind.RETURN
+            self._late_mass.add_pending(index, self._commit_negative(owner, flow.block, kind, sealing_key))
             if flow.has_update:
+                self._writer.write(PrivateBitSet(index))
                 self._doubts.record_recovery(owner, index)
             return [Recovered(index, flow.published_count if flow.has_update else None)]
+        if flow.is_publish:
+            return [self._compensate_part(owner, flow.block, sealing_key)]
+        block = replace(flow.block, scale=-flow.block.scale)
+        correction = Correction(late_weight=abs(block.scale))
+        self._counters["shares_compensated"] += 1
         share = MassShare(ShareKind.GOSSIP, block, correction)
         # `Transfers.commit` would make the compensation a flow itself.
         self._writer.write(ShareCommitted(owner, share, Location.SUM), sync=True)
@@ -416,6 +702,14 @@ class SumRecovery(MixingComponent):
         else:
             self._late_mass.add_to_sum(index, correction, None)
         return []
+
+
+def _store_unclaimed_parts(owner: _Owner, outage: _Outage, member: Contact, total: RecoveredSum) -> None:
+    """Add the parts of `total` for `member` to those of this peer, unless this peer has ignored `total`."""
+    entry = owner.configuration.by_peer_id.get(member.peer_id) if owner.configuration else None
+    for known, parts in outage.sums:
+        if known.batch_id == total.batch_id and entry is not None and entry.weight:
+            parts += [CodedBlock(index, to_float(entry.weight), data) for index, data in total.data.items()]
 
 
 def _get_kind(share: MassShare | PublishShare) -> ShareKind:

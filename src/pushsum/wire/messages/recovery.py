@@ -4,12 +4,16 @@ import enum
 from dataclasses import dataclass, field
 from typing import Annotated
 
-from pushsum.base.constraints import MaxLength, StripeIndex, check_range
-from pushsum.codec.key_agreement import KEY_SIZE_BYTES
+from pushsum.base.arrays import Buffer
+from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmTime, check_range
+from pushsum.codec.batch_plan import SegmentDeclaration, SegmentFormat
+from pushsum.codec.key_agreement import KEY_SIZE_BYTES, check_public_key
 from pushsum.ledger.shares import Contact
+from pushsum.ledger.weights import MAX_UNITS, SignedPeerUnits
 
 MAX_CHECKPOINT_COUNT = 8
 MAX_WITNESS_COUNT = 3
+BatchId = Annotated[int, Range(0, 2**127)]
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,6 +58,9 @@ class CheckpointReport:
     # Of the receiver's compensation channel.
     sealing_key: bytes = field(repr=False)
     sequence: int
+    # The weight for which the owner keeps its sums: the receiver's, and that of all members.
+    counted_weight: SignedPeerUnits = 0
+    total_weight: Annotated[int, Range(-MAX_UNITS, MAX_UNITS)] = 0
 
     def check_invariants(self) -> None:
         check_range("the size of sealing_key", len(self.sealing_key), KEY_SIZE_BYTES, KEY_SIZE_BYTES)
@@ -91,4 +98,113 @@ class RecoveryReply:
     untracked_sequence: int = 0
 
 
-RecoveryMessage = CheckpointReport | RecoveryRequest | RecoveryReply
+@dataclass(frozen=True, slots=True)
+class FlowOffer:
+    """Asks one of a lost owner's members to add the sender's flows after a checkpoint to those of other neighbors."""
+
+    owner_incarnation: int
+    checkpoint_sequence: int
+    # Empty if the sender has no flows, and only waits for a `RecoveredSum`.
+    declarations: dict[StripeIndex, tuple[SegmentDeclaration, ...]]
+    # The stripes on which the flows have an update.
+    update_stripes: tuple[StripeIndex, ...]
+    public_key: bytes
+
+    def check_invariants(self) -> None:
+        check_public_key(self.public_key)
+
+
+@dataclass(frozen=True, slots=True)
+class FlowOfferRefusal:
+    """The sender collects no flows for that owner and checkpoint."""
+
+    owner_incarnation: int
+
+
+@dataclass(frozen=True, slots=True)
+class StripePlan:
+    formats: tuple[SegmentFormat, ...]
+    limits: tuple[int, ...]
+    # Whether the stripe's sum will have fewer than `min_aggregation_count` updates.
+    is_exposed: bool
+
+
+@dataclass(frozen=True, slots=True)
+class FlowInvitation:
+    owner_incarnation: int
+    # The masks of a stripe are derived from this number plus its index.
+    batch_id: BatchId
+    plans: dict[StripeIndex, StripePlan]
+    # The public keys of the receiver's neighbors in the batch's ring.
+    previous_key: bytes
+    next_key: bytes
+
+    def check_invariants(self) -> None:
+        check_public_key(self.previous_key)
+        check_public_key(self.next_key)
+
+
+@dataclass(frozen=True, slots=True)
+class MaskedFlows:
+    """Answers a `FlowInvitation`. It moves no mass."""
+
+    owner_incarnation: int
+    batch_id: BatchId
+    # For each stripe of the invitation. Empty if the sender declines.
+    data: dict[StripeIndex, Buffer]
+
+
+@dataclass(frozen=True, slots=True)
+class RecoveredSum:
+    """The total of the flows of one batch. It is repeated until it is acknowledged."""
+
+    owner_incarnation: int
+    checkpoint_sequence: int
+    batch_id: BatchId
+    # The incarnations whose flows it has. Empty if the receiver's offer is in no batch.
+    contributors: tuple[int, ...]
+    # Coded vectors of the part for one unit of weight, if the owner counted `total_weight`.
+    # Empty unless the receiver is a member.
+    data: dict[StripeIndex, Buffer]
+    total_weight: Annotated[int, Range(1, MAX_UNITS)]
+    # When all neighbors compensate, unless the owner has returned.
+    due_at: SwarmTime
+    # The receiver's incarnation that was the owner's neighbor.
+    receiver_incarnation: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class RecoveredSumAcknowledgment:
+    owner_incarnation: int
+    batch_id: BatchId
+    # False if the sender cannot compensate its part and has not done so, which leaves that to the collector.
+    is_claimed: bool
+
+
+@dataclass(frozen=True, slots=True)
+class MissedPublishRequest:
+    """Asks another member for a lost owner's publishes up to a checkpoint, which the sender has not received."""
+
+    owner_incarnation: int
+    checkpoint_sequence: int
+    # Of the sender's estimate when it last followed that owner.
+    digests: dict[StripeIndex, int]
+
+
+@dataclass(frozen=True, slots=True)
+class MissedPublish:
+    stripe_index: StripeIndex
+    base_digest: int
+    data: Buffer
+
+
+@dataclass(frozen=True, slots=True)
+class MissedPublishReply:
+    owner_incarnation: int
+    publishes: tuple[MissedPublish, ...]
+
+
+FlowMessage = FlowOffer | FlowOfferRefusal | FlowInvitation | MaskedFlows | RecoveredSum | RecoveredSumAcknowledgment
+RecoveryMessage = (
+    CheckpointReport | RecoveryRequest | RecoveryReply | FlowMessage | MissedPublishRequest | MissedPublishReply
+)
