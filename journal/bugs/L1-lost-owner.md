@@ -10,8 +10,8 @@ is lost is all that the owner received less all that it delivered, so no member 
 the owner must reverse the same round, or none.
 
 **Fix.** Neighbors keep their shares until the owner confirms a checkpoint. If it vanishes, its members vote on one checkpoint,
-and all neighbors compensate their later shares ([architecture](../../docs/architecture.md#recovering-a-lost-owners-sums)).
-[L60](L60-incomplete-recovery.md) has the cases that remain. The fix caused [W100](W100-compensation-absent.md) and
+add up all later shares, and compensate their parts of the total ([architecture](../../docs/architecture.md#recovering-a-lost-owners-sums)).
+[L60](L60-incomplete-recovery.md) has the cases that remain. In the first version, each neighbor compensated its own shares, which caused [W100](W100-compensation-absent.md) and
 [W101](W101-successor-reads-compensation.md).
 
 **Test.** `tests/protocol/test_uninstalls.py`, `test_sum_recovery.py`, `tests/model/test_recovery_model.py` and
@@ -19,7 +19,7 @@ and all neighbors compensate their later shares ([architecture](../../docs/archi
 
 **Cost.** Among 96 simulated peers, control traffic rose from 29 to 39 kB a peer and round, which is 0.1% of all bytes at 5M parameters.
 The recovery modules take 3% of a profiled simulation. With 10 peers that all train, the kept shares peaked at 2.6 bytes a parameter
-of memory. Nothing is written until a recovery, which saves each reverted share and keeps it while the owner is absent, or forever.
+of memory. Nothing is written until a recovery, which saves each compensation and keeps it while the owner is absent, or forever.
 
 ## Attempts that failed
 

@@ -1,4 +1,4 @@
-# L60: a second fault leaves a lost owner's sums partly unrecovered (open)
+# L60: a second fault leaves a lost owner's sums partly unrecovered (partly open)
 
 **Found by.** The tests of the fix for [L1](L1-lost-owner.md).
 
@@ -6,16 +6,18 @@
 
 **Cause.** Neighbors keep their shares with an owner in memory only.
 
-**Fix.** Open. These cases remain:
+**Fix.** In part. The neighbors now add up their shares right after the vote, so they are needed for about 3 rounds instead of 34. The collector
+compensates the part of a member that restarts after that. These cases remain:
 
-| Case | Result |
+| Case | Result if the owner never returns |
 |---|---|
-| A neighbor is killed before it has compensated; or it stops or gets new settings before the vote | A member's upload is lost. A gossip partner's exchange counts on one side only. |
+| A neighbor stops or gets new settings before the vote | A member's upload is lost. A gossip partner's exchange counts on one side only. |
+| The collector is killed before it has compensated | Its own part is lost. |
 | Half of the owner's other members are absent | No decision, since the absent ones may have a later checkpoint. |
 | A neighbor runs 0.3 | It keeps no shares. Its upload is lost, and any other share with it cancels the recovery. |
 
-Saving the shares would help only a neighbor that restarts within the 60 rounds for which the others remember their decision.
+Saving the shares was not built. A member that restarts misses the batch, so a later one would expose its update to the whole group.
 
-**Test.** `test_a_member_that_restarts_before_the_recovery_loses_no_update`, expected to fail.
+**Test.** `test_a_member_that_restarts_during_the_delay_changes_no_coefficient`. `test_a_member_that_restarts_before_the_recovery_loses_no_update` is expected to fail.
 
-**Cost.** None.
+**Cost.** That of [W100](W100-compensation-absent.md).

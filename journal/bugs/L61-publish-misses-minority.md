@@ -1,4 +1,4 @@
-# L61: a lost owner's publish that has missed a minority loses their parts (open)
+# L61: a lost owner's publish that has missed a minority loses their parts (partly open)
 
 **Found by.** A language model's independent check of the fix for [L1](L1-lost-owner.md).
 
@@ -6,10 +6,12 @@
 
 **Cause.** That member's parts are only on the lost disk.
 
-**Fix.** Open. The first recovery reverted such a publish everywhere. That was exact for the remaining members, but erased the published
-updates of the owner and of members that had left. The lagging member could instead get the publish from another member, credit it and
-commit its negative to the owner. That was not built.
+**Fix.** The lagging member asks another for the publishes that follow its last estimate, and compensates its parts of them.
+Members keep a publish only until the owner confirms it, which waits about 3 rounds for a lagging member. A longer backlog is still lost:
+keeping all 16 rounds of one would take that many coded models of memory.
 
-**Test.** `test_a_publish_that_has_missed_members_loses_no_update[1]`, expected to fail.
+The first recovery reverted such a publish everywhere, which erased the published updates of the owner and of members that had left.
 
-**Cost.** None.
+**Test.** `test_a_publish_that_has_missed_members_loses_no_update[1]`. `test_a_long_backlog_of_publishes_loses_no_update` is expected to fail.
+
+**Cost.** One request after a failure.

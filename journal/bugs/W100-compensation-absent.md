@@ -1,4 +1,4 @@
-# W100: a recovered update counts twice if its compensation is absent when the owner returns (open)
+# W100: a recovered update counts twice if its compensation is absent when the owner returns (partly open)
 
 **Found by.** A language model's independent check of the fix for [L1](L1-lost-owner.md), which caused it.
 
@@ -8,19 +8,25 @@ restarted and then suspended, which keeps an earlier run's uploads on its disk, 
 
 **Cause.** The compensation is on the member's disk, or its successor's. The owner cannot remove one upload from a masked sum.
 
-**Fix.** Open; none was built. The fix for L1 stays, since L1 lost a stripe of every member's update to one fault, and this needs
-two faults for one member's stripe. A copy of the compensation does not help: a refund is credited on the member's side, so two
-copies would both be refunded.
+**Fix.** The rule was replaced. A returning owner divides its sum among its former members by weight, but each member had taken back its own upload.
+The two cancelled only in the total over all members. Now the neighbors add up their shares under masks, and each member compensates the part
+that the owner owes it ([architecture](../../docs/architecture.md#recovering-a-lost-owners-sums)). The part and the refund meet on one disk, or
+both wait for it. That also ends [W101](W101-successor-reads-compensation.md) and [W102](W102-refund-precedes-sum.md).
 
-Nor can the owner withhold or void its sum until all have answered. A partitioned owner has divided and partly published it by then, and
-voiding it is exact only if every neighbor has compensated.
+One case stays open. The survivors cannot tell an upload that the owner never read from one whose acknowledgment was lost. The owner returns the first
+whole and the second in parts, so either compensation is wrong for one of them. The member assumes the first, since the second needs a failure
+within one message delay of the sum. An acknowledged upload is compensated in that way too if no collector takes it, or `hold` keeps it out of a small batch.
 
-A member that is only stopped later uploads its refund alone, which exposes that stripe as any lone update does.
+**Test.** `tests/protocol/test_owner_return.py`, and `test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_returns`,
+whose case without an acknowledgment is expected to fail.
 
-A possible design sums the recovered uploads in a masked batch of their own. The new owner then commits the negative of that sum to the
-former owner as an ordinary share. Any peer could keep a copy of it, and the former owner's cursor would credit it once. That would also end
-[W101](W101-successor-reads-compensation.md). The audit and the simulator's oracle have no notion of such copies.
+**Cost.** A recovery sends each of the owner's stripes once from every neighbor to the collector, and once back to every member. It does so also if the
+owner returns within the 30 rounds. The feature has a new bit, so a peer with the earlier recovery takes no part.
 
-**Test.** `test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_returns`, expected to fail.
+## Rejected
 
-**Cost.** None.
+| Option | Reason |
+|---|---|
+| The returning owner voids its sums | That is exact only if every neighbor has compensated. A partitioned owner has already divided and partly published them. |
+| Copies of a member's compensation | A refund is credited on the member's side, so both copies would be refunded. |
+| The collector commits the negative of the whole sum to the owner, and others keep copies | The owner has divided its sum before a copy finds it, so the two enter in different groups. |

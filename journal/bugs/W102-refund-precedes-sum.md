@@ -1,4 +1,4 @@
-# W102: a recovered update can count negatively while its owner returns (open)
+# W102: a recovered update can count negatively while its owner returns
 
 **Found by.** The tests of the fix for [L1](L1-lost-owner.md), which caused it, and a language model's independent check.
 
@@ -7,9 +7,10 @@ It was exact afterwards. After a switch to pairs, it counts -0.75 times on its o
 
 **Cause.** The refund of a compensation and the owner's sum cancel, but enter on different peers and at different times.
 
-**Fix.** In part. A compensation now waits 30 rounds while a second member is absent too, so a shorter partition causes none. One of
-those runs was repeated, and had no negative coefficient. [W100](W100-compensation-absent.md) has a design in which both enter on one disk.
+**Fix.** A member compensates the part that the owner will send it ([W100](W100-compensation-absent.md)). The refund waits for that part, and
+both enter in one step (`transfer/compensation_refunds.py`). A longer delay before the compensation had only made the bug rarer.
 
-**Test.** `test_a_recovered_update_never_counts_negatively_when_its_owner_returns`, expected to fail.
+**Test.** `test_a_recovered_update_never_counts_negatively_when_its_owner_returns`, `test_new_settings_during_the_delay_lose_no_update`,
+and `test_each_update_counts_once_throughout_the_return_of_its_owner`.
 
-**Cost.** None.
+**Cost.** What a recovered owner's parts add, such as its own update, enters one round later.

@@ -132,6 +132,17 @@ def test_a_publish_that_has_missed_members_loses_no_update(missed_count):
     assert_has_updates(swarm, survivors)
 
 
+@pytest.mark.xfail(reason="L61", strict=True, raises=AssertionError)
+def test_a_long_backlog_of_publishes_loses_no_update():
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    drop_publishes(swarm, owner, survivors[:1])
+    swarm.run_rounds(5)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors)
+
+
 def test_one_lagging_member_does_not_erase_the_published_update_of_the_owner():
     swarm = create_swarm("abcdef", stripe_count=1)
     (owner,) = list_owners(swarm)
@@ -367,10 +378,15 @@ def test_a_member_that_restarts_before_the_recovery_loses_no_update():
     assert_has_updates(swarm, survivors)
 
 
-def test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_returns():
-    swarm, owner, survivors = start_updates()
-    swarm.run_rounds(0.6)
-    swarm.devices[owner].stop()
+@pytest.mark.parametrize(
+    "is_acknowledged",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="W100", strict=True, raises=AssertionError))],
+)
+def test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_returns(is_acknowledged):
+    swarm, owner, survivors = start_updates() if is_acknowledged else stop_owner_before_outcome()
+    if is_acknowledged:
+        swarm.run_rounds(0.6)
+        swarm.devices[owner].stop()
     swarm.run_rounds(_RECOVERY_ROUNDS)
     swarm.destroy_disk(survivors[-1])
     swarm.devices[owner].start()

@@ -78,7 +78,7 @@ _DESCRIPTIONS = {
     "rounds_since_mix": "Rounds since the estimate last mixed.",
     "settings_version": "The version of the signed settings that the peer uses.",
     "settled_update_index": "The index up to which each update is published or in doubt.",
-    "shares_compensated": "Shares to or from a lost owner that this peer has reverted.",
+    "shares_compensated": "Parts of a lost owner's sums, and shares with it, that this peer has compensated.",
     "shares_received": "Shares credited.",
     "shares_sent": "Shares sent, repetitions included.",
     "snapshots": "Snapshots of the state written.",
