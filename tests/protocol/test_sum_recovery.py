@@ -310,7 +310,7 @@ def test_new_settings_during_the_delay_lose_no_update():
 def test_a_successor_cannot_read_a_compensation_while_the_owner_is_absent():
     swarm, _, survivors = stop_owner_before_outcome()
     swarm.run_rounds(_RECOVERY_ROUNDS)
-    (outbox,) = (each for key, each in swarm.devices[survivors[-1]].state.outboxes.items() if key.is_upload)
+    (outbox,) = (each for key, each in swarm.devices[survivors[-1]].state.outboxes.items() if key.is_compensation)
     secrets = bytes(outbox.shares[0].block.data), outbox.sealing_key
     complete_handover(swarm, survivors[-1], is_permanent=True)
     for name in survivors[:-1]:

@@ -15,6 +15,7 @@ from pushsum.base import tuning
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.shares import Contact
+from pushsum.ledger.weights import to_float
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.overlay.connections import Connection
 from pushsum.wire.configuration import GroupConfiguration
@@ -42,7 +43,7 @@ class _Reported(NamedTuple):
     confirmed_sequence: int
     untracked_sequence: int
     witnesses: tuple[Contact, ...] | None
-    weights: tuple[int, int]
+    weights: tuple[float, float]
 
 
 class Checkpointer(MixingComponent):
@@ -119,7 +120,7 @@ class Checkpointer(MixingComponent):
             return
         is_member, previous = incarnation in self._members, self._reported.get(connection)
         group, taken_at = self._group.configuration, previous.taken_at if previous else -math.inf
-        is_member &= connection.contact.peer_id in group.by_peer_id
+        member = group.by_peer_id.get(connection.contact.peer_id)
         entries = [
             each
             for each in self._entries
@@ -132,7 +133,7 @@ class Checkpointer(MixingComponent):
             self._confirmed_sequence,
             self._untracked_sequence * is_member,
             None if is_member else self._list_witnesses(),
-            (group.by_peer_id[connection.contact.peer_id].weight, group.weight) if is_member else (0, 0),
+            (to_float(member.weight), to_float(max(0, group.weight))) if is_member and member else (0.0, 0.0),
         )
         if reported != previous:
             self._reported[connection] = reported

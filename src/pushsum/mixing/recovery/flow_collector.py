@@ -17,7 +17,6 @@ from pushsum.base.arrays import Array, Buffer
 from pushsum.codec.batch_plan import Rounding, SegmentDeclaration, check_declarations, plan_batch
 from pushsum.codec.masking import BatchCodec
 from pushsum.ledger.shares import Contact
-from pushsum.ledger.weights import to_float
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.recovery.flow_sender import FlowSender
 from pushsum.overlay.connections import Connection
@@ -59,8 +58,8 @@ class FlowCollector(MixingComponent):
         sender: FlowSender,
         first_offer: FlowOffer,
         members: Sequence[Contact],
-        total_weight: int,
-        divisor_weight: int,
+        total_weight: float,
+        divisor_weight: float,
         find_due_time: Callable[[], float],
     ) -> None:
         super().__init__(context)
@@ -210,7 +209,7 @@ class FlowCollector(MixingComponent):
         self._batch, self._queued_at = None, min(self._queued_at, self._clock.now)
 
     def _sum_batch(self, batch: _Batch) -> None:
-        factor = 1 / to_float(self._divisor_weight)
+        factor = 1 / self._divisor_weight
         data: dict[int, Buffer] = {
             index: codec.encode_plain(codec.convert_to_indexes(batch.residues[index]), factor)
             for index, codec in batch.codecs.items()

@@ -31,7 +31,7 @@ from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, Pu
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.events import Recovered, Released
-from pushsum.mixing.heavy_shares import would_magnify
+from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION, would_magnify
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.recovery.checkpointer import Checkpointer, rank_witnesses
 from pushsum.mixing.recovery.flow_collector import FlowCollector
@@ -317,7 +317,7 @@ class SumRecovery(MixingComponent):
     def _find_collector(self, owner: _Owner, outage: _Outage, offer: FlowOffer) -> FlowCollector | None:
         """Return the collector for `offer`. Create it if this peer is a member, and a connected member has a part."""
         report, members, own_id = owner.report, owner.configuration, self._state.ledger.peer_id
-        if report is None or report.total_weight <= 0 or members is None:
+        if report is None or report.total_weight < to_float(1) or members is None:
             return None
         has_weight = any(
             each.weight > 0 and (each.contact.peer_id == own_id or self._connections.get_by_contact(each.contact))
@@ -326,8 +326,8 @@ class SumRecovery(MixingComponent):
         if outage.collector is None and has_weight and not self._is_stopping:
             find_due_time = partial(self._find_due_time, owner, outage)
             # Between groups, the owner's own part has more of its members' updates than its weight is due.
-            divisor_weight = report.total_weight - members.by_peer_id[owner.contact.peer_id].weight
-            if owner.is_in_only_group or would_magnify(to_float(report.total_weight), max(0, divisor_weight)):
+            divisor_weight = report.total_weight - to_float(members.by_peer_id[owner.contact.peer_id].weight)
+            if owner.is_in_only_group or report.total_weight > MAX_MAGNIFICATION * divisor_weight:
                 divisor_weight = report.total_weight
             weights = report.total_weight, divisor_weight
             outage.collector = FlowCollector(
@@ -343,7 +343,7 @@ class SumRecovery(MixingComponent):
         if header in known or any(set(each.contributors).intersection(total.contributors) for each in known):
             return
         if report is not None and report.counted_weight and report.total_weight > 0:
-            scale = to_float(report.counted_weight) * (total.total_weight / report.total_weight)
+            scale = report.counted_weight * (total.total_weight / report.total_weight)
             parts = [CodedBlock(index, scale, data) for index, data in total.data.items()]
         for block in parts:
             read_block(block, self._state.stripes)
@@ -513,7 +513,7 @@ class SumRecovery(MixingComponent):
         owner = self._owners.get(reply.owner_incarnation)
         if duration_s is None or not (owner and owner.report and owner.outage) or owner.outage.missed_parts is not None:
             return
-        scale, publishes = to_float(owner.report.counted_weight), owner.publishes.take_missed(reply.publishes)
+        scale, publishes = owner.report.counted_weight, owner.publishes.take_missed(reply.publishes)
         parts = [CodedBlock(each.stripe_index, scale, each.data) for each in publishes if scale]
         for block in parts:
             read_block(block, self._state.stripes)

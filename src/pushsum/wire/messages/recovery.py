@@ -9,10 +9,11 @@ from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmTime, c
 from pushsum.codec.batch_plan import SegmentDeclaration, SegmentFormat
 from pushsum.codec.key_agreement import KEY_SIZE_BYTES, check_public_key
 from pushsum.ledger.shares import Contact
-from pushsum.ledger.weights import MAX_UNITS, SignedPeerUnits
+from pushsum.ledger.weights import MAX_UNITS, Weight, to_float
 
 MAX_CHECKPOINT_COUNT = 8
 MAX_WITNESS_COUNT = 3
+_MAX_WEIGHT = to_float(MAX_UNITS)
 BatchId = Annotated[int, Range(0, 2**127)]
 
 
@@ -59,8 +60,8 @@ class CheckpointReport:
     sealing_key: bytes = field(repr=False)
     sequence: int
     # The weight for which the owner keeps its sums: the receiver's, and that of all members.
-    counted_weight: SignedPeerUnits = 0
-    total_weight: Annotated[int, Range(-MAX_UNITS, MAX_UNITS)] = 0
+    counted_weight: Annotated[float, Range(-_MAX_WEIGHT, _MAX_WEIGHT)] = 0.0
+    total_weight: Weight = 0.0
 
     def check_invariants(self) -> None:
         check_range("the size of sealing_key", len(self.sealing_key), KEY_SIZE_BYTES, KEY_SIZE_BYTES)
@@ -166,7 +167,7 @@ class RecoveredSum:
     # Coded vectors of the part for one unit of weight, if the owner counted `total_weight`.
     # Empty unless the receiver is a member.
     data: dict[StripeIndex, Buffer]
-    total_weight: Annotated[int, Range(1, MAX_UNITS)]
+    total_weight: Weight
     # When all neighbors compensate, unless the owner has returned.
     due_at: SwarmTime
     # The receiver's incarnation that was the owner's neighbor.
