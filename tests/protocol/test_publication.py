@@ -242,6 +242,7 @@ def test_a_second_doubt_with_the_same_owner_leaves_the_updates_between_them_publ
 
 def test_a_returned_part_keeps_an_update_in_doubt_with_the_member_itself():
     swarm, member, _, owner = stop_owner_before_publish("plain")
+    restart_peer(swarm, member.name)
     swarm.run_rounds(4)
     own_id, publications = member.state.ledger.peer_id, member.state.publications
     owner.start()
