@@ -19,7 +19,7 @@ from pushsum.mixing.events import Released
 from pushsum.mixing.member.publication import add_doubt
 
 # The `Doubt.holder_id` of updates whose parts the other members compensate before the swarm time `Doubt.sent_at`.
-MEMBERS_ID = 1
+MEMBERS_ID = 3
 
 
 class RecoveredDoubts(MixingComponent):
