@@ -79,7 +79,6 @@ def test_a_report_that_crosses_a_split_does_not_add_its_member_again():
     assert not swarm.run_rounds(2, lambda: len(mixer.configuration.members) > 3)
 
 
-@pytest.mark.xfail(reason="W5", strict=True)
 def test_a_late_gossip_share_makes_no_update_negative(monkeypatch):
     """The share of d lowers the mean of b by two thirds. It arrives after an exchange with f has done the same."""
     for name in "cdef":

@@ -284,12 +284,7 @@ def test_a_report_that_a_batch_outcome_has_overtaken_does_not_publish_the_upload
     ids=["rebase after the publish", "request before the upload", "owner change after a return"],
 )
 def test_an_update_that_is_not_in_the_estimate_is_not_reported_as_published(seed):
-    assert not [check for check in run_seed(seed).failures if (seed, check) != (700112, "stability")]
-
-
-@pytest.mark.xfail(reason="W154", raises=AssertionError)
-def test_the_mass_kill_of_seed_700112_does_not_move_the_survivors():
-    assert "stability" not in run_seed(700112).failures
+    assert not run_seed(seed).failures
 
 
 def test_a_doubt_ends_although_the_member_missed_its_owners_departure():

@@ -10,7 +10,7 @@ from pushsum.mixing.owner import publish
 from pushsum.testing.simulator.history import PromiseViolationError
 from pushsum.testing.simulator.marked_workload import RoundedMarkedWorkload
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence, wait_for_publication
-from pushsum.wire.messages import OwnerReport
+from pushsum.wire.messages import Delivery, OwnerReport
 from tests.protocol.support import (
     add_peer,
     create_swarm,
@@ -97,7 +97,8 @@ def test_a_doubt_lasts_while_other_members_have_their_parts_of_the_sum_pending(m
     assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
-def test_a_publish_is_not_complete_while_the_other_group_awaits_a_correction(monkeypatch):
+@pytest.mark.parametrize("has_new_owner", [False, True])
+def test_a_publish_is_not_complete_while_the_other_group_awaits_a_correction(has_new_owner, monkeypatch):
     swarm = create_swarm("abcdef", stripe_count=1, group_size=4)
     swarm.run_rounds(6)
     owner, partner = list_owners(swarm)
@@ -109,17 +110,35 @@ def test_a_publish_is_not_complete_while_the_other_group_awaits_a_correction(mon
         return message
 
     with monkeypatch.context() as patch:
-        patch.setattr(get_protocol(swarm, partner).mixer.gate, "check_gossip", lambda: Wait(WaitReason.CORRECTION))
+        others = {each for each in swarm.devices if find_coordinator(swarm, each) == find_coordinator(swarm, partner)}
+        for name in others if has_new_owner else [partner]:
+            patch.setattr(get_protocol(swarm, name).mixer.gate, "check_gossip", lambda: Wait(WaitReason.CORRECTION))
         swarm.run_rounds(1.5)
+        if has_new_owner:
+            set_owner(swarm, owner := min(swarm.devices.keys() - others - {owner}))
         swarm.network.intercept = record_flags
         swarm.run_rounds(8)
     assert flags and not any(flags)
     wait_until(swarm, lambda: flags[-1])
 
 
-@pytest.mark.parametrize(
-    "weight", [3.0, pytest.param(0.3, marks=pytest.mark.xfail(reason="W126", strict=True, raises=AssertionError))]
-)
+def test_a_publish_is_not_complete_while_a_member_of_another_group_uploads_in_installments(monkeypatch):
+    swarm = create_swarm("abcdef", stripe_count=1, group_size=4)
+    swarm.run_rounds(6)
+    name = find_non_owner(swarm)
+    receipt = submit_update(swarm, name, 6.0)
+    wait_for_convergence(swarm)
+    other = next(each for each in swarm.devices if find_coordinator(swarm, each) != find_coordinator(swarm, name))
+    uploader = get_protocol(swarm, other).mixer.uploader
+    with monkeypatch.context() as patch:
+        patch.setattr(type(uploader), "has_installments", property(lambda self: self is uploader))
+        swarm.run_rounds(2)
+        get_protocol(swarm, name).mixer.publication.record_rebase(0)
+        assert not swarm.run_rounds(8, lambda: is_published(swarm.devices[name], receipt))
+    wait_until(swarm, lambda: is_published(swarm.devices[name], receipt), max_rounds=4)
+
+
+@pytest.mark.parametrize("weight", [3.0, 0.3, 0.05])
 def test_an_update_is_not_published_while_its_part_for_weight_in_transit_is_returned(weight, monkeypatch):
     swarm = create_swarm("abc", stripe_count=1, upload_mode="plain")
     phone = add_peer(swarm, "phone", weight=weight, is_dial_only=True)
@@ -137,6 +156,37 @@ def test_an_update_is_not_published_while_its_part_for_weight_in_transit_is_retu
         swarm.run_rounds(3, lambda: is_published(swarm.devices[name], receipt))
     wait_until(swarm, lambda: is_published(swarm.devices[name], receipt))
     assert swarm.devices[name].get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
+
+
+def test_an_update_is_not_published_while_the_sum_has_one_of_two_opposite_corrections():
+    swarm = create_swarm("abc", stripe_count=1, upload_mode="plain")
+    phone = add_peer(swarm, "phone", weight=3.0, is_dial_only=True)
+    wait_for_convergence(swarm)
+    coordinator = find_coordinator(swarm, "phone")
+    owner, name = (each for each in "abc" if each != coordinator)
+    device, blocked_names, published_values = swarm.devices[name], {coordinator, owner}, []
+
+    def drop_deliveries(sender, receiver, message):
+        return None if sender == "phone" and receiver in blocked_names and isinstance(message, Delivery) else message
+
+    def record_value():
+        if device.node.core.is_serving_update(receipt.update_index):
+            published_values.append(device.state.holding.estimate[0] * 6)
+
+    set_owner(swarm, owner)
+    swarm.run_rounds(1.1 - swarm.scheduler.now / swarm.period_s % 1)
+    receipt = submit_update(swarm, name, 6.0)
+    swarm.run_rounds(0.8)
+    swarm.network.intercept = drop_deliveries
+    phone.hand_over(10 * swarm.period_s, is_permanent=False)
+    swarm.run_rounds(0.2, record_value)
+    assert phone.state.holding.weight == 0
+    blocked_names.remove(coordinator)
+    swarm.run_rounds(2.5, record_value)
+    blocked_names.clear()
+    swarm.run_rounds(6, record_value)
+    assert is_published(device, receipt)
+    assert min(published_values) > 0.99
 
 
 def test_the_only_peer_keeps_its_update_published_across_a_restart():

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from pushsum.testing.simulator.stability import TARGET_ERROR
-from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from pushsum.testing.simulator.swarm_checks import start_stability_check, wait_for_convergence
 from tests.protocol.support import FixedWorkload, create_swarm
+from tests.protocol.test_sum_recovery import assert_has_updates, start_updates
 
 SIZE = 300
 
@@ -31,3 +32,12 @@ def test_slow_survivors_hold_no_remainder_of_a_tensor_that_has_shrunk(upload_mod
         error = np.linalg.norm(swarm.devices["a"].get_estimate().tensors["w"] - average)
         assert error <= TARGET_ERROR * np.linalg.norm(average)
     assert swarm.devices["a"].get_estimate().is_current
+
+
+def test_a_swarm_is_not_settled_before_a_lost_owners_sums_are_recovered():
+    swarm, owner, survivors = start_updates("abcdefgh", group_size=5)
+    swarm.run_rounds(0.45)
+    swarm.destroy_disk(owner)
+    assert start_stability_check(swarm)
+    assert_has_updates(swarm, survivors, "abcdefgh")
+    swarm.run_rounds(40)

@@ -41,6 +41,8 @@ class GroupDiscovery(MixingComponent):
         """Pass the groups and the owners in `shuffle` to the components that look for them."""
         if shuffle.group is not None:
             self._formation.observe_group(connection, shuffle.group, is_direct=True)
+            if shuffle.group.weight > 0:
+                self._gossip.record_other_group(connection.contact.peer_id)
         for summary in filter(None, (shuffle.other_group, shuffle.group)):
             resolved = replace(summary, coordinator=connection.resolve(summary.coordinator))
             self._heavy_shares.observe_group(resolved, is_direct=summary is shuffle.group)

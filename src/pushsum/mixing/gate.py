@@ -173,7 +173,7 @@ class MixingGate(MixingComponent):
     def request_stripe_publish(self, index: int, swarm_weight: float, *, has_partners: bool) -> Wait | None:
         """Return why the stripe `index` may not be published in this round. Call it once a round.
 
-        `swarm_weight` is the connected weight, and `has_partners` says whether the stripe has a gossip partner.
+        `swarm_weight` is the connected weight, and `has_partners` says whether another group is known.
         """
         if round_count := self._late_mass.assess_publish(index, swarm_weight, has_partners=has_partners):
             self._withheld[index] = Wait(WaitReason.LATE_MASS, self._clock.now + round_count * self._clock.period_s)

@@ -8,13 +8,15 @@ come by both paths, and count twice. Late mass is credited and gossiped like any
   large negative correction is outstanding. A lighter group waits until it has averaged with such weight, or until the
   heaviest peer is taken to be gone.
 - Any group waits while much of its mean is stale mass that gossip has yet to spread.
+- A late share from another group subtracts a mean that this group may have passed on since, so an update can count
+  negatively. Any group waits until gossip has spread so much of it that no update can do so by `MAX_LATE_FRACTION`.
 
 Every wait ends after `MAX_WITHHOLDING_ROUNDS`, since connected peers must keep averaging. `gate.py` applies them.
 """
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from pushsum.base import tuning
 from pushsum.ledger.records import LateMassNoted
@@ -39,6 +41,8 @@ class _StripeAccount:
     unspread_weight: float
     # The weight for which the sum is kept.
     sum_weight: float
+    # Like `unspread_weight`, for the late shares from other groups.
+    foreign_weight: float = 0.0
     # When mass of the sum last crossed the group's boundary.
     exchanged_at: float = -math.inf
     # The weight of the corrections that have been in time since.
@@ -47,6 +51,8 @@ class _StripeAccount:
     is_corrected: bool = False
     has_late_share: bool = False
     withheld_count: int = 0
+    # The incarnations whose corrections have entered the sum since its last publish.
+    senders: set[int | None] = field(default_factory=set)
 
     def record_exchange(self, time: float) -> None:
         self.exchanged_at, self.corrected_weight = time, 0.0
@@ -109,6 +115,7 @@ class LateMass(MixingComponent):
         }
         for index in moved_stripes - self._state.holding.sums.keys():
             self._accounts[index].record_exchange(-math.inf)
+            self._accounts[index].senders.clear()
         for index in self._group.owned_stripes:
             self._accounts[index].sum_weight = abs(to_float(new.weight))
 
@@ -182,6 +189,9 @@ class LateMass(MixingComponent):
         account = self._accounts[index]
         if not correction.weight + correction.late_weight:
             return
+        account.senders.add(sender_incarnation)
+        if index not in self._group.owned_stripes:
+            account.sum_weight = max(account.sum_weight, correction.weight)
         # The members whose part of the sum no exchange has touched.
         weights = {
             each.contact.incarnation: each.weight
@@ -195,7 +205,14 @@ class LateMass(MixingComponent):
         max_weight = max(account.sum_weight, to_float(self._group.configuration.weight))
         account.late_weight = min(account.late_weight + late_weight, MAX_MAGNIFICATION * max_weight)
         account.unspread_weight = min(account.unspread_weight + correction.stale_weight, max_weight)
+        if sender_incarnation not in self._counted_at:
+            account.foreign_weight = min(account.foreign_weight + late_weight, max_weight)
         self._save_flag(account.late_weight)
+
+    def take_senders(self, index: int) -> set[int | None]:
+        """Return the incarnations whose corrections have entered the stripe's sum since the previous call."""
+        senders, self._accounts[index].senders = self._accounts[index].senders, set()
+        return senders
 
     def take_from_sum(self, index: int, fractions: Sequence[float] = (1.0,)) -> list[Correction]:
         """Remove `fractions` of the sum of the stripe `index`, and return what each carries."""
@@ -204,12 +221,15 @@ class LateMass(MixingComponent):
         account.sum_weight *= remainder
         account.late_weight *= remainder
         account.unspread_weight *= remainder
+        account.foreign_weight *= remainder
         account.record_exchange(self._clock.now)
         return [replace(whole * abs(fraction), base_digest=self._get_digest(index)) for fraction in fractions]
 
     def summarize_mean(self, index: int) -> MeanSummary:
         account, weight = self._accounts[index], to_float(self._group.configuration.weight)
-        return MeanSummary(weight, account.late_weight, account.unspread_weight, self.get_heaviest())
+        return MeanSummary(
+            weight, account.late_weight, account.unspread_weight, self.get_heaviest(), account.foreign_weight
+        )
 
     def start_exchange(self, index: int) -> None:
         self._accounts[index].record_exchange(self._clock.now)
@@ -229,6 +249,8 @@ class LateMass(MixingComponent):
             late_weight = fraction * (own.late_weight + partner.late_weight)
         account.late_weight = max(0.0, account.late_weight - own.late_weight) + late_weight
         account.unspread_weight = max(0.0, account.unspread_weight - own.unspread_weight) + unspread_weight
+        foreign_weight = deviation * math.hypot(own.foreign_weight, partner.foreign_weight)
+        account.foreign_weight = max(0.0, account.foreign_weight - own.foreign_weight) + foreign_weight
         self._save_flag(account.late_weight)
 
     def assess_publish(self, index: int, swarm_weight: float, *, has_partners: bool) -> int:
@@ -240,11 +262,14 @@ class LateMass(MixingComponent):
         heaviest_weight = self.get_heaviest().weight
         self._is_diluting = has_partners and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
         if account.withheld_count >= tuning.MAX_WITHHOLDING_ROUNDS:
-            account.late_weight = account.unspread_weight = 0.0
+            account.late_weight = account.unspread_weight = account.foreign_weight = 0.0
         account.unspread_weight *= has_partners
+        account.foreign_weight *= has_partners
         account.late_weight *= weight < heaviest_weight
         max_late_fraction = tuning.MAX_UNSPREAD_FRACTION if self._is_diluting else tuning.MAX_LATE_FRACTION
         is_spread = account.unspread_weight <= tuning.MAX_UNSPREAD_FRACTION * weight
+        # One update is at most `heaviest_weight / weight` of the mean that was subtracted.
+        is_spread &= account.foreign_weight * min(weight, heaviest_weight) <= tuning.MAX_LATE_FRACTION * weight**2
         is_safe = is_spread and account.late_weight <= max_late_fraction * weight
         account.withheld_count = 0 if is_safe else account.withheld_count + 1
         return 0 if is_safe else tuning.MAX_WITHHOLDING_ROUNDS + 1 - account.withheld_count
@@ -252,7 +277,8 @@ class LateMass(MixingComponent):
     def clear_sum(self, index: int) -> None:
         """Note that the mean equals the published estimate."""
         if not self.is_estimate_unverified:
-            self._accounts[index].late_weight = self._accounts[index].unspread_weight = 0.0
+            account = self._accounts[index]
+            account.late_weight = account.unspread_weight = account.foreign_weight = 0.0
 
     def _choose_heaviest(self, peer: HeaviestPeer) -> HeaviestPeer:
         cutoff = self._clock.swarm_time - self._max_wait_s

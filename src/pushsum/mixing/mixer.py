@@ -398,7 +398,8 @@ class GroupMixer(Component):
             self._steps.record_totals(report.step_totals, self.configuration.group_id)
         for status in report.stripes:
             if self.configuration.owner_ids[status.stripe_index] == connection.contact.peer_id:
-                self.publication.record_dilution(status.stripe_index, is_diluted=status.is_diluted)
+                dilution_round = status.dilution_round if status.is_diluted else None
+                self.publication.record_dilution(status.stripe_index, dilution_round)
         self._route_events(self.replica.handle_report(connection, report))
 
     def _handle_masked_upload(self, connection: Connection, upload: MaskedUpload) -> None:
@@ -606,8 +607,8 @@ class GroupMixer(Component):
     def _record_report(self, report: Reported) -> None:
         if report.stripe_index in self._group.owned_stripes:
             self._steps.record_totals(self.gossip.step_totals, self.configuration.group_id)
-            is_diluted = report.stripe_index in self.publisher.diluted_stripes
-            self.publication.record_dilution(report.stripe_index, is_diluted=is_diluted)
+            dilution_round = self.publisher.dilution.dilution_rounds.get(report.stripe_index)
+            self.publication.record_dilution(report.stripe_index, dilution_round)
         # A handover does not wait for a withheld publish, since its updates have left this disk.
         included_number = report.included_number if report.is_published or self._drain.is_leaving else None
         self.uploader.record_report(report.stripe_index, report.swarm_size, included_number)

@@ -71,7 +71,9 @@ class Drain(Component):
         is_owner = own.contact.peer_id in group.stripes_by_owner
         if (holding.sums and not is_owner) or not replica.confirm_uncounted():
             return "an owner of its group has not answered"
-        if not (uploader.is_idle or is_waiting_for_weight):
+        # Once this peer has withdrawn, nothing tells the owners that their sums lack its correction.
+        is_delivering = uploader.has_heavy_correction and self._transfers.is_delivering
+        if (is_delivering or not uploader.is_idle) and not is_waiting_for_weight:
             return "an owner of its group has not taken its pending mass"
         return None
 

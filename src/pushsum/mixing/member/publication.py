@@ -73,8 +73,8 @@ class PublicationTracker(MixingComponent):
         self._receivers: list[dict[int, int]] = [{} for _ in self._stripes]
         # For each stripe, the updates up to this index may be missing from the estimate until a complete publish.
         self._unconfirmed_counts = [self._get_saved(index).sent_count for index in range(len(self._stripes))]
-        # The stripes for which the owner reports `StripeStatus.is_diluted`. No publish confirms their updates.
-        self._diluted_stripes: set[int] = set()
+        # `StripeStatus.dilution_round` of each diluted stripe, by index. No publish confirms their updates.
+        self._diluted_stripes: dict[int, int] = {}
         self.record_owner_changes(range(len(self._stripes)))
 
     @property
@@ -131,12 +131,12 @@ class PublicationTracker(MixingComponent):
         """Note that the stripe's estimate has been replaced by one that may lack the updates uploaded so far."""
         self._unconfirmed_counts[index] = self._get_saved(index).sent_count
 
-    def record_dilution(self, index: int, *, is_diluted: bool) -> None:
-        """Note the owner's `StripeStatus.is_diluted`. It concerns the updates uploaded before it was first set."""
-        if not is_diluted:
-            self._diluted_stripes.discard(index)
-        elif index not in self._diluted_stripes:
-            self._diluted_stripes.add(index)
+    def record_dilution(self, index: int, dilution_round: int | None) -> None:
+        """Note `StripeStatus.dilution_round`, or None without a dilution. It concerns the updates uploaded so far."""
+        if dilution_round is None:
+            self._diluted_stripes.pop(index, None)
+        elif self._diluted_stripes.get(index) != dilution_round:
+            self._diluted_stripes[index] = dilution_round
             self.record_rebase(index)
 
     def record_withholding(self, index: int) -> None:

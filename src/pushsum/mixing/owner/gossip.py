@@ -9,7 +9,7 @@ earlier costs nothing. An owner takes part in one exchange at a time.
 """
 
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -35,6 +35,8 @@ from pushsum.wire.messages.group import StepTotals
 _EMPTY = np.zeros(0)
 # A partner that has declined is dropped, and a sample finds it again within this many rounds.
 _DECLINE_EXPIRY_ROUNDS = 4
+# A group repeats `MeanSummary.outstanding_weight` in each round. This allows for one round in which it does not arrive.
+_OUTSTANDING_EXPIRY_ROUNDS = 2
 
 
 @dataclass(slots=True)
@@ -65,10 +67,16 @@ class _OwnedStripe:
     unconfirmed_count: int = 0
     # Whether its mean has been compared with a partner's since the last publish.
     has_compared: bool = False
-    # The last partner that has declined since the last comparison, when it did, and when the first one did.
-    decliner_id: int = 0
-    declined_at: float = -math.inf
-    first_declined_at: float = math.inf
+    # By peer id, when each member of another group was last seen since the last comparison; and when the first was.
+    seen_at: dict[int, float] = field(default_factory=dict)
+    first_seen_at: float = math.inf
+    # As partners have reported them in `MeanSummary`.
+    outstanding_weight: float = 0.0
+    outstanding_at: float = 0.0
+
+    def record_other_group(self, peer_id: int, time: float) -> None:
+        put_bounded(self.seen_at, peer_id, time, tuning.GOSSIP_PARTNER_COUNT)
+        self.first_seen_at = min(self.first_seen_at, time)
 
 
 class Gossip(MixingComponent):
@@ -84,6 +92,8 @@ class Gossip(MixingComponent):
         # The swarm time until which some group expects more updates.
         self._busy_until = 0.0
         self._reply_duration_s = 0.0
+        # Whether a lost owner's sums awaited recovery at the last publish.
+        self.is_awaiting_recovery = False
 
     @property
     def is_busy(self) -> bool:
@@ -97,17 +107,25 @@ class Gossip(MixingComponent):
     def lacks_partners(self, count: int) -> bool:
         return any(len(owned.partners) < count for owned in self._owned.values())
 
-    def has_partners(self, index: int) -> bool:
-        return bool(self._owned[index].partners)
-
     def is_isolated(self, index: int) -> bool:
-        """Return whether the stripe has no partner. One that keeps declining counts for `MAX_WITHHOLDING_ROUNDS`."""
+        """Return whether no other group is known. One that does not gossip counts for `MAX_WITHHOLDING_ROUNDS`."""
         owned, now, period_s = self._owned[index], self._clock.now, self._clock.period_s
-        return not owned.partners and (
-            owned.decliner_id in self._group.configuration.by_peer_id
-            or now - owned.declined_at > _DECLINE_EXPIRY_ROUNDS * period_s
-            or now - owned.first_declined_at > tuning.MAX_WITHHOLDING_ROUNDS * period_s
-        )
+        cutoff, members = now - _DECLINE_EXPIRY_ROUNDS * period_s, self._group.configuration.by_peer_id
+        owned.seen_at = {key: time for key, time in owned.seen_at.items() if time >= cutoff and key not in members}
+        if not owned.seen_at:
+            owned.first_seen_at = math.inf
+        is_expired = now - owned.first_seen_at > tuning.MAX_WITHHOLDING_ROUNDS * period_s
+        return not owned.partners and (is_expired or not owned.seen_at)
+
+    def record_other_group(self, peer_id: int) -> None:
+        """Note that the peer `peer_id` is in a group with weight, whether or not that group may gossip now."""
+        for owned in self._owned.values() if peer_id not in self._group.configuration.by_peer_id else ():
+            owned.record_other_group(peer_id, self._clock.now)
+
+    def find_outstanding_weight(self, index: int) -> float:
+        """Return the largest weight whose mass of the stripe `index` another group's mean has recently lacked."""
+        owned, max_age_s = self._owned[index], _OUTSTANDING_EXPIRY_ROUNDS * self._clock.period_s
+        return owned.outstanding_weight if self._clock.swarm_time - owned.outstanding_at < max_age_s else 0.0
 
     def measure_swarm(self) -> tuple[float, float]:
         """Return the weight and the number of the connected peers."""
@@ -203,8 +221,7 @@ class Gossip(MixingComponent):
         )
         owned.exchange = None
         owned.started_count -= 1
-        owned.decliner_id, owned.declined_at = connection.contact.peer_id, self._clock.now
-        owned.first_declined_at = min(owned.first_declined_at, self._clock.now)
+        owned.record_other_group(connection.contact.peer_id, self._clock.now)
         if decline.owner is None or decline.owner.peer_id != connection.contact.peer_id:
             owned.partners.pop(connection.contact.peer_id, None)
             if decline.owner is not None:
@@ -324,7 +341,7 @@ class Gossip(MixingComponent):
     def _send_offer(self, connection: Connection, stripe: Stripe, owned: _OwnedStripe) -> None:
         clock, exchange_id = self._clock, self._rng.getrandbits(32) + 1
         thresholds = self._precision.compute_tolerances(stripe)
-        summary = self._late_mass.summarize_mean(stripe.index)
+        summary = self._summarize_mean(stripe.index)
         precise_sketch = sketch.compute_precise_sketch(self._compute_mean(stripe), stripe.bounds, exchange_id)
         offer = GossipOffer(
             stripe.index,
@@ -353,7 +370,7 @@ class Gossip(MixingComponent):
         distances = sketch.estimate_distances(
             mean, stripe.bounds, offer.exchange_id, offer.sketch, offer.precise_sketch
         )
-        summaries = self._late_mass.summarize_mean(stripe.index), offer.summary
+        summaries = self._summarize_mean(stripe.index), offer.summary
         # While updates arrive, a peer of release 0.3 offers thresholds far above the tolerance.
         distances[distances <= np.minimum(offer.thresholds, self._precision.compute_tolerances(stripe))] = 0
         is_exact = self._precision.find_exact_segments(stripe) | self._precision.is_wide_integer[stripe.tensor_range]
@@ -416,7 +433,7 @@ class Gossip(MixingComponent):
     def _record_distances(self, owned: _OwnedStripe, distances: Float64Array) -> bool:
         """Return whether the two means disagree."""
         disagrees = bool(distances.any())
-        owned.has_compared, owned.declined_at, owned.first_declined_at = True, -math.inf, math.inf
+        owned.has_compared, owned.seen_at, owned.first_seen_at = True, {}, math.inf
         owned.unconfirmed_count = 2 if disagrees else owned.unconfirmed_count - (owned.exchange is not None)
         return disagrees
 
@@ -426,8 +443,24 @@ class Gossip(MixingComponent):
         if message.step_census is not None:
             self._step_census.merge_table(message.step_census)
         self._late_mass.observe_heaviest(message.summary.heaviest)
-        if message.stripe_index in self._owned and message.summary.weight >= message.summary.heaviest.weight:
-            self._owned[message.stripe_index].heavy_partner_id = connection.contact.peer_id
+        if (owned := self._owned.get(message.stripe_index)) is None:
+            return
+        summary = message.summary
+        if summary.weight >= summary.heaviest.weight:
+            owned.heavy_partner_id = connection.contact.peer_id
+        owned.outstanding_weight, owned.outstanding_at = max(
+            (self.find_outstanding_weight(message.stripe_index), owned.outstanding_at),
+            (summary.outstanding_weight, min(summary.outstanding_at, self._clock.swarm_time)),
+        )
+
+    def _summarize_mean(self, index: int) -> MeanSummary:
+        configuration = self._group.configuration
+        members = (each for each in configuration.members if each.has_installments or self.is_awaiting_recovery)
+        weight, time = max(
+            (to_float(max(0, min(configuration.weight, sum(each.weight for each in members)))), self._clock.swarm_time),
+            (self.find_outstanding_weight(index), self._owned[index].outstanding_at),
+        )
+        return replace(self._late_mass.summarize_mean(index), outstanding_weight=weight, outstanding_at=time)
 
     def _compute_mean(self, stripe: Stripe) -> Float64Array:
         """Return the group's mean of `stripe`: the estimate plus the sum over the group's weight."""

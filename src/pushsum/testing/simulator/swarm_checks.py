@@ -9,6 +9,7 @@ import numpy as np
 from pushsum.base.arrays import Array
 from pushsum.ledger.audit import build_ledger_report, compute_audit
 from pushsum.ledger.shares import Outbox
+from pushsum.mixing.mixer import GroupMixer
 from pushsum.results import AuditReport
 from pushsum.testing.simulator.device import Device
 from pushsum.testing.simulator.history import (
@@ -200,11 +201,12 @@ def measure_errors(swarm: Swarm, estimate: Array, total: Amount) -> tuple[float,
 def _is_settled(swarm: Swarm, bound: StabilityBound, total: Amount) -> bool:
     """Return whether every estimate is within `bound`, no share is in flight, and only remainders are unpublished.
 
-    A remainder is mass that would move the average of `total` by less than `bound`.
+    A remainder is mass that would move the average of `total` by less than `bound`. A delayed recovery of a lost
+    owner's sums is unpublished mass too, although the accounts place it on the lost disk until then.
     """
     for device in swarm.devices.values():
         held = device.history.current.held
-        if device.state is None or held.weight < 0:
+        if device.state is None or held.weight < 0 or _has_delayed_recovery(device):
             return False
         estimate = device.state.holding.estimate.astype(np.float64)
         unpublished = held.mass - held.weight / UNITS_PER_WEIGHT * estimate
@@ -212,6 +214,11 @@ def _is_settled(swarm: Swarm, bound: StabilityBound, total: Amount) -> bool:
         if max(bound.measure_ratio(estimate), bound.measure_ratio(average)) > 1:
             return False
     return not swarm.oracle.list_in_flight(swarm.oracle.list_live())
+
+
+def _has_delayed_recovery(device: Device) -> bool:
+    mixer = device.node and device.node.core._protocol.mixer
+    return isinstance(mixer, GroupMixer) and mixer.recovery.has_due_compensation
 
 
 def _check_convergence(swarm: Swarm, devices: list[Device], *, may_wait: bool = False) -> None:

@@ -68,8 +68,10 @@ class StripeStatus:
     is_withheld: bool = False
     # False if the last publish may lack a member's correction, or what other groups hold.
     is_complete: bool = True
-    # Whether a member, or a disconnected owner of another group, may hold a large part of the earlier updates.
+    # Whether a member, or a disconnected owner of another group, may hold a part of the earlier updates.
     is_diluted: bool = False
+    # With `is_diluted`, the swarm round of the last publish that had a new cause for it.
+    dilution_round: int = 0
 
 
 @dataclass(frozen=True, slots=True)
