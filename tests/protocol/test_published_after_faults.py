@@ -9,7 +9,7 @@ from pushsum.mixing.gate import Wait, WaitReason
 from pushsum.mixing.owner import publish
 from pushsum.testing.simulator.history import PromiseViolationError
 from pushsum.testing.simulator.marked_workload import RoundedMarkedWorkload
-from pushsum.testing.simulator.swarm_checks import wait_for_convergence, wait_for_publication
+from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence, wait_for_publication
 from pushsum.wire.messages import Delivery, OwnerReport
 from tests.protocol.support import (
     add_peer,
@@ -187,6 +187,28 @@ def test_an_update_is_not_published_while_the_sum_has_one_of_two_opposite_correc
     swarm.run_rounds(6, record_value)
     assert is_published(device, receipt)
     assert min(published_values) > 0.99
+
+
+@pytest.mark.parametrize(("has_restarted", "has_returned"), [(False, True), (True, True), (False, False)])
+def test_an_update_is_in_doubt_while_a_stopped_owner_holds_the_rebase_that_has_it(has_restarted, has_returned):
+    swarm = create_swarm("abcdefg", stripe_count=1)
+    (owner,) = list_owners(swarm)
+    name, partner, suspended, *_ = sorted(swarm.devices.keys() - {owner, find_coordinator(swarm, owner)})
+    complete_handover(swarm, suspended, is_permanent=False)
+    swarm.network.set_partition([name, partner])
+    swarm.run_rounds(6)
+    device, receipt = swarm.devices[name], submit_update(swarm, name, 7.0)
+    wait_until(swarm, lambda: is_published(device, receipt))
+    swarm.network.heal()
+    wait_until(swarm, lambda: swarm.devices[owner].state.holding.sums.get(0, [0])[0] > 0.99)
+    swarm.devices[owner].stop()
+    if has_restarted:
+        restart_peer(swarm, name)
+    assert not swarm.run_rounds(10, lambda: is_published(device, receipt) and device.state.holding.estimate[0] < 0.14)
+    if has_returned:
+        swarm.devices[owner].start()
+    wait_until(swarm, lambda: is_published(device, receipt), max_rounds=35)
+    assert device.get_estimate().tensors["w"].min() > 1.99
 
 
 def test_the_only_peer_keeps_its_update_published_across_a_restart():

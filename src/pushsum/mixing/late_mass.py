@@ -8,7 +8,7 @@ come by both paths, and count twice. Late mass is credited and gossiped like any
   large negative correction is outstanding. A lighter group waits until it has averaged with such weight, or until the
   heaviest peer is taken to be gone.
 - Any group waits while much of its mean is stale mass that gossip has yet to spread.
-- A late share from another group subtracts a mean that this group may have passed on since, so an update can count
+- Late mass subtracts a mean that gossip may have passed on since, so an update can count
   negatively. Any group waits until gossip has spread so much of it that no update can do so by `MAX_LATE_FRACTION`.
 
 Every wait ends after `MAX_WITHHOLDING_ROUNDS`, since connected peers must keep averaging. `gate.py` applies them.
@@ -41,8 +41,9 @@ class _StripeAccount:
     unspread_weight: float
     # The weight for which the sum is kept.
     sum_weight: float
-    # Like `unspread_weight`, for the late shares from other groups.
-    foreign_weight: float = 0.0
+    # Like `unspread_weight`, for late mass that is from another group, or that gossip has preceded in its round.
+    crossed_weight: float = 0.0
+    has_gossiped: bool = False
     # When mass of the sum last crossed the group's boundary.
     exchanged_at: float = -math.inf
     # The weight of the corrections that have been in time since.
@@ -205,8 +206,10 @@ class LateMass(MixingComponent):
         max_weight = max(account.sum_weight, to_float(self._group.configuration.weight))
         account.late_weight = min(account.late_weight + late_weight, MAX_MAGNIFICATION * max_weight)
         account.unspread_weight = min(account.unspread_weight + correction.stale_weight, max_weight)
-        if sender_incarnation not in self._counted_at:
-            account.foreign_weight = min(account.foreign_weight + late_weight, max_weight)
+        if sender_incarnation not in self._counted_at or account.has_gossiped:
+            # A member's stale mass has its own limit, which installments keep to.
+            late_weight -= correction.stale_weight * (sender_incarnation in self._counted_at)
+            account.crossed_weight = min(account.crossed_weight + max(0.0, late_weight), max_weight)
         self._save_flag(account.late_weight)
 
     def take_senders(self, index: int) -> set[int | None]:
@@ -221,14 +224,14 @@ class LateMass(MixingComponent):
         account.sum_weight *= remainder
         account.late_weight *= remainder
         account.unspread_weight *= remainder
-        account.foreign_weight *= remainder
+        account.crossed_weight *= remainder
         account.record_exchange(self._clock.now)
         return [replace(whole * abs(fraction), base_digest=self._get_digest(index)) for fraction in fractions]
 
     def summarize_mean(self, index: int) -> MeanSummary:
         account, weight = self._accounts[index], to_float(self._group.configuration.weight)
         return MeanSummary(
-            weight, account.late_weight, account.unspread_weight, self.get_heaviest(), account.foreign_weight
+            weight, account.late_weight, account.unspread_weight, self.get_heaviest(), account.crossed_weight
         )
 
     def start_exchange(self, index: int) -> None:
@@ -249,8 +252,9 @@ class LateMass(MixingComponent):
             late_weight = fraction * (own.late_weight + partner.late_weight)
         account.late_weight = max(0.0, account.late_weight - own.late_weight) + late_weight
         account.unspread_weight = max(0.0, account.unspread_weight - own.unspread_weight) + unspread_weight
-        foreign_weight = deviation * math.hypot(own.foreign_weight, partner.foreign_weight)
-        account.foreign_weight = max(0.0, account.foreign_weight - own.foreign_weight) + foreign_weight
+        account.has_gossiped |= not was_equal
+        crossed_weight = deviation * math.hypot(own.crossed_weight, partner.crossed_weight)
+        account.crossed_weight = max(0.0, account.crossed_weight - own.crossed_weight) + crossed_weight
         self._save_flag(account.late_weight)
 
     def assess_publish(self, index: int, swarm_weight: float, *, has_partners: bool) -> int:
@@ -262,14 +266,15 @@ class LateMass(MixingComponent):
         heaviest_weight = self.get_heaviest().weight
         self._is_diluting = has_partners and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
         if account.withheld_count >= tuning.MAX_WITHHOLDING_ROUNDS:
-            account.late_weight = account.unspread_weight = account.foreign_weight = 0.0
+            account.late_weight = account.unspread_weight = account.crossed_weight = 0.0
         account.unspread_weight *= has_partners
-        account.foreign_weight *= has_partners
+        account.crossed_weight *= has_partners
+        account.has_gossiped = False
         account.late_weight *= weight < heaviest_weight
         max_late_fraction = tuning.MAX_UNSPREAD_FRACTION if self._is_diluting else tuning.MAX_LATE_FRACTION
         is_spread = account.unspread_weight <= tuning.MAX_UNSPREAD_FRACTION * weight
         # One update is at most `heaviest_weight / weight` of the mean that was subtracted.
-        is_spread &= account.foreign_weight * min(weight, heaviest_weight) <= tuning.MAX_LATE_FRACTION * weight**2
+        is_spread &= account.crossed_weight * min(weight, heaviest_weight) <= tuning.MAX_LATE_FRACTION * weight**2
         is_safe = is_spread and account.late_weight <= max_late_fraction * weight
         account.withheld_count = 0 if is_safe else account.withheld_count + 1
         return 0 if is_safe else tuning.MAX_WITHHOLDING_ROUNDS + 1 - account.withheld_count
@@ -278,7 +283,7 @@ class LateMass(MixingComponent):
         """Note that the mean equals the published estimate."""
         if not self.is_estimate_unverified:
             account = self._accounts[index]
-            account.late_weight = account.unspread_weight = account.foreign_weight = 0.0
+            account.late_weight = account.unspread_weight = account.crossed_weight = 0.0
 
     def _choose_heaviest(self, peer: HeaviestPeer) -> HeaviestPeer:
         cutoff = self._clock.swarm_time - self._max_wait_s

@@ -4,13 +4,14 @@
 - Weight that crosses a publish leaves opposite corrections on two members, and the sum has only one of them.
 - The sum has a member's rebase, but not the returned part that cancels it.
 - A disconnected owner of another group holds mass of an unconfirmed exchange.
+- Most of a publish has yet to reach former members, and gossip spreads the rest over other groups.
 
 Members report the updates that they had uploaded by such a publish only after a later, complete one.
 """
 
 import math
 
-from pushsum.ledger.shares import MassShare, ShareKind
+from pushsum.ledger.shares import MassShare, PublishShare, ShareKind
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.group_view import GroupChange
 from pushsum.mixing.late_mass import LateMass
@@ -45,7 +46,7 @@ class DilutionDetector(MixingComponent):
     def assess_publish(self, index: int, *, is_stranded: bool) -> bool:
         """Return whether the imminent publish of the stripe `index` starts a dilution.
 
-        `is_stranded` says that a disconnected owner holds much of its mass, which is one dilution while it lasts.
+        `is_stranded` says that much of its mass is with, or addressed to, absent peers. That is one dilution.
         """
         configuration, senders = self._group.configuration, self._late_mass.take_senders(index)
         is_new = self._kept_weights.pop(index, math.inf) < configuration.weight
@@ -56,6 +57,17 @@ class DilutionDetector(MixingComponent):
         elif not is_stranded:
             self.dilution_rounds.pop(index, None)
         return is_new
+
+    def has_undelivered_publish(self, index: int) -> bool:
+        """Return whether former members that outweigh the group have yet to acknowledge a publish of stripe `index`."""
+        weights = {
+            outbox.receiver.peer_id: share.counted_weight
+            for outbox in self._state.outboxes.values()
+            if outbox.receiver.peer_id not in self._group.configuration.by_peer_id
+            for share in outbox.list_shares_after(outbox.acknowledged_number)
+            if isinstance(share, PublishShare) and share.publish.stripe_index == index
+        }
+        return sum(weights.values()) > self._group.configuration.weight
 
     def list_return_receivers(self, index: int) -> list[int]:
         """Return the ids of the members that have yet to acknowledge returned mass of the stripe `index`."""

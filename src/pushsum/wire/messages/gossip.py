@@ -19,7 +19,7 @@ class MeanSummary:
     late_weight: Weight
     unspread_weight: Weight
     heaviest: HeaviestPeer
-    foreign_weight: Weight = 0.0
+    crossed_weight: Weight = 0.0
     # The largest weight whose mass is missing from some group's mean, and when that group last said so.
     outstanding_weight: Weight = 0.0
     outstanding_at: SwarmTime = 0.0
