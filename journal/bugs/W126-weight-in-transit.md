@@ -4,15 +4,19 @@
 
 **Symptom.** While a peer with half of the weight suspended and resumed, about 1% of the waits returned with 0.5 to 0.83 of whole stripes.
 
-**Cause.** An owner returned part of its sum for weight that it had stopped counting. It counted that weight again before the part had come back.
+**Cause.** 1. An owner returned part of its sum for weight that it had stopped counting. It counted that weight again before the part had come back.
+2. Weight that crosses a publish leaves opposite corrections on two members, and the next publish had only the negative one.
+3. Members served such a publish before the owner's report of it arrived.
 
-**Fix.** If the returned parts are for an eighth or more of the weight at the publish, the owner reports the stripe as diluted. Its members'
-updates then wait for a complete publish.
+**Fix.** `owner/dilution.py` detects such a publish, and the owner reports it first. Earlier updates then wait for a complete publish.
+A forwarded sum counts as a pending correction, and a handover stays in its group while it delivers one.
 
-**Still open.** On real processes, 3 of 966 waits still returned with 0.83 of a stripe, and none with less. That case is not traced.
-A part under an eighth also goes unreported.
+A first fix covered only the first cause, for an eighth of the weight or more, and left 3 of 966 waits with 0.83 of a stripe.
+Relying on the members' flags alone failed in 4 of 80 simulated runs, since a flag can arrive after the publish.
 
-**Test.** `test_an_update_is_not_published_while_its_part_for_weight_in_transit_is_returned` in `tests/protocol/test_published_after_faults.py`.
-Its case of a light part is expected to fail.
+**Still open.** A member reports no correction for under 1/128 of its group's weight.
 
-**Cost.** Such a wait takes at least one more round.
+**Test.** `test_an_update_is_not_published_while_its_part_for_weight_in_transit_is_returned` and
+`test_an_update_is_not_published_while_the_sum_has_one_of_two_opposite_corrections`.
+
+**Cost.** Such a wait takes at least one more round, and each member gets one more report. Gossip waits until a forwarded sum has arrived.

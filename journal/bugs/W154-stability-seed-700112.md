@@ -1,13 +1,14 @@
-# W154: a mass kill moved a settled peer (open)
+# W154: the stability check started before a delayed recovery
 
-**Found by.** Seed 700112 of the fault search, after protocol changes had altered its schedule.
+**Found by.** Seed 700112 of the fault search.
 
-**Symptom.** A survivor moved 802 times its limit.
+**Symptom.** A survivor of a mass kill moved 802 times its limit.
 
-**Cause.** Not traced. It may be a fault of the check, whose victims had exactly the required weight in this run.
+**Cause.** A fault of the check. An owner's disk was destroyed at 106 s, and its neighbors delayed the recovery of its sums by 30 rounds.
+The simulator took the swarm as settled at 377 s, and the recovery changed the average at 408 s. Without the mass kill, the same peer fails at the same time.
 
-**Fix.** Not attempted.
+**Fix.** A swarm is not settled while a decided recovery is delayed. The limits are unchanged.
 
-**Test.** `test_the_mass_kill_of_seed_700112_does_not_move_the_survivors`, expected to fail. The seed's other checks still run in the test before it.
+**Test.** `test_a_swarm_is_not_settled_before_a_lost_owners_sums_are_recovered`, and that seed in `tests/protocol/test_publication.py`, with all of its checks.
 
 **Cost.** None.

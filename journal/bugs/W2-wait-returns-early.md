@@ -24,4 +24,10 @@ An owner of another group that stopped with its gossiped sum diluted the update,
 
 **Cost.** One field of `StripeStatus`. After an owner's failure in a swarm of two to four groups, a wait for an earlier update takes up to about 34 rounds. After a fault, a wait for an earlier update also takes the rounds in which gossip waits. A wait raises for a written-off update that the other copy did upload, since no peer can tell.
 
-**Untraced.** At 1945c5c, seeds 4200082, 4200110 and 4200137 of 160 new ones failed `published update`, and 4200009 failed `convergence`.
+**Later cases.** These seeds are those of 1945c5c, and of `benchmarks/dominant_peer.py` at 5231f5a.
+
+- 4200110: a new owner had no partner yet, and took its group for the whole swarm. Any other group that a shuffle shows now makes its publish incomplete.
+- Dominant 13 and 24: the update was in another group's installments, or with its stopped owner. Gossip now spreads that weight, and an eighth of the swarm's makes every publish incomplete.
+- Most of a publish was still addressed to a cut-off member when gossip spread the rest. That is now a dilution.
+- 4200082 (open): the first open case above. A weightless peer was grouped with a stale one that lacked its update.
+- 4200137 and dominant 48 (open): a group gave its update to one that was over 100 times heavier, and then took the mean of a third, with 2% of the final coefficient.
