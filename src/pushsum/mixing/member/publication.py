@@ -335,5 +335,10 @@ def add_doubt(saved: StripePublication, doubt: Doubt) -> StripePublication:
     return replace(saved, doubts=(*kept, doubt))
 
 
+def has_uploaded_rebase(saved: StripePublication | None) -> bool:
+    """Return whether the stripe's owner holds the unpublished difference of a rebase, which may have updates."""
+    return saved is not None and any(each.holder_id == _REBASED_ID for each in saved.doubts)
+
+
 def _remove_doubts(saved: StripePublication, holder_ids: Container[int]) -> StripePublication:
     return replace(saved, doubts=tuple(each for each in saved.doubts if each.holder_id not in holder_ids))
