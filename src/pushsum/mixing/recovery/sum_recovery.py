@@ -33,6 +33,7 @@ from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.events import Recovered, Released
 from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION, would_magnify
 from pushsum.mixing.late_mass import LateMass
+from pushsum.mixing.member.publication import has_uploaded_rebase
 from pushsum.mixing.recovery.checkpointer import Checkpointer, rank_witnesses
 from pushsum.mixing.recovery.flow_collector import FlowCollector
 from pushsum.mixing.recovery.flow_contributor import FlowContributor
@@ -159,7 +160,8 @@ class SumRecovery(MixingComponent):
             if is_flow and isinstance(block, CodedBlock) and (owner := self._find_owner(receiver)) is not None:
                 location = Location.PENDING if kind.is_upload else Location.SUM
                 saved = self._state.publications.get(block.stripe_index)
-                flow = Flow(channel, number, block, location, math.inf, kind.has_update)
+                has_update = kind.has_update or (kind.is_upload and has_uploaded_rebase(saved))
+                flow = Flow(channel, number, block, location, math.inf, has_update)
                 self._add_flow(owner, flow._replace(published_count=saved.published_count if saved else 0))
 
     def record_credit(self, origin: Origin, share: MassShare | PublishShare) -> None:
