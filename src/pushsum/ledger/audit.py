@@ -125,9 +125,12 @@ def _reduce_to_joins(report: LedgerReport) -> LedgerReport:
 
 
 def _add_new_incarnations(report: LedgerReport, later: LedgerReport) -> LedgerReport:
-    """Add the incarnations that started between the two reports, with no accounts and with empty inboxes."""
+    """Add the incarnations that started between the two reports, with no accounts and with empty inboxes.
+
+    An inbox that `later` no longer has is omitted, since the first pass may show a successor's credits from it.
+    """
     new_incarnations = sorted(set(later.incarnations).difference(report.incarnations))
-    inboxes = ChannelSummary(None, {}, {incarnation: {} for incarnation in new_incarnations})
+    inboxes = ChannelSummary(None, {}, {each: {} for each in new_incarnations if each in list_inboxes(later.channels)})
     return replace(report, incarnations=(*report.incarnations, *new_incarnations), channels=(*report.channels, inboxes))
 
 
@@ -202,14 +205,15 @@ def _compare_passes(first: _Pass, later: _Pass) -> AuditReport:
         weight_error=to_float(abs(joined - live - departed)),
         mismatches=tuple(mismatches),
         unreachable=(),
-        is_provisional=is_unsettled or (departed > 0 and _have_records_arrived(first, later)),
+        is_provisional=is_unsettled or (departed > 0 and _have_records_moved(first, later)),
     )
 
 
-def _have_records_arrived(first: _Pass, later: _Pass) -> bool:
-    """Return whether a disk has taken over another's inbox or outbox, which the first pass may have seen on neither."""
+def _have_records_moved(first: _Pass, later: _Pass) -> bool:
+    """Return whether an inbox or an outbox may have changed disks, so that the first pass has seen it on neither."""
     return any(
         not _list_inherited(later_report) <= _list_inherited(report)
+        or list_inboxes(later_report.channels) != list_inboxes(report.channels)
         for report, later_report in zip(first.reports, later.reports, strict=True)
     )
 
