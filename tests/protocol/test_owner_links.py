@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.protocol.support import create_swarm, find_coordinator, find_coordinator, get_protocol, wait_until
+from tests.protocol.support import create_swarm, find_coordinator, get_protocol, wait_until
 
 
 def test_idle_owners_stay_current_when_the_route_between_them_drops_all_packets():
