@@ -89,6 +89,15 @@ def test_master_weights_from_a_checkpoint_are_not_submitted(join_trainer, module
     assert trainer.mixed_estimate.tensors["w"] == pytest.approx([3, 6])
 
 
+def test_a_reload_of_the_current_optimizer_state_keeps_the_offset_of_its_copy(join_trainer, module):
+    trainer, optimizer = join_trainer(module), MasterWeightSGD(module.parameters(), "z")
+    take_steps(trainer, optimizer, 1)
+    optimizer.state[module["w"]]["z"].add_(0.5)
+    optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
+    take_steps(trainer, optimizer, 1)
+    assert module["w"].tolist() == [1.75, 1.5]
+
+
 @pytest.mark.xfail(reason="W20", strict=True, raises=pytest.fail.Exception)
 @pytest.mark.parametrize("is_loaded", [False, True])
 @pytest.mark.parametrize("earlier_step_count", [0, 4])

@@ -205,7 +205,8 @@ class ModuleOptimizers:
         state_object = vars(optimizer).get("state")
         if optimizer not in self._states:
             self._states[optimizer] = OptimizerState(optimizer, self._parameters)
-        elif self._states[optimizer].state_object is state_object:
+        elif self._states[optimizer].has_same_copies(state_object):
+            self._states[optimizer].state_object = state_object
             return False
         self._states[optimizer].state_object, self._has_new_optimizer = state_object, True
         return True
