@@ -8,10 +8,13 @@
 suspended peers knew.
 
 **Fix.** A suspending peer sends its join records to the peers that it passes weight to, or else to one neighbor. The
-check is unchanged. If every holder of a join is closed or killed instead, the audit still needs one of their
-directories: without it the weight cannot be told from the surplus of a copied disk.
+check is unchanged. A peer that holds more weight than its known joins explain also asks a neighbor for its joins, once a round.
 
-**Test.** `tests/protocol/test_join_copies.py`.
+**What remains.** If every holder of a join stops before that, or the weight is spread too thinly for any peer to notice, the audit needs
+one of their directories. Without it the weight cannot be told from the surplus of a copied disk, and the mismatch names both causes.
+Sending every join with every share would cost each phone the joins of the whole fleet.
+
+**Test.** `tests/protocol/test_join_copies.py` and `test_absent_peers.py`.
 
 **Cost.** The message `JoinCopies`. A public peer sends all its joins, and a phone those of its present run plus 256.
 Peers keep more joins, at most one for each peer that ever joined.

@@ -40,7 +40,6 @@ def test_the_shares_that_a_suspend_transfers_do_not_grow_with_recent_uninstalls(
     assert count_transferred_shares(6) <= 2 * count_transferred_shares(1)
 
 
-@pytest.mark.xfail(reason="W44", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("mixing", ["groups", "pairs"])
 def test_an_audit_reports_no_mismatch_while_every_holder_of_a_join_is_stopped(mixing):
     swarm = create_swarm("a", mixing=mixing)
@@ -51,6 +50,21 @@ def test_an_audit_reports_no_mismatch_while_every_holder_of_a_join_is_stopped(mi
         swarm.run_rounds(20)
         swarm.devices[previous].stop()
     assert compute_audit([build_ledger_report(swarm.devices["c"].state)]).mismatches == ()
+
+
+@pytest.mark.xfail(reason="W44", strict=True, raises=AssertionError)
+def test_an_audit_reports_no_mismatch_if_a_peer_stops_as_soon_as_it_has_passed_weight_on():
+    swarm = create_swarm("a", mixing="pairs")
+    add_peer(swarm, "phone", is_dial_only=True, weight=100.0)
+    suspend_peer(swarm, "phone")
+    add_peer(swarm, "b", seeds=["a"])
+    state = swarm.devices["b"].state
+    for _ in range(10_000):
+        if state.holding.weight <= 2 * state.joined_weight:
+            swarm.run_rounds(0.001)
+    swarm.devices["a"].stop()
+    swarm.run_rounds(3)
+    assert compute_audit([build_ledger_report(state)]).mismatches == ()
 
 
 @pytest.mark.xfail(reason="W43", strict=True, raises=AssertionError)

@@ -186,7 +186,10 @@ def _compare_passes(first: _Pass, later: _Pass) -> AuditReport:
     counted_twice = min(max(0, -departed), departed_growth)
     departed, in_flight = departed + counted_twice, in_flight - counted_twice
     if departed < 0:
-        mismatches.append(f"the audited peers hold {to_float(-departed):g} more weight than is known to have joined")
+        mismatches.append(
+            f"the audited peers hold {to_float(-departed):g} more weight than is known to have joined: "
+            "either a disk was copied, or only stopped peers know a join and the audit needs their directories"
+        )
     live = sum(report.held_weight for report in reports) + in_flight
     open_counts = [item for report in reports for item in report.open_share_counts.items()]
     absent_receivers = {receiver for receiver, _ in open_counts} - incarnations

@@ -1,6 +1,6 @@
 """Copies of a peer's join record on other disks, without which its weight could vanish from the audit."""
 
-from itertools import islice
+from itertools import accumulate, chain, islice
 
 from pushsum.base import tuning
 from pushsum.base.limits import compute_backoff_s
@@ -30,6 +30,9 @@ class JoinReplication(Component):
         # For each connection, the index in `Ledger.joins` up to which it has carried `JoinCopies`.
         self._copied_counts: dict[Connection, int] = {}
         self._retry_at = self._clock.now + _FIRST_RETRY_ROUNDS * self._clock.period_s
+        # The open connections on which this peer has requested `JoinCopies`.
+        self._asked_connections: set[Connection] = set()
+        self._checked_round = self._clock.swarm_round
 
     @property
     def is_under_way(self) -> bool:
@@ -38,6 +41,9 @@ class JoinReplication(Component):
         return self._count_missing(tuning.MIN_JOIN_COPY_COUNT) > 0 and is_waiting
 
     def advance(self) -> None:
+        if self._checked_round != self._clock.swarm_round:
+            self._checked_round = self._clock.swarm_round
+            self._request_copies()
         missing_count = self._count_missing(tuning.MAX_JOIN_COPY_COUNT)
         if missing_count <= 0:
             return
@@ -95,11 +101,25 @@ class JoinReplication(Component):
         own_id, known = self._ledger.peer_id, self._ledger.joins
         if joins := {key: weight for key, weight in copies.joins.items() if key != own_id and key not in known}:
             self._writer.write(JoinsReplicated(joins), sync=True)
+        if not copies.joins:
+            self._send_copies(connection, is_public=True)
 
     def keep_join(self, peer_id: int) -> None:
         observation = self._ledger.observations.get(peer_id)
         if observation is not None and observation.joined_weight and peer_id not in self._ledger.joins:
             self._writer.write(JoinsReplicated({peer_id: observation.joined_weight}), sync=True)
+
+    def _request_copies(self) -> None:
+        """Ask one neighbor for its joins if this peer holds more weight than the joins that it knows can explain."""
+        ledger = self._ledger
+        observed = (each.joined_weight for key, each in ledger.observations.items() if key not in ledger.joins)
+        totals = accumulate(chain([ledger.joined_weight], ledger.joins.values(), observed))
+        if any(total >= self._state.holding.weight for total in totals):
+            return
+        self._asked_connections.intersection_update(self._connections)
+        if connection := next((each for each in self._connections if each not in self._asked_connections), None):
+            self._asked_connections.add(connection)
+            self._connections.send(connection, JoinCopies({}))
 
     def _send_copies(self, connection: Connection, is_public: bool) -> None:
         counts = {each: self._copied_counts[each] for each in self._connections if each in self._copied_counts}
