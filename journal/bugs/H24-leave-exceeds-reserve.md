@@ -13,6 +13,9 @@ the limit, and also paid for the handover before dormancy.
 **What remains.** Limits from 8 to about 12.5 bytes a parameter cannot pay for both. Refusing them would break programs that 0.3
 accepts, and rounding the mass would break conservation. Such a peer leaves when it is opened without a budget.
 
+**Failed attempt.** On the remainder of a phone after two masked updates, LZMA over byte planes left 6.3 bytes a parameter, so the smallest limit could not also pay for an update.
+Sending float32 lost 1.3e-11 of the largest mass, where Conservation allows 1e-12.
+
 **Test.** `test_the_reserve_pays_for_a_leave_with_a_large_model`. Its case of 12 bytes a parameter is expected to fail.
 
 **Cost.** Of 200 MB at 5M parameters, 115 MB are released for training instead of 157.

@@ -13,7 +13,10 @@ weight than the member had joined with, that upload waited for missing weight, a
 every round, a handover waited 4.3 rounds for the publish of its last update, which the only owner sends to every member. A leave
 then needed up to 1.9 rounds for its last shares. With 16 peers, the publish alone exceeds the deadline.
 
-**Still open.** No fix was built for full links. [Handover progress](../handover-progress.md) has three pacing rules that failed. Returning before
+**Failed attempt.** With masked, fine uploads, one batch of 16 takes about 7 rounds on the only owner's link, and a handover waits for the running batch and its own.
+Putting its offer first, in a batch of 8, cut four seeds from 13.7-14.8 rounds to 11.0-12.0. A batch of 2, which exposes it, still took 9.6-10.7, against a deadline of 6.
+
+**Still open.** [Handover progress](../handover-progress.md) has three pacing rules that failed. Returning before
 the publish would weaken `suspend`. Other overruns during faults were not traced. In a mass unplug, none of 928 calls took over two rounds
 after the fix of [L11](L11-suspend-during-pause.md), which is too few to exclude the earlier rate of 2 in 1,856.
 

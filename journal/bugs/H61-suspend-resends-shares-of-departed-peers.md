@@ -6,7 +6,10 @@
 
 **Cause.** A suspend passes on every open outbox, and outboxes never expire.
 
-**Fix.** Partly fixed. An outbox whose receiver has been absent for `departure_timeout_s` stays on its disk, so a suspend sends only the shares of that period. Many uninstalls within it still slow a suspend. Summing a channel's publishes was not tried.
+**Fix.** Partly fixed. An outbox whose receiver has been absent for `departure_timeout_s` stays on its disk, so a suspend sends only the shares of that period. Many uninstalls within it still slow a suspend.
+
+**The rest is not fixable.** Any of those receivers may return, and must then get its shares without the suspended disk (L11). They differ for each receiver, so the bytes grow with their number.
+Summing a channel's shares is unsafe, since the receiver may have credited any prefix. Sending them earlier moves the cost to their next holder's suspend.
 
 **Test.** `test_a_suspend_sends_no_shares_for_departed_peers`.
 

@@ -13,9 +13,11 @@ reserves one copy, which no handover may spend. A reopened log gets no zeros dur
 
 A first attempt only reused and reserved the copy. Its test still failed, because each opening wrote 66 kB, nearly all of it those zeros.
 
-**What remains.** With a smaller limit, the first opening can still fail. So can one after thousands of others, since each writes a few records.
-The other symptoms were not attempted, and have no test.
+An opening that still cannot pay for the copy omits it. That run stays dormant and moves no mass, so the next start replaces its incarnation and saves the copy.
 
-**Test.** `test_a_dormant_peer_opens_after_restarts_have_spent_its_disk_budget`, and the last three tests of `tests/peer/test_budget.py`. One is an expected failure.
+**Not fixable.** Each opening writes a few records, so a hard limit allows only finitely many. Other peers' requests are paid from the same limit, and a member cannot hand over without answering them.
+The four seeds and the last phones awake were not attempted, and have no test.
+
+**Test.** `test_a_dormant_peer_opens_after_restarts_have_spent_its_disk_budget`, and the last three tests of `tests/peer/test_budget.py`.
 
 **Cost.** 8.5 bytes a parameter of a disk budget, and one hash of the mass at each start.

@@ -1,4 +1,4 @@
-# H99: the last peer waits if its leaver dies before the notice (open)
+# H99: the last peer waits if its leaver dies before the notice (not fixable)
 
 **Found by.** A language model's independent check of the core under load. Release 0.3 has it too.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Only that unacknowledged notice shows that a leave has finished.
 
-**Fix.** None. The last peer has received the same messages as when the leaver was killed just before its departure, and can still restart. `is_current` must be false then. An acknowledgment would only move that interval. Nothing is lost or wrong meanwhile.
+**Fix.** None. The last peer has received the same messages as when the leaver was killed just before its departure, and can still restart. `is_current` must be false then. An acknowledgment would only move that interval: some write makes the leave final, and the leaver can die before any message that follows it. Its `suspend` has no peer in reach. Nothing is lost or wrong meanwhile.
 
 **Test.** `test_the_last_peer_is_current_although_the_departure_notice_was_lost`, expected to fail.
 

@@ -14,12 +14,17 @@ Unless all confirm and its own shares are acknowledged, it passes its inbox and 
 
 **Rejected.** Passing the inbox on every suspend: peers that never stop would keep one for each phone and night.
 
-**After a restart.** A peer that restarts with weight expects the senders on its disk. Unless they confirm, its next suspend also passes
-the recent inboxes of earlier incarnations. A copy of the disk has those too, so they move with a liability that covers only their
-shares (`transfer/movable_inboxes.py`). The successor keeps that chain for 30 days, and passes it on with the inboxes.
+**After a restart, or a long silence.** Two earlier fixes forgot a sender after `departure_timeout_s`, and inferred the senders of a killed run
+from its group. That missed an owner's members, and the coordinator of a peer that had yet to get its weight. Saving each sender would miss one that has not answered yet.
+Now a silent sender stays expected, and every run that has connected and ended without a handover leaves its inbox open. A suspend passes on each such inbox,
+and each inherited inbox, at any age. A copy of a disk has its earlier inboxes too, so they move with a liability that covers only their
+shares (`transfer/movable_inboxes.py`). A leaver's model-sized liability stays, and such a partial one moves under a new key.
 
-**Still open.** A share waits for the suspended disk if its sender has been silent for `departure_timeout_s`, which has a test that is
-expected to fail; or if it is for an earlier incarnation of a leaver, whose liability is model-sized.
+**A sender that has passed its outbox on** answered that it was idle. Only the expected incarnation's answer counts now. It includes the outboxes that it has passed on, and so does its `DepartureNotice`.
+
+**Not fixable without delaying every suspend.** An outbox whose receiver has been absent for `departure_timeout_s` stays on the suspended disk.
+It is needed only if that receiver returns, which nobody can tell from an uninstall. [H61](H61-suspend-resends-shares-of-departed-peers.md)
+measured the attempt to pass those on. A test of this is expected to fail.
 Also, a resumed peer answers a `ReleaseRequest` without the outboxes that it has passed on, so a doubt could end early.
 
 **Test.** `tests/protocol/test_suspend_channels.py`. Its random scenario failed 66 of 240 runs before, and none after.
@@ -28,3 +33,6 @@ The reproduction on real processes passes 6 of 6 trials.
 **Cost.** One round trip for each suspend, and two small messages before a partner's connection becomes idle. After a failure, up
 to a quarter of a timeout, a second copy of the open shares, and an inbox that the successor keeps. A peer of release 0.3
 never confirms, so a suspend among those always passes its inbox.
+
+A run's first connection costs one sync, and the first suspend after a kill or `close` always passes inboxes. A peer that holds an inherited inbox needs a successor for its suspend, so these inboxes
+collect on peers that never stop.

@@ -21,4 +21,6 @@ pass to successors.
 they are not if the channel's incarnation ran 0.3 on its own disk. It then delivers empty shares in their place, which any release
 credits. See `test_a_share_settles_on_a_channel_in_which_release_3_has_expired_another` in `tests/protocol/test_restarts.py`.
 
-**Open.** The gap stays if the sender passes the outbox to a successor before it has reached the receiver again.
+A sender that passes such an outbox on marks it with `may_have_expired_gap`, so that its successor fills the gap
+(`test_a_successor_fills_the_gap_of_a_leaver`). Release 0.3 neither sets nor forwards that mark. Without it a successor
+must wait, since the missing shares may be on another disk.

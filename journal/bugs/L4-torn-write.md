@@ -2,17 +2,16 @@
 
 **Found by.** An earlier check by a language model. The docs stated it as a limit.
 
-**Symptom.** An unsynced frame that lost a sector with exactly one nonzero byte was refused as corrupt.
+**Symptom.** An unsynced frame was refused as corrupt if it lost a sector with exactly one nonzero byte, or if the file system filled a sector with other data.
+Zeroed bytes in the last synced batch were dropped as a torn write.
 
-**Cause.** That loss cannot be told from a flipped bit.
+**Cause.** The synced size became durable only with the next sync, so recovery had to infer from the damage whether a frame had been acknowledged.
 
-**Fix.** The writer detects such a sector, and syncs the payload before it writes the frame's header. The format is
-unchanged.
+**Fix.** The header is synced before any acknowledgment, and a flag in it says so. All damage below the synced size is reported, and any damaged frame above it is dropped.
+A file without the flag is read by the former rule, once.
 
-Two double faults remain. If several bytes of the last synced batch are zeroed directly after power loss, it is dropped
-instead of refused; its data is gone either way, and reporting it would take a second sync for each batch. A file system
-that fills unsynced sectors with other data makes the directory be refused.
+A first fix synced a payload with such a sector before its header. It covered only the first case, and is removed.
 
-**Test.** `tests/storage/test_torn_sectors.py`, with an expected failure for the zeroed bytes.
+**Test.** `tests/storage/test_torn_sectors.py`.
 
-**Cost.** A scan of each frame's sectors, and one more sync for a frame with such a sector.
+**Cost.** Two syncs for each batch instead of one.

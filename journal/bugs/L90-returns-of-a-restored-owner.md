@@ -16,13 +16,14 @@ not. Negatives are ordinary shares, so 0.3 credits them.
 **Rejected.** Sending the part to the member's present incarnation: that is unknown if the member starts later. Letting the
 member's copy keep the part: it cannot know whether the other copy has credited it.
 
-**Still open.** If a majority of copies has confirmed the owner's restart, it keeps an acknowledged part for only a day.
+**A confirmed restart.** The first fix kept an acknowledged part for only a day if a majority had confirmed the owner's restart, although that majority can consist of copies.
+A part is now kept for as long as the restart blob from which a rollback would pay for it, also by a leaver's successor.
 
 **All peers restored.** Simultaneous backups gave the exact average in 8 of 8 runs. With staggered ones, most disks are old and lose their
-forks. Updates from before the first backup were exact in 6 of 6 runs, but later ones were partly on the overwritten disks (L60).
+forks. Updates from before the first backup were exact in 6 of 6 runs, but later ones were partly on the overwritten disks ([L117](L117-staggered-backups.md)).
 
 **Test.** `tests/protocol/test_share_reversal.py`. `tests/simulation/restore_search.py` restores up to five of seven peers from
 simultaneous or staggered backups under load. In its first form, 13 of 80 seeds lost 3 to 16% of the model on some stripes before the fix, and none of 120 after.
 
-**Cost.** One more share for each unsettled return of a loser, and up to 8,192 incarnations on a disk. After an unconfirmed
-restart, a share that another incarnation has acknowledged is kept for 30 days instead of one.
+**Cost.** One more share for each unsettled return of a loser, and up to 8,192 incarnations on a disk. Returns that another
+incarnation has acknowledged are kept for the owner's last five starts instead of one day.

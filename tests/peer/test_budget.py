@@ -338,9 +338,17 @@ def test_a_handover_disconnects_before_it_spends_the_reserve_for_an_opening():
     assert schedule.update_throttle(1.0) is Throttle.DISCONNECT
 
 
-@pytest.mark.xfail(reason="H7", strict=True, raises=AssertionError)
-def test_the_smallest_disk_budget_reserves_an_opening():
-    schema = TensorSchema.from_tensors({"w": np.zeros(1_000_000, np.float32)})
-    budget, written_bytes = Budget(duration_s=1, disk_bytes=38e6), (38 - 8) * schema.size
-    schedule = BudgetSchedule(budget, schema, SwarmSettings(group_size=4), lambda: 0, lambda: written_bytes, 0.0)
-    assert schedule.update_throttle(1.0) is Throttle.DISCONNECT
+def test_a_peer_opens_dormant_if_its_disk_budget_cannot_pay_for_a_copy_of_its_mass(open_peer):
+    budget = Budget(duration_s=NIGHT_S, disk_bytes=MIN_DISK_BYTES)
+    with open_peer("phone", model=create_tensors(0), budget=budget) as peer:
+        checkpoint = b"x" * (peer.get_status().budget_remaining_disk_bytes - 10 * PARAMETER_COUNT)
+        peer.submit_update(create_tensors(1), update_id="saved", checkpoint=checkpoint)
+    for _ in range(3):
+        with open_peer("phone", model=None, budget=budget) as peer:
+            wait_until(lambda: peer.get_status().phase == "dormant")
+            status = peer.get_status()
+            assert status.is_budget_spent and status.update_count == 1 and status.budget_remaining_disk_bytes > 0
+            with pytest.raises(BudgetError):
+                peer.submit_update(create_tensors(2), update_id="refused")
+    peer = open_peer("phone", model=None)
+    wait_until(lambda: has_converged(peer, create_tensors(0)["w"] + create_tensors(1)["w"]))

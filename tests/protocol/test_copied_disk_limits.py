@@ -1,9 +1,19 @@
 """The cases in which a copied or lost disk still changes the average or the audit."""
 
+import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
-from tests.protocol.support import add_peer, create_swarm, restart_peer, submit_update
+from tests.protocol.support import (
+    FixedWorkload,
+    add_peer,
+    assert_converges_to,
+    create_swarm,
+    restart_peer,
+    submit_update,
+    wait_until,
+)
+from tests.protocol.test_suspend_channels import create_swarm_with_sum
 from tests.storage.support import audit_disks
 
 
@@ -39,7 +49,6 @@ def test_a_copy_that_is_destroyed_before_it_pays_leaves_no_surplus():
     assert audit_swarm(swarm).live_weight == 3
 
 
-@pytest.mark.xfail(reason="L3", strict=True)
 def test_a_debt_is_exact_in_mass_after_six_restarts_among_peers_that_know_of_no_fork():
     swarm = create_undetected_restore()
     for _ in range(6):
@@ -80,6 +89,59 @@ def test_the_debt_of_a_copy_that_leaves_after_a_confirmed_restart_is_exact(is_pu
     complete_handover(swarm, "a", is_permanent=True)
     swarm.network.heal()
     assert get_mean_estimate(swarm) == pytest.approx(5, rel=1e-3)
+
+
+def create_confirmed_restore():
+    """Return a swarm at w = 2, and the copy of an owner with a sum, which all members but one have confirmed."""
+    swarm, owner, (witness, *others) = create_swarm_with_sum("abcd")
+    backup = swarm.take_backup(owner)
+    for name in others:
+        swarm.devices[name].stop()
+    swarm.run_rounds(5)
+    complete_handover(swarm, owner, is_permanent=False)
+    swarm.network.set_partition([witness])
+    copy = swarm.restore_backup(backup, owner)
+    for name in (*others, owner):
+        swarm.devices[name].start()
+    swarm.run_rounds(10)
+    assert copy.state.ledger.head.is_confirmed and not copy.state.ledger.rollback_count
+    return swarm, copy
+
+
+def test_the_debt_of_a_confirmed_copy_that_leaves_includes_its_sums():
+    swarm, copy = create_confirmed_restore()
+    complete_handover(swarm, copy.name, is_permanent=True)
+    swarm.network.heal()
+    swarm.run_rounds(30)
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("restart_count", [3, pytest.param(6, marks=pytest.mark.xfail(reason="L3", strict=True))])
+def test_the_debt_of_a_confirmed_copy_is_exact_after_restarts(restart_count):
+    swarm, copy = create_confirmed_restore()
+    for _ in range(restart_count):
+        restart_peer(swarm, copy.name)
+        swarm.run_rounds(5)
+    swarm.network.heal()
+    swarm.run_rounds(30)
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize(
+    "is_published", [True, pytest.param(False, marks=pytest.mark.xfail(reason="L117", strict=True))]
+)
+def test_an_update_between_the_backups_of_all_peers_counts_whole_after_their_restore(is_published):
+    swarm = create_swarm("abcd", stripe_count=4, workload=FixedWorkload({"w": np.ones(32)}))
+    backups = {name: swarm.take_backup(name) for name in "abc"}
+    swarm.submit_update("a", {"w": np.full(32, 4.0)})
+    wait_until(swarm, lambda: any(each.max() > 1 for each in swarm.devices["d"].state.holding.sums.values()))
+    if is_published:
+        assert_converges_to(swarm, 2.0)
+    backups["d"] = swarm.take_backup("d")
+    for copy in [swarm.restore_backup(backup, name) for name, backup in backups.items()]:
+        copy.start()
+    swarm.run_rounds(30)
+    assert_converges_to(swarm, 2.0)
 
 
 @pytest.mark.xfail(reason="L6", strict=True)

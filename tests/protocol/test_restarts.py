@@ -80,7 +80,7 @@ def start_as_release_3(monkeypatch):
     """Make each start save the record of release 0.3."""
     start_incarnation = ProtocolNode._start_incarnation
 
-    def start_without_flag(node, started_at):
+    def start_without_flag(node, started_at, **start_options):
         write = node.writer.write
 
         def write_record(record, **options):
@@ -88,7 +88,7 @@ def start_as_release_3(monkeypatch):
 
         with monkeypatch.context() as patch:
             patch.setattr(node.writer, "write", write_record)
-            start_incarnation(node, started_at)
+            start_incarnation(node, started_at, **start_options)
 
     monkeypatch.setattr(ProtocolNode, "_start_incarnation", start_without_flag)
 
@@ -125,7 +125,6 @@ def test_a_share_settles_on_a_channel_in_which_release_3_has_expired_another(mix
     assert_weight_settles(swarm, 2)
 
 
-@pytest.mark.xfail(reason="L2", strict=True)
 def test_a_successor_fills_the_gap_of_a_leaver(mixing, monkeypatch):
     start_as_release_3(monkeypatch)
     swarm = create_swarm("abc", mixing=mixing)

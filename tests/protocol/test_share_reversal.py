@@ -57,3 +57,22 @@ def test_a_reversed_part_counts_once_if_its_member_returns():
     assert_converges_to(swarm, 2.0, [owner, *witnesses])
     swarm.devices[member].start()
     assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("day_count", [2, 31])
+def test_a_part_is_not_lost_after_a_majority_of_copies_has_confirmed_the_restart(day_count):
+    swarm, owner, (witness, *members) = create_swarm_with_sum("abcd")
+    backups = {name: swarm.take_backup(name) for name in (owner, *members)}
+    assert_converges_to(swarm, 2.0)
+    for name in backups:
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.network.set_partition([witness])
+    copies = [swarm.restore_backup(backup, name) for name, backup in backups.items()]
+    for copy in copies:
+        copy.start()
+    swarm.run_rounds(10)
+    assert copies[0].state.ledger.head.is_confirmed
+    pause_running_peers(swarm, day_count)
+    swarm.network.heal()
+    wait_until(swarm, lambda: all(copy.state.ledger.rollback_count for copy in copies), 30)
+    assert_converges_to(swarm, 2.0)

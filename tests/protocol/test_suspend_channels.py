@@ -10,6 +10,7 @@ from pushsum.ledger.weights import UNITS_PER_WEIGHT
 from pushsum.node.handover import Throttle
 from pushsum.node.life_cycle import State
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
+from pushsum.wire import versions
 from pushsum.wire.messages import (
     Delivery,
     DepartureNotice,
@@ -35,6 +36,8 @@ from tests.protocol.support import (
 )
 from tests.protocol.test_dormancy import set_throttle
 from tests.protocol.test_masked_uploads import record_messages
+from tests.protocol.test_provisional_release import create_trained_swarm
+from tests.protocol.test_retention import pause_running_peers
 from tests.protocol.test_successors import assert_weight_settles, commit_weight_and_stop, find_inbox_holder
 
 MIXING_MODES = ["groups", "pairs"]
@@ -236,11 +239,15 @@ def test_a_suspend_after_a_restart_leaves_no_share_for_the_previous_incarnation(
     assert_converges_to(swarm, 2.0)
 
 
-@pytest.mark.xfail(reason="L11", strict=True)
-def test_a_suspend_leaves_no_share_whose_sender_has_been_silent_for_the_departure_timeout():
+@pytest.mark.parametrize("restart_count", [0, 2])
+def test_a_suspend_leaves_no_share_whose_sender_has_been_silent_for_the_departure_timeout(restart_count):
     swarm, owner, (phone, _) = create_swarm_with_sum("abc")
     end_fault = start_fault(swarm, owner, "kill")
     swarm.run_rounds(swarm.config.settings.departure_timeout_s / swarm.period_s + 5)
+    for _ in range(restart_count):
+        restart_peer(swarm, phone)
+        swarm.run_rounds(5)
+        pause_running_peers(swarm, 1)
     complete_handover(swarm, phone, is_permanent=False)
     swarm.destroy_disk(phone)
     end_fault()
@@ -263,12 +270,34 @@ def test_a_successor_passes_on_the_inbox_of_a_previous_incarnation(is_restarted)
 
 
 @pytest.mark.parametrize("mixing", MIXING_MODES)
-def test_a_suspend_after_a_restart_passes_no_inbox_if_all_senders_confirm(mixing):
+def test_only_the_first_suspend_after_a_kill_passes_inboxes(mixing):
     swarm = create_swarm("abc", mixing=mixing)
-    restart_peer(swarm, "c")
-    swarm.run_rounds(5)
-    complete_handover(swarm, "c", is_permanent=False)
-    assert not swarm.devices["c"].state.ledger.inbox_successors
+    device = swarm.devices["c"]
+    device.stop(is_power_lost=True)
+    for _ in range(3):
+        device.start()
+        swarm.run_rounds(5)
+        complete_handover(swarm, "c", is_permanent=False)
+        ledger = device.state.ledger
+        assert ledger.inbox_successors.keys() == {each.incarnation for each in ledger.chain[:2]}
+
+
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+@pytest.mark.parametrize("has_weight", [False, True])
+def test_a_suspend_after_a_kill_leaves_no_share_of_any_sender(mixing, has_weight):
+    swarm = create_swarm("abcd", stripe_count=1, mixing=mixing)
+    if not has_weight:
+        complete_handover(swarm, "a", is_permanent=False)
+        swarm.run_rounds(5)
+        swarm.devices["a"].start()
+        wait_until(swarm, lambda: get_protocol(swarm, "a").connections)
+    commit_weight_and_stop(swarm, "d", "a")
+    restart_peer(swarm, "a")
+    swarm.run_rounds(10)
+    complete_handover(swarm, "a", is_permanent=False)
+    swarm.destroy_disk("a")
+    swarm.devices["d"].start()
+    assert_weight_settles(swarm, 4)
 
 
 def test_the_successor_of_a_suspended_copy_gives_up_a_share_for_the_original():
@@ -339,3 +368,108 @@ def test_an_offline_suspend_after_a_restart_waits_only_for_an_unsent_update(has_
     wait_until(swarm, lambda: device.node is None)
     swarm.destroy_disk("c")
     assert_converges_to(swarm, -3.0 + has_update)
+
+
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+@pytest.mark.parametrize("day_count", [0, 2, 31])
+def test_a_suspend_passes_on_the_earlier_inbox_of_a_leaver(mixing, day_count):
+    swarm = create_swarm("abcde", mixing=mixing)
+    incarnation = commit_weight_and_stop(swarm, "e", "a")
+    restart_peer(swarm, "a")
+    swarm.run_rounds(5)
+    complete_handover(swarm, "a", is_permanent=True)
+    for _ in range(2):
+        pause_running_peers(swarm, day_count)
+        name = find_inbox_holder(swarm, incarnation)
+        complete_handover(swarm, name, is_permanent=False)
+        swarm.destroy_disk(name)
+    swarm.devices["e"].start()
+    assert_weight_settles(swarm, 5)
+
+
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+def test_a_copied_liability_gives_up_a_share_for_the_original_of_a_leaver(mixing):
+    swarm = create_swarm("abcde", mixing=mixing)
+    incarnation = commit_weight_and_stop(swarm, "d", "a")
+    swarm.add_host("z", "b")
+    swarm.network.set_partition("ac")
+    swarm.restore_backup(swarm.take_backup("a"), "z").start()
+    submit_update(swarm, "a", 10.0)
+    swarm.run_rounds(10)
+    complete_handover(swarm, "z", is_permanent=True)
+    successor = find_inbox_holder(swarm, swarm.oracle.histories[-1].current.chain[-1].incarnation)
+    complete_handover(swarm, successor, is_permanent=False)
+    swarm.devices["d"].start()
+    swarm.run_rounds(20)
+    ledger = swarm.devices["e" if successor == "b" else "b"].state.ledger
+    assert incarnation in ledger.inboxes
+    assert any(mass.weight for each in ledger.liabilities.values() for mass in each.chain[-1].resumed)
+    swarm.network.heal()
+    swarm.devices[successor].start()
+    assert_weight_settles(swarm, 5)
+    assert_converges_to(swarm, 3.0)
+
+
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+def test_a_leave_passes_no_provisional_mass_to_a_peer_without_the_feature(mixing, monkeypatch):
+    monkeypatch.setattr(versions, "SUPPORTED_FEATURES", ~versions.Feature.PROVISIONAL_HANDOVER)
+    swarm = create_trained_swarm(mixing)
+    device = swarm.devices["d"]
+    device.hand_over(100 * swarm.period_s, is_permanent=True)
+    swarm.run_rounds(5)
+    assert device.node is not None and device.state.holding.provisional_mass
+    monkeypatch.undo()
+    restart_peer(swarm, "b")
+    wait_until(swarm, lambda: device.node is None, 20)
+    assert swarm.devices["b"].state.holding.provisional_account.inherited_weights
+
+
+@pytest.mark.xfail(reason="L11", strict=True, raises=AssertionError)
+def test_a_suspend_keeps_no_share_whose_receiver_has_been_absent_for_the_departure_timeout():
+    swarm = create_swarm("abc")
+    commit_weight_and_stop(swarm, "a", "b")
+    swarm.devices["b"].stop()
+    swarm.devices["a"].start()
+    pause_running_peers(swarm, 1)
+    complete_handover(swarm, "a", is_permanent=False)
+    swarm.destroy_disk("a")
+    swarm.devices["b"].start()
+    assert_weight_settles(swarm, 3)
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_a_successor_without_the_feature_gets_no_partial_liability(is_permanent, monkeypatch):
+    swarm, owner, (phone, *_) = create_swarm_with_sum("abcd")
+    end_fault, incarnation = start_fault(swarm, owner, "kill"), swarm.devices[phone].state.ledger.head.incarnation
+    restart_peer(swarm, phone)
+    swarm.run_rounds(5)
+    complete_handover(swarm, phone, is_permanent=False)
+    holder = find_inbox_holder(swarm, incarnation)
+    (successor,) = swarm.devices.keys() - {owner, phone, holder}
+    monkeypatch.setattr(versions, "SUPPORTED_FEATURES", ~versions.Feature.PARTIAL_LIABILITY)
+    restart_peer(swarm, holder)
+    swarm.run_rounds(5)
+    complete_handover(swarm, holder, is_permanent=is_permanent)
+    assert not any(each.is_partial for each in swarm.devices[successor].state.ledger.liabilities.values())
+    end_fault()
+    if not is_permanent:
+        swarm.devices[holder].start()
+    assert_converges_to(swarm, 2.0, [name for name, device in swarm.devices.items() if device.node])
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_suspend_leaves_no_share_that_its_sender_has_passed_to_a_successor(fault):
+    swarm, owner, (*_, member) = create_swarm_with_sum("abcde")
+    end_fault = start_fault(swarm, member, fault)
+    swarm.run_rounds(3)
+    complete_handover(swarm, owner, is_permanent=False)
+    ((successor, _),) = swarm.devices[owner].state.ledger.inbox_successors.values()
+    swarm.devices[owner].start()
+    swarm.run_rounds(5)
+    end_second_fault = start_fault(swarm, find_name(swarm, successor.peer_id), "pause")
+    end_fault()
+    swarm.run_rounds(10)
+    complete_handover(swarm, member, is_permanent=False)
+    swarm.destroy_disk(member)
+    end_second_fault()
+    assert_converges_to(swarm, 2.0)

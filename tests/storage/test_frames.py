@@ -3,6 +3,7 @@
 import random
 
 import pytest
+import xxhash
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -33,7 +34,9 @@ def build_content(is_last_header_durable=True):
         frames.sync()
     frames.trim_file()
     content = disk.get_contents()["file"]
-    return content if is_last_header_durable else previous_header + content[32:]
+    # Only release 0.3, whose header has no flags, acknowledges a frame before the header is durable.
+    fields = previous_header[:24] + bytes(4)
+    return content if is_last_header_durable else fields + xxhash.xxh32_digest(fields) + content[32:]
 
 
 def read_payloads(content):

@@ -24,7 +24,6 @@ def test_the_loss_of_a_sector_with_one_nonzero_byte_is_not_corruption(part_size)
         assert read_payloads(disk.get_contents()["file"]) in ([synced], [synced, b"".join(parts)])
 
 
-@pytest.mark.xfail(reason="L4", strict=True, raises=pytest.fail.Exception)
 def test_zeroed_bytes_in_the_last_synced_frame_are_reported_after_power_loss():
     for seed in range(20):
         disk, payload = SimulatedDisk(random.Random(seed)), b"x" * 2000
@@ -37,3 +36,16 @@ def test_zeroed_bytes_in_the_last_synced_frame_are_reported_after_power_loss():
         contents[sector_start : sector_start + 512] = bytes(512)
         with pytest.raises(StorageError):
             read_payloads(bytes(contents))
+
+
+@pytest.mark.parametrize("offset", [0, 8, 512, 1536])
+def test_an_unsynced_frame_whose_sector_has_other_data_is_dropped(offset):
+    disk = SimulatedDisk(random.Random(0))
+    frames = create_frame_file(disk)
+    frames.append_frame([b"synced"])
+    frames.sync()
+    start = frames.size + offset
+    frames.append_frame([bytes(2500)])
+    contents = bytearray(disk.get_contents()["file"])
+    contents[start : start + 512] = b"y" * 512
+    assert read_payloads(bytes(contents)) == [b"synced"]

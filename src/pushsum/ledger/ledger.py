@@ -79,6 +79,8 @@ class Incarnation:
     unsent_updates: tuple[int, int] | None = None
     # False if it ran a release up to 0.3, which deleted unacknowledged shares after 30 days.
     keeps_shares: bool = False
+    # The start and end index of the sums among the blocks of the mass that was on the disk.
+    sum_block_range: tuple[int, int] = (0, 0)
 
     @property
     def is_offline(self) -> bool:
@@ -252,6 +254,17 @@ def find_first_offline_start(chain: list[Incarnation]) -> int:
     while depth > 1 and chain[depth - 1].is_offline:
         depth -= 1
     return depth
+
+
+def find_unconfirmed_start(chain: list[Incarnation]) -> int | None:
+    """Return the depth at which the last run of unconfirmed starts with weight begins, or None if there is none.
+
+    A restore forks there if it is undetected because most of the old disk's partners were unreachable.
+    """
+    depths = {
+        depth for depth, each in enumerate(chain) if not each.is_confirmed and any(mass.weight for mass in each.resumed)
+    }
+    return max((depth for depth in depths if depth - 1 not in depths), default=None)
 
 
 def list_debts(chain: list[Incarnation], fork_depth: int) -> list[ResumedMass]:

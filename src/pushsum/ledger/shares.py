@@ -181,6 +181,8 @@ class ArchivedShares:
     # How many of them are unacknowledged and carry anything.
     open_count: int
     summaries: tuple[ChannelSummary, ...] = ()
+    # False if none of them is of `ShareKind.RETURN`.
+    may_have_returns: bool = True
 
 
 @dataclass(slots=True)
@@ -203,6 +205,8 @@ class Outbox:
     sealing_key: bytes | None = None
     # How many of the first shares `transfer/share_reversal.py` may yet reverse, or None for all.
     reversible_count: int | None = None
+    # On an inherited outbox: whether release 0.3 has deleted any earlier share that the receiver lacks.
+    may_have_expired_gap: bool = False
 
     @property
     def last_number(self) -> int:

@@ -171,6 +171,8 @@ class PeerState:
     written_off_updates: tuple[UpdateRange, ...] = ()
     # Packed bits that mark the values -0.0 of the generation's model, or None if it has none.
     negative_zero_bits: bytes | None = None
+    # The saved local time of the first connection since the last handover. See `transfer/expected_senders.py`.
+    connected_since: float | None = None
 
     @property
     def own_contact(self) -> Contact:
@@ -240,6 +242,11 @@ class PeerState:
             *(RawBlock(index, 1.0, values) for index, values in (*holding.pending.items(), *holding.sums.items())),
             *(RawBlock(index, 1.0, values) for index, values in holding.provisional_mass.items()),
         )
+
+    def find_sum_blocks(self) -> tuple[int, int]:
+        """Return the start and end index of the sums in the result of `list_blocks`."""
+        start = self.stripe_count * bool(self.holding.weight) + len(self.holding.pending)
+        return start, start + len(self.holding.sums)
 
     def list_share_blocks(self, share: Share) -> tuple[Block, ...]:
         """Return the mass of a share that is in an outbox or about to be credited. The blocks may be views."""

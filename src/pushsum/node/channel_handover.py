@@ -5,6 +5,7 @@ Otherwise the peer passes its inboxes and outboxes to a successor, in the same r
 do that, since a successor keeps each inbox.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -20,8 +21,9 @@ from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.transfer.expected_senders import ExpectedSenders
-from pushsum.transfer.handover_batches import pack_liability, split_inboxes, split_outbox
-from pushsum.transfer.movable_inboxes import list_movable_inboxes, list_required_liabilities
+from pushsum.transfer.handover_batches import split_outbox
+from pushsum.transfer.movable_inboxes import list_movable_inboxes, list_required_liabilities, pack_inboxes
+from pushsum.transfer.outbox_retention import may_have_expired_gap
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.messages import IdleReply
 from pushsum.wire.versions import Feature
@@ -35,6 +37,7 @@ def detach_outboxes(context: PeerContext, channels: Sequence[Channel], successor
         shares = detach_shares(state, outbox, context.writer.archive.load_blob)
         waiting_since = outbox.waiting_since - context.clock.local_time
         detached = replace(outbox, shares=shares, archived=None, waiting_since=waiting_since)
+        detached.may_have_expired_gap = may_have_expired_gap(state, channel)
         record_inheritance(context, channel, detached, successor)
         handovers += split_outbox(state, channel, seal_outbox(detached))
     return handovers
@@ -53,11 +56,17 @@ class ChannelHandover(Component):
         # By incarnation, `IdleReply.is_active` of the replies to requests after the withdrawal.
         self._is_active: dict[int, bool] = {}
         self._request_ids = range(0)
+        # Whether the successor lacks `Feature.PARTIAL_LIABILITY`, so that the inboxes that need one stay.
+        self._keeps_dependent_inboxes = False
         self._reply_deadline = self._request_at = self._search_at = self._clock.now
+
+    @property
+    def _has_senders(self) -> bool:
+        return self._senders.expected_since < math.inf
 
     def start(self, candidates: Sequence[Contact]) -> None:
         """Begin after a withdrawal whose successors are `candidates`."""
-        self._candidates, self._is_active = candidates, {}
+        self._candidates, self._is_active, self._keeps_dependent_inboxes = candidates, {}, False
         self._request_ids = range(self._senders.take_request_id(), 0)
         self._request_at = self._clock.now
         self._reply_deadline = self._search_at = self._clock.now + self._connections.timeouts.unqueued_reply_s
@@ -70,13 +79,12 @@ class ChannelHandover(Component):
     def has_open_channels(self, departure_timeout_s: float) -> bool:
         """Return whether a share is open or expected on a channel that a successor could take over.
 
-        The senders to an inherited inbox are unknown, so one is expected for `departure_timeout_s`. Provisional mass
-        counts as a share that has yet to be committed.
+        Provisional mass counts as a share that has yet to be committed.
         """
         if has_provisional_updates(self._state):
             return True
-        inboxes, cutoff = self._list_inboxes(departure_timeout_s), self._clock.local_time - departure_timeout_s
-        if any(bool(self._senders) if each.ended_at is None else each.ended_at > cutoff for each in inboxes.values()):
+        inboxes = self._list_inboxes()
+        if any(self._has_senders or each.ended_at is not None for each in inboxes.values()):
             return True
         return any(self._is_open(channel) for channel in self._list_channels(inboxes, departure_timeout_s))
 
@@ -91,14 +99,26 @@ class ChannelHandover(Component):
             self._send_requests(includes_all=not self._request_ids)
         if is_delivering or (self._senders and not clock.is_due(self._reply_deadline)):
             return False
-        if (successor := self._choose_successor()) is not None and has_provisional_updates(self._state):
-            hand_over_mass(self._writer, self._transfers, successor)
-            clock.schedule(clock.now)
-        elif successor is not None:
+        if has_provisional_updates(self._state):
+            self.pass_provisional_mass()
+        elif (successor := self._find_successor()) is not None:
             self._commit_records(successor, departure_timeout_s)
-        elif clock.is_due(self._search_at):
-            self._search_successor()
         return False
+
+    def accepts_partial_liability(self, successor: Contact) -> bool:
+        connection = self._connections.get_by_contact(successor)
+        return connection is not None and Feature.PARTIAL_LIABILITY in connection.features
+
+    def pass_provisional_mass(self) -> None:
+        """Commit the provisional mass to a peer with `Feature.PROVISIONAL_HANDOVER`, or else search for one."""
+        if (successor := self._find_successor()) is not None:
+            hand_over_mass(self._writer, self._transfers, successor)
+            self._clock.schedule(self._clock.now)
+
+    def _find_successor(self) -> Contact | None:
+        if (successor := self._choose_successor()) is None and self._clock.is_due(self._search_at):
+            self._search_successor()
+        return successor
 
     def _send_requests(self, *, includes_all: bool) -> None:
         """Send an `IdleRequest` to each connected expected sender or, with `includes_all`, to each connected peer."""
@@ -107,9 +127,11 @@ class ChannelHandover(Component):
                 self._senders.send_request(connection)
         self._request_ids = range(self._request_ids.start, self._senders.take_request_id())
 
-    def _list_inboxes(self, departure_timeout_s: float) -> dict[int, Inbox]:
-        cutoff = self._clock.local_time - departure_timeout_s
-        return list_movable_inboxes(self._state, cutoff, has_earlier_senders=self._senders.has_earlier_senders)
+    def _list_inboxes(self) -> dict[int, Inbox]:
+        inboxes = list_movable_inboxes(self._state, self._senders.expected_since)
+        if self._keeps_dependent_inboxes:
+            return {key: each for key, each in inboxes.items() if not self._state.ledger.find_holder_depths(each)}
+        return inboxes
 
     def _list_channels(self, inboxes: dict[int, Inbox], departure_timeout_s: float) -> list[Channel]:
         """Return the channels whose outboxes move with `inboxes`.
@@ -159,6 +181,10 @@ class ChannelHandover(Component):
         if has_provisional_updates(self._state):
             connections = [each for each in connections if Feature.PROVISIONAL_HANDOVER in each.features]
         connections.sort(key=lambda each: (each.contact.incarnation in active, ranks.get(each.contact.incarnation, -1)))
+        if list_required_liabilities(self._state.ledger, self._list_inboxes()):
+            connections.sort(
+                key=lambda each: self.accepts_partial_liability(each.contact) and each.contact.incarnation in active
+            )
         return next((each.contact for each in reversed(connections) if self._connections.confirm_alive(each)), None)
 
     def _search_successor(self) -> None:
@@ -171,15 +197,16 @@ class ChannelHandover(Component):
 
     def _commit_records(self, successor: Contact, departure_timeout_s: float) -> None:
         state, load_blob = self._state, self._writer.archive.load_blob
-        inboxes = self._list_inboxes(departure_timeout_s)
+        self._keeps_dependent_inboxes = not self.accepts_partial_liability(successor)
+        inboxes = self._list_inboxes()
         liabilities = list_required_liabilities(state.ledger, inboxes)
         channels = self._list_channels(inboxes, departure_timeout_s)
-        if not (self._senders or channels or state.ledger.head.incarnation in liabilities):
+        if not (self._has_senders or channels or state.ledger.head.incarnation in liabilities):
             # Only inherited inboxes are open. A new one would make the successor's own suspend pass them on again.
             inboxes.pop(state.ledger.head.incarnation, None)
+        self._senders.record_delegation()
         handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload], successor)
-        handovers += [pack_liability(state, key, liability, load_blob) for key, liability in liabilities.items()]
-        handovers += split_inboxes(state, inboxes, load_blob)
+        handovers += pack_inboxes(state, inboxes, load_blob, self._rng)
         handovers += detach_outboxes(self._context, [each for each in channels if each.is_upload], successor)
         for handover in handovers:
             self._transfers.commit(successor, encode_handover_records(handover))

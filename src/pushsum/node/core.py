@@ -336,6 +336,11 @@ class PeerCore:
         self._set_time(now).cancel_handover()
         self._clock.schedule(now)
 
+    @property
+    def lacks_restart_blob(self) -> bool:
+        """Whether the disk budget could not pay for the opening's copy of the mass. The peer must then stay dormant."""
+        return self._protocol.lacks_restart_blob
+
     def apply_throttle(self, throttle: Throttle, now: float) -> None:
         """Call it before each `advance` of a peer that has a budget."""
         self._set_time(now).apply_throttle(throttle)

@@ -100,6 +100,7 @@ class Dispatcher:
                 self._dispatch(connection, permitted)
         except ProtocolError as error:
             protocol.connections.refuse(connection, error)
+        protocol.prevent_channel_gap()
 
     def _dispatch(self, connection: Connection, message: messages.Message) -> None:
         protocol = self._protocol
@@ -111,7 +112,7 @@ class Dispatcher:
             handler(connection, message)
         elif protocol.mixer is not None:
             if not isinstance(message, messages.RecoveryMessage):
-                protocol.senders.add_sender(connection.contact.peer_id)
+                protocol.senders.add_sender(connection.contact)
             protocol.mixer.handle_message(connection, message)
 
     def _dispatch_unidentified(self, connection: Connection, message: messages.Message) -> None:
@@ -165,6 +166,7 @@ class Dispatcher:
             return
         elif protocol.connections.register(connection, contact, ledger.peer_id):
             protocol.handshake.record_compatibility(connection, hello)
+            protocol.senders.record_connection()
             if connection.can_mix:
                 protocol.clock.observe(hello.swarm_time)
                 protocol.distances.handle_connected(connection)
@@ -200,7 +202,7 @@ class Dispatcher:
         protocol.connections.close(connection, "it has suspended" if notice.successor is None else "it has left")
         # It reads none of the requests that the closing has lost.
         protocol.handle_overlay_events()
-        protocol.senders.remove_sender(contact.peer_id)
+        protocol.senders.handle_departure(contact, notice)
         protocol.adoption.record_departure()
 
     def _handle_shuffle(self, connection: Connection, shuffle: messages.Shuffle) -> None:
@@ -217,7 +219,7 @@ class Dispatcher:
 
     def _handle_delivery(self, connection: Connection, delivery: messages.Delivery) -> None:
         protocol = self._protocol
-        protocol.senders.add_sender(connection.contact.peer_id)
+        protocol.senders.add_sender(connection.contact)
         protocol.shares.handle_delivery(connection, delivery, protocol.mixer)
 
     def _handle_idle_request(self, connection: Connection, request: messages.IdleRequest) -> None:

@@ -12,12 +12,13 @@ from dataclasses import replace
 from itertools import islice
 
 from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
-from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability
+from pushsum.ledger.ledger import MODEL_MASS_NAME, Incarnation, Liability, find_first_offline_start
 from pushsum.ledger.records import Left, PendingCommitted
 from pushsum.ledger.shares import Contact
+from pushsum.ledger.transitions import ARCHIVED_INCARNATION_COUNT
 from pushsum.mixing.interface import Mixer, Withdrawal
 from pushsum.mixing.precision import Precision
-from pushsum.mixing.provisional_weight import hand_over_mass
+from pushsum.mixing.provisional_weight import hand_over_mass, has_provisional_updates
 from pushsum.node.channel_handover import ChannelHandover, detach_outboxes
 from pushsum.node.life_cycle import CLOSING_STATES, LEAVE_STATES, TRANSITIONS, Event, State
 from pushsum.overlay.context import Component, PeerContext
@@ -31,6 +32,7 @@ from pushsum.wire.messages import DepartureNotice
 # Each batch of join records goes to a random member. With one successor for all of them, they would collect on ever
 # fewer peers (journal/resource-bounds.md).
 JOIN_BATCH_SIZE = 4096
+_UNACKNOWLEDGED_BLOCKER = "no reachable peer has acknowledged its last shares"
 
 
 class Throttle(enum.Enum):
@@ -62,6 +64,7 @@ class Handover(Component):
         super().__init__(context)
         self._membership = membership
         self._transfers = transfers
+        self._senders = senders
         self.settings = settings
         self.channels = ChannelHandover(context, membership, transfers, senders)
         # The updates that an earlier run sent, or that any incarnation of this run has seen published.
@@ -93,7 +96,7 @@ class Handover(Component):
         if blocker is not None:
             self.blocker = blocker
             return None
-        self.blocker = "no reachable peer has acknowledged its last shares"
+        self.blocker = _UNACKNOWLEDGED_BLOCKER
         self._keeps_pending_mass = mixer.has_group and mixer.get_status().is_waiting_for_weight
         self._withdrawal = mixer.withdraw(is_permanent=is_permanent)
         self.channels.start(self._withdrawal.successors)
@@ -102,7 +105,9 @@ class Handover(Component):
     def save_departure(self, *, is_permanent: bool) -> DepartureNotice:
         """Write the handover's last record, and return the notice to send to all partners."""
         self._writer.write(Left() if is_permanent else self._clock.build_record(), sync=True)
-        return DepartureNotice(self._withdrawal.successors[-1] if is_permanent else None, self._writer.sequence)
+        successor = self._withdrawal.successors[-1] if is_permanent else None
+        receiver_ids = filter(self._connections.get_by_peer_id, self._senders.list_open_receivers())
+        return DepartureNotice(successor, self._writer.sequence, tuple(sorted(receiver_ids)))
 
     def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:
         is_settled = self._settled_update_count == self._state.receipts.count
@@ -140,7 +145,12 @@ class Handover(Component):
         if state.holding.weight or (has_open_shares and not state.ledger.inboxes):
             # Weight has arrived late, or the successor has failed.
             return HandoverEvent.INCARNATION_NEEDED
+        if state.ledger.inboxes and has_provisional_updates(state):
+            self.blocker = "no reachable peer of release 0.4 or later has taken its provisional mass"
+            self.channels.pass_provisional_mass()
+            return None
         if state.ledger.inboxes:
+            self.blocker = _UNACKNOWLEDGED_BLOCKER
             self._commit_records(self._withdrawal.successors[-1])
             self._clock.schedule(self._clock.now)
             return None
@@ -149,10 +159,12 @@ class Handover(Component):
     def _commit_records(self, successor: Contact) -> None:
         state, ledger = self._state, self._state.ledger
         channels = [each for each in state.outboxes if each != (ledger.head.incarnation, successor.incarnation)]
+        self._senders.record_delegation()
         handovers = detach_outboxes(self._context, [each for each in channels if not each.is_upload], successor)
-        liabilities = dict(ledger.liabilities)
+        accepts_partial = self.channels.accepts_partial_liability(successor)
+        liabilities = {key: each for key, each in ledger.liabilities.items() if accepts_partial or not each.is_partial}
         if any(entry.resumed for entry in ledger.chain):
-            liabilities[ledger.head.incarnation] = Liability([self._drop_private_mass(each) for each in ledger.chain])
+            liabilities[ledger.head.incarnation] = self._build_liability()
         load_blob = self._writer.archive.load_blob
         handovers += [pack_liability(state, key, liability, load_blob) for key, liability in liabilities.items()]
         handovers += split_observations(state)
@@ -171,13 +183,23 @@ class Handover(Component):
                 self._rng.choice(self._withdrawal.successors), encode_handover_records(HandoverRecords(joins=batch))
             )
 
-    def _drop_private_mass(self, entry: Incarnation) -> Incarnation:
-        """Return `entry` without the resumed mass that can have this peer's updates, if its restart is confirmed.
+    def _build_liability(self) -> Liability:
+        """Return the own chain, in which only recent or offline starts that are unconfirmed keep their private mass."""
+        chain = self._state.ledger.chain
+        min_depth = min(len(chain) - ARCHIVED_INCARNATION_COUNT - 1, find_first_offline_start(chain[:-1]))
+        return Liability(
+            [
+                self._drop_private_mass(each) if each.is_confirmed or depth < min_depth else each
+                for depth, each in enumerate(chain)
+            ]
+        )
 
-        It stays liable for its weight at the estimate that it resumed, and for the shares of other peers.
+    def _drop_private_mass(self, entry: Incarnation) -> Incarnation:
+        """Return `entry` without the resumed mass that can have this peer's updates.
+
+        It stays liable for its weight at the estimate that it resumed, for the shares of other peers, and for its
+        sums, of which a restarted owner returns a part to each member anyway.
         """
-        if not entry.is_confirmed:
-            return entry
         own_incarnations, resumed = {each.incarnation for each in self._state.ledger.chain}, []
         for mass in entry.resumed:
             is_foreign_share = mass.share_id is not None and mass.share_id[0].sender not in own_incarnations
@@ -185,6 +207,8 @@ class Handover(Component):
                 resumed.append(mass)
             elif mass.weight and mass.blob_name:
                 # `PeerState.list_blocks` starts with the estimate.
-                blocks = self._writer.load_blocks(mass.blob_name, mass.weight)[: self._state.stripe_count]
-                resumed.append(replace(mass, blob_name=self._writer.save_blocks(blocks)))
+                blocks = self._writer.load_blocks(mass.blob_name, mass.weight)
+                sums = blocks[slice(*entry.sum_block_range)] if mass is entry.resumed[0] else ()
+                blob_name = self._writer.save_blocks(blocks[: self._state.stripe_count] + sums)
+                resumed.append(replace(mass, blob_name=blob_name))
         return replace(entry, resumed=resumed)

@@ -79,6 +79,9 @@ class Archive(Protocol):
     def save_blob(self, name: str, parts: list[Buffer]) -> None:
         """Store the concatenation of `parts` durably before returning."""
 
+    def can_save_blob(self, size_bytes: int) -> bool:
+        """Return whether the limit on writes allows a blob of `size_bytes`, and the records of an opening."""
+
     def load_blob(self, name: str) -> Buffer: ...
 
     def retain_blobs(self, names: set[str]) -> None:

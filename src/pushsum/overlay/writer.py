@@ -39,8 +39,11 @@ class StateWriter:
     def save_blocks(self, blocks: tuple[Block, ...]) -> str | None:
         return self.save_blob("mass", BLOCKS_SERIALIZER.encode(blocks)) if blocks else None
 
-    def save_held_mass(self) -> str | None:
-        """Return the name of a blob with the disk's mass. It is that of the last start if the mass has not changed."""
+    def save_held_mass(self, *, is_optional: bool) -> str | None:
+        """Return the name of a blob with the disk's mass. It is that of the last start if the mass has not changed.
+
+        Return None if there is no mass, or if the blob `is_optional` and exceeds the limit on writes.
+        """
         if not (blocks := self.state.list_blocks()):
             return None
         parts = BLOCKS_SERIALIZER.encode(blocks)
@@ -51,6 +54,8 @@ class StateWriter:
         for mass in self.state.ledger.head.resumed:
             if mass.blob_name is not None and mass.blob_name.startswith(prefix):
                 return mass.blob_name
+        if is_optional and not self.archive.can_save_blob(sum(map(len, parts))):
+            return None
         return self.save_blob(prefix, parts)
 
     def load_blocks(self, blob_name: str, weight: int) -> tuple[Block, ...]:

@@ -58,6 +58,8 @@ class BudgetTracker:
         # The record of the budget that this one replaces, if any.
         self._replaced_data = data if self._is_new else b""
         self._is_opening_refused = False
+        # `BudgetSchedule.is_exhausted`. Set it before `start_schedule`.
+        self.is_exhausted = False
         self._resumed = self._saved = usage or BudgetUsage(budget.duration_s)
         self._start_time = read_clock() - self._resumed.elapsed_s
         if budget.disk_bytes is not None:
@@ -97,6 +99,7 @@ class BudgetTracker:
             self._saved,
             can_rebase,
         )
+        self.schedule.is_exhausted = self.is_exhausted
         self._store.snapshot_limit_bytes = self.schedule.releasable_disk_bytes - self._resumed.written_bytes
 
     def save_usage(self, outgoing_bytes: int) -> None:

@@ -357,6 +357,7 @@ class PeerDriver:
             max_bytes_sent=self._budget.max_bytes_sent if self._budget else None,
         )
         if self._budget:
+            self._budget.is_exhausted = core.lacks_restart_blob
             self._budget.start_schedule(self.schema, self.settings, lambda: self._transport.counters["bytes_sent"])
         processor = BatchProcessor(core, store, self.documents, shaping.slowdown, random.Random().random(), now)
         encoder = BatchEncoder(processor, shaping.slowdown, self._budget)

@@ -186,17 +186,22 @@ class BudgetSchedule:
         self._start_time = now - usage.elapsed_s
         self._duration_s = usage.duration_s
         self.is_throttled = usage.is_throttled
+        # Whether too little remained for a full opening, which keeps the peer dormant for this run.
+        self.is_exhausted = False
 
     @property
     def is_at_limit(self) -> bool:
         """Whether even the reserve is used up."""
-        return any(account.is_at_limit for account in self._accounts.values())
+        return self.is_exhausted or any(account.is_at_limit for account in self._accounts.values())
 
     @property
     def releasable_disk_bytes(self) -> float:
         return self._accounts["disk_bytes"].releasable_bytes if "disk_bytes" in self._accounts else math.inf
 
     def update_throttle(self, now: float) -> Throttle:
+        if self.is_exhausted:
+            self.is_throttled = True
+            return Throttle.DISCONNECT
         accounts = self._accounts.values()
         progress = min(1.0, (now - self._start_time) / (_RELEASE_FRACTION * self._duration_s))
         self.is_throttled |= any(account.compute_credit(progress) <= 0 for account in accounts)
@@ -207,7 +212,7 @@ class BudgetSchedule:
 
     def compute_resume_time(self) -> float:
         """Return when the throttle ends, or infinity if there is none or it is final."""
-        if not self.is_throttled:
+        if self.is_exhausted or not self.is_throttled:
             return math.inf
         progress = max(account.compute_resume_progress() for account in self._accounts.values())
         return self._start_time + progress * _RELEASE_FRACTION * self._duration_s

@@ -1,17 +1,14 @@
 """An append-only file of checksummed frames that distinguishes a torn tail from corruption.
 
 Fault model. Power loss keeps or reverts each unsynced 512-byte sector independently, and may keep any file size
-since the last sync; reverted bytes past the synced size read as zeros. Independently, any bit may flip.
+since the last sync; reverted bytes past the synced size may have any content. Independently, any bit may flip.
 
-Two rules ensure that an acknowledged frame is never dropped as a torn tail:
+A sync makes the frames durable, and then the file header, which holds `synced_size`. Damage below that offset is
+therefore corruption, and a damaged frame above it is a torn tail on which no acknowledgment depends.
 
-1. The file header holds `synced_size`, which is rewritten after each sync. Any damage below it is corruption.
-2. Power loss can revert that rewrite, so the last synced frames may lie above `synced_size`. There a frame is torn
-   only if one flipped bit cannot explain its damage: its header has both a wrong magic number and a wrong checksum,
-   the file ends inside it, or at least two of its nonzero bytes read as zero.
-
-No torn frame is refused either: if a sector of a payload has exactly one nonzero byte, so that its loss would resemble
-a flipped bit, the payload is synced before its header is written.
+Earlier releases did not sync the header, so their last synced frames may lie above `synced_size`. In a file without
+`_SYNCED_HEADER_FLAG`, a frame is torn only if one flipped bit cannot explain its damage: its header has both a wrong
+magic number and a wrong checksum, the file ends inside it, or at least two of its nonzero bytes read as zero.
 """
 
 import struct
@@ -28,8 +25,9 @@ from pushsum.storage.files import File
 FORMAT_VERSION = 2
 _FILE_MAGIC = b"pushsum\n"
 _FRAME_MAGIC = b"\xf7psf"
-# Magic, format version, synced size.
-_FILE_FIELDS = struct.Struct("<8sQQ4x")
+# Magic, format version, synced size, flags.
+_FILE_FIELDS = struct.Struct("<8sQQI")
+_SYNCED_HEADER_FLAG = 1
 # Payload size, then the count of nonzero bytes and the XXH3-64 of the padded payload.
 _FRAME_FIELDS = struct.Struct("<QQQ")
 # Also the alignment of frames, so that no header spans two sectors.
@@ -37,7 +35,6 @@ _HEADER_SIZE = 32
 # Padding is nonzero, so that the loss of a frame's last sector always zeroes at least two bytes.
 _MIN_PADDING_SIZE = 2
 _CHUNK_SIZE = 1 << 18
-_SECTOR_SIZE = 512
 # Up to this size, copying a frame's parts costs less than a call for each.
 _MAX_JOINED_FRAME_SIZE = 1 << 14
 # Small frames overwrite zeros that were written ahead, so most syncs need no file system journal commit. That gives
@@ -68,6 +65,7 @@ class FrameFile:
         # Versions differ only in their payloads. An existing file keeps its own.
         self.version = FORMAT_VERSION
         self.size = self.synced_size = _HEADER_SIZE
+        self._has_synced_header = True
         self._allocated_size = 0
         self._preallocation_offset = _HEADER_SIZE
 
@@ -115,8 +113,7 @@ class FrameFile:
             parts = [b"".join(parts)]
         fields = _FRAME_FIELDS.pack(size, *_summarize_parts(parts))
         header = _FRAME_MAGIC + fields + _compute_header_checksum(fields, self.size)
-        is_header_deferred = _has_single_byte_sector(parts, self.size + _HEADER_SIZE)
-        parts.insert(0, bytes(_HEADER_SIZE) if is_header_deferred else header)
+        parts.insert(0, header)
         end = self.size + _HEADER_SIZE + padded_size
         if (
             end > self._allocated_size
@@ -126,19 +123,18 @@ class FrameFile:
             parts.append(bytes(min(_MAX_PREALLOCATION_SIZE, end // 2)))
             self._allocated_size = end + len(parts[-1])
         self.file.write(self.size, parts)
-        if is_header_deferred:
-            self.file.sync()
-            self.file.write(self.size, [header])
         self.size = end
-        return sum(map(len, parts)) + is_header_deferred * _HEADER_SIZE
+        return sum(map(len, parts))
 
     def sync(self) -> None:
+        """Make every frame durable, and then the header that declares it synced. That takes two syncs of the file."""
         self.file.sync()
         self.write_file_header()
+        self.file.sync()
 
     def write_file_header(self) -> None:
         """Declare every frame synced. The header itself becomes durable with the next sync."""
-        fields = _FILE_FIELDS.pack(_FILE_MAGIC, self.version, self.size)
+        fields = _FILE_FIELDS.pack(_FILE_MAGIC, self.version, self.size, _SYNCED_HEADER_FLAG)
         self.file.write(0, [fields + _compute_header_checksum(fields, 0)])
         self.synced_size = self.size
 
@@ -151,7 +147,8 @@ class FrameFile:
             )
         if checksum != _compute_header_checksum(fields, 0):
             raise self._create_error("the file header fails its checksum")
-        _, self.version, self.synced_size = _FILE_FIELDS.unpack(fields)
+        _, self.version, self.synced_size, flags = _FILE_FIELDS.unpack(fields)
+        self._has_synced_header = bool(flags & _SYNCED_HEADER_FLAG)
         if not 1 <= self.version <= FORMAT_VERSION:
             raise StorageError(
                 f"{self._path} has disk format version {self.version}; this pushsum reads 1 to {FORMAT_VERSION}"
@@ -162,7 +159,8 @@ class FrameFile:
         header = self.file.read(self.size, _HEADER_SIZE)
         fields, checksum = header[len(_FRAME_MAGIC) : -4], header[-4:]
         checks = (header.startswith(_FRAME_MAGIC), checksum == _compute_header_checksum(fields, self.size))
-        if len(header) < _HEADER_SIZE or not any(checks):
+        is_unsynced = self._has_synced_header and self.size >= self.synced_size
+        if len(header) < _HEADER_SIZE or not any(checks) or (is_unsynced and not all(checks)):
             return None
         if not all(checks):
             raise self._create_error("a frame header fails its checksum")
@@ -175,7 +173,7 @@ class FrameFile:
         nonzero_count, payload_hash = _summarize_parts(chunks)
         if payload_hash == expected_hash:
             return Frame(start, size)
-        if nonzero_count <= expected_nonzero_count - _MIN_PADDING_SIZE:
+        if is_unsynced or nonzero_count <= expected_nonzero_count - _MIN_PADDING_SIZE:
             return None
         raise self._create_error(f"a frame of {size} bytes fails its checksum")
 
@@ -190,29 +188,6 @@ def _get_padded_size(size: int) -> int:
 def _compute_header_checksum(fields: Buffer, offset: int) -> bytes:
     # Seeding with the offset rejects a valid frame that was written to the wrong position.
     return xxhash.xxh32_digest(fields, seed=offset & 0xFFFFFFFF)
-
-
-def _has_single_byte_sector(parts: Iterable[Buffer], offset: int) -> bool:
-    """Return whether `parts`, written at `offset`, fill a whole sector that has exactly one nonzero byte."""
-    # The first and the last sector also hold the frame's header and its padding.
-    partial = bytearray(b"\xff") * (offset % _SECTOR_SIZE)
-    for part in (memoryview(each) for each in parts):
-        start = _SECTOR_SIZE - len(partial)
-        partial += part[:start]
-        if len(partial) < _SECTOR_SIZE:
-            continue
-        end = len(part) - (len(part) - start) % _SECTOR_SIZE
-        if partial.count(0) == _SECTOR_SIZE - 1:
-            return True
-        for chunk_start in range(start, end, _CHUNK_SIZE):
-            chunk = part[chunk_start : min(end, chunk_start + _CHUNK_SIZE)]
-            sectors = np.frombuffer(chunk, np.uint64).reshape(-1, _SECTOR_SIZE // 8)
-            # Two nonzero words rule out nearly every sector of dense data.
-            candidates = sectors[(sectors[:, 0] == 0) | (sectors[:, 1] == 0)]
-            if len(candidates) and (np.count_nonzero(candidates.view(np.uint8), axis=1) == 1).any():
-                return True
-        partial = bytearray(part[end:])
-    return False
 
 
 def _summarize_parts(parts: Iterable[Buffer]) -> tuple[int, int]:

@@ -143,7 +143,7 @@ class Store:
                     self._append_frame(log, parts)
             if effects.must_sync and log.synced_size < log.size:
                 log.sync()
-                self.counters["syncs"] += 1
+                self.counters["syncs"] += 2
                 self.counters["disk_bytes_written"] += FILE_HEADER_SIZE
             while self._obsolete_blob_names and log.synced_size == log.size:
                 name = min(self._obsolete_blob_names)
@@ -156,6 +156,9 @@ class Store:
             self._replace_file(_BLOB_PREFIX + name, parts).file.close()
             self._blob_names.add(name)
             self._obsolete_blob_names.discard(name)
+
+    def can_save_blob(self, size_bytes: int) -> bool:
+        return self.counters["disk_bytes_written"] + size_bytes + 3 * MAX_FRAME_OVERHEAD <= self.max_bytes_written
 
     def load_blob(self, name: str) -> Buffer:
         with self._guard_failure():

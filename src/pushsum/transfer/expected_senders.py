@@ -2,18 +2,23 @@
 
 A peer commits shares without asking: an owner to each member that it counts, and a partner in answer to a message that
 it may read only after a pause. So each peer that this one has mixed with is expected to, until it has said otherwise.
+No length of silence ends that. The senders of a run that ended without a handover are unknown, so its inboxes stay open
+until a successor has them. They also do once an expected sender restarts, since it may have passed its outbox on.
 
     receiver -- IdleRequest --> sender
     receiver <- IdleReply ----- whether it has no open share for the receiver, and no reason to commit one
 """
 
 import itertools
+import math
 from typing import NamedTuple
 
 from pushsum.base import tuning
+from pushsum.ledger.records import ConnectedSinceSet
+from pushsum.ledger.shares import Contact
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
-from pushsum.wire.messages import IdleReply, IdleRequest
+from pushsum.wire.messages import DepartureNotice, IdleReply, IdleRequest
 
 # A sender is asked after this long without a message, which is before its connection is closed as idle.
 _REQUEST_DELAY_ROUNDS = tuning.IDLE_TIMEOUT_ROUNDS - 1.5
@@ -23,8 +28,10 @@ class _Activity(NamedTuple):
     time: float
     # Only the reply to a request with a higher id follows this activity.
     request_id: int
-    # The own incarnation that first expected the sender, or None for an earlier run.
-    incarnation: int | None
+    # The saved local time at which the sender was first expected.
+    expected_since: float
+    # The sender's.
+    incarnation: int
 
 
 class ExpectedSenders(Component):
@@ -32,32 +39,69 @@ class ExpectedSenders(Component):
         super().__init__(context)
         # By peer id.
         self._activities: dict[int, _Activity] = {}
+        # Receiver's peer id -> the own incarnation that had an open share for it when it passed outboxes on.
+        self._delegated_receivers: dict[int, int] = {}
         self._request_ids = itertools.count()
         self._counted = self._state.counted
-        for peer_id in self._list_interrupted_senders():
-            self._activities[peer_id] = _Activity(self._clock.now, self.take_request_id(), None)
+        # `expected_since` of the senders that cannot be asked: those of earlier runs, and those that are long silent.
+        self._unknown_since = math.inf
+        if self._state.connected_since is not None:
+            self._unknown_since = self._state.connected_since
+        elif len(self._state.ledger.chain) > 1 and self._state.holding.weight:
+            # An earlier release saved no such time.
+            self._unknown_since = 0.0
 
     @property
-    def has_earlier_senders(self) -> bool:
-        """Whether a sender may have a share for an incarnation before the running one."""
-        return any(each.incarnation != self._state.ledger.head.incarnation for each in self._activities.values())
+    def expected_since(self) -> float:
+        """A share is expected on each own inbox that has not ended before this local time. Infinity if on none."""
+        return min([self._unknown_since, *(each.expected_since for each in self._activities.values())])
 
     def __bool__(self) -> bool:
+        """Return whether a sender is expected that can be asked."""
         return bool(self._activities)
 
     def __contains__(self, peer_id: int) -> bool:
         return peer_id in self._activities
 
-    def add_sender(self, peer_id: int) -> None:
-        known = self._activities.get(peer_id)
-        incarnation = known.incarnation if known else self._state.ledger.head.incarnation
-        self._activities[peer_id] = _Activity(self._clock.now, self.take_request_id(), incarnation)
+    def record_connection(self) -> None:
+        """Save that other peers may commit shares to this incarnation, before any message gives them a reason to."""
+        if self._state.connected_since is None:
+            self._writer.write(ConnectedSinceSet(min(self._unknown_since, self._state.clock.local_time)), sync=True)
 
-    def remove_sender(self, peer_id: int) -> None:
-        self._activities.pop(peer_id, None)
+    def record_handover(self) -> None:
+        """Save that no share is expected on the inboxes that this disk still has."""
+        self.clear()
+        if self._state.connected_since is not None:
+            self._writer.write(ConnectedSinceSet(None))
+
+    def record_delegation(self) -> None:
+        """Note the receivers of the open outboxes, which are about to pass to a successor."""
+        self._delegated_receivers = dict.fromkeys(self.list_open_receivers(), self._state.ledger.head.incarnation)
+
+    def list_open_receivers(self) -> set[int]:
+        """Return the ids of the peers for which this incarnation has an open share, or has passed one on."""
+        state, incarnation = self._state, self._state.ledger.head.incarnation
+        delegated_ids = {key for key, each in self._delegated_receivers.items() if each == incarnation}
+        return delegated_ids | {each.receiver.peer_id for each in state.outboxes.values() if each.count_open_shares()}
+
+    def add_sender(self, contact: Contact) -> None:
+        known = self._find_activity(contact)
+        since = known.expected_since if known else self._state.clock.local_time
+        self._activities[contact.peer_id] = _Activity(
+            self._clock.now, self.take_request_id(), since, contact.incarnation
+        )
+
+    def handle_departure(self, contact: Contact, notice: DepartureNotice) -> None:
+        if self._find_activity(contact) is None:
+            return
+        if notice.open_receiver_ids is None or self._state.ledger.peer_id in notice.open_receiver_ids:
+            self._mark_unknown(contact.peer_id)
+        else:
+            del self._activities[contact.peer_id]
 
     def clear(self) -> None:
         self._activities.clear()
+        self._unknown_since = math.inf
 
     def take_request_id(self) -> int:
         """Return an id that is above those of all earlier requests, and below those of all later ones."""
@@ -71,16 +115,16 @@ class ExpectedSenders(Component):
         self._counted = self._state.counted
         for contact in (each.contact for each in self._counted if each.is_sender):
             if contact.incarnation not in known and contact.peer_id != self._state.ledger.peer_id:
-                self.add_sender(contact.peer_id)
+                self.add_sender(contact)
 
     def start_round(self, departure_timeout_s: float) -> None:
-        """Ask the inactive senders that are connected, and forget those that are silent for `departure_timeout_s`."""
+        """Ask the inactive senders that are connected, and merge those that are silent for `departure_timeout_s`."""
         # A member of this peer's group counts it, so it would answer in every round that it is not idle.
         member_ids = {each.contact.peer_id for each in self._state.counted if self._state.holding.weight}
         for peer_id, activity in list(self._activities.items()):
             age_s, connection = self._clock.now - activity.time, self._connections.get_by_peer_id(peer_id)
             if age_s > departure_timeout_s:
-                self.remove_sender(peer_id)
+                self._mark_unknown(peer_id)
             elif connection and peer_id not in member_ids and age_s > _REQUEST_DELAY_ROUNDS * self._clock.period_s:
                 self.send_request(connection)
 
@@ -90,9 +134,7 @@ class ExpectedSenders(Component):
     def handle_request(self, connection: Connection, request: IdleRequest, *, is_active: bool) -> None:
         """Answer `request`. `is_active` says whether this peer is mixing, and has not begun a handover."""
         state, contact = self._state, connection.contact
-        has_share = any(
-            each.receiver.peer_id == contact.peer_id and each.count_open_shares() for each in state.outboxes.values()
-        )
+        has_share = contact.peer_id in self.list_open_receivers()
         is_counted = any(
             each.contact.peer_id == contact.peer_id and (each.weight or each.is_sender) for each in state.counted
         )
@@ -104,18 +146,16 @@ class ExpectedSenders(Component):
         self._connections.send(connection, reply, resets_idle_time=False)
 
     def handle_reply(self, connection: Connection, reply: IdleReply) -> None:
-        activity = self._activities.get(connection.contact.peer_id)
+        activity = self._find_activity(connection.contact)
         if activity is not None and reply.is_idle and reply.request_id > activity.request_id:
-            self.remove_sender(connection.contact.peer_id)
+            del self._activities[connection.contact.peer_id]
 
-    def _list_interrupted_senders(self) -> list[int]:
-        """Return the peers that the previous run expected, if it ended with weight and so without a handover."""
-        state = self._state
-        if len(state.ledger.chain) < 2 or not state.holding.weight:
-            return []
-        # A sender that has been dropped from the group has an unacknowledged empty share. Pairs count no members.
-        contacts = (
-            [each.contact for each in state.counted if each.is_sender] if state.counted else [*state.recent_partners]
-        )
-        contacts += [each.receiver for each in state.outboxes.values() if each.acknowledged_number < each.last_number]
-        return [each.peer_id for each in contacts if each.peer_id != state.ledger.peer_id]
+    def _find_activity(self, contact: Contact) -> _Activity | None:
+        """Return the entry of `contact`. One of another incarnation of that peer becomes an unknown sender."""
+        known = self._activities.get(contact.peer_id)
+        if known is not None and known.incarnation != contact.incarnation:
+            self._mark_unknown(contact.peer_id)
+        return self._activities.get(contact.peer_id)
+
+    def _mark_unknown(self, peer_id: int) -> None:
+        self._unknown_since = min(self._unknown_since, self._activities.pop(peer_id).expected_since)

@@ -10,12 +10,13 @@ loss if it credits neither.
 """
 
 from dataclasses import replace
+from typing import TypeGuard
 
 from pushsum.ledger import records
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.ledger import MAX_LINEAGE_LENGTH
 from pushsum.ledger.lineage import Lineage
-from pushsum.ledger.shares import Contact, MassShare, ShareKind
+from pushsum.ledger.shares import Contact, MassShare, Share, ShareKind
 from pushsum.ledger.state import PeerState, load_shares
 from pushsum.overlay.writer import StateWriter
 
@@ -28,12 +29,25 @@ def record_fork(writer: StateWriter, loser: Lineage, fork_depth: int) -> None:
         writer.write(records.ForkObserved(common, losing))
 
 
+def is_return(share: Share) -> TypeGuard[MassShare]:
+    return isinstance(share, MassShare) and share.kind is ShareKind.RETURN
+
+
 def may_need_reversal(state: PeerState, channel: Channel) -> bool:
-    """Return whether the sender of `channel` has lost a fork, or is a restart of this disk that nobody confirmed."""
-    ledger = state.ledger
-    return _is_reversible(state, channel) and (
-        channel.sender in ledger.losing_incarnations
-        or any(each.incarnation == channel.sender and not each.is_confirmed for each in ledger.chain[1:])
+    """Return whether the sender of `channel` has paid for its returns in a rollback, or would pay for them in one.
+
+    A rollback pays for the resumed sums only while a blob of them exists, however many peers confirmed the restart.
+    """
+    ledger, outbox = state.ledger, state.outboxes[channel]
+    has_returns = (outbox.archived and outbox.archived.may_have_returns) or any(map(is_return, outbox.shares))
+    if not (has_returns and _is_reversible(state, channel)):
+        return False
+    return channel.sender in ledger.losing_incarnations or any(
+        mass.blob_name
+        for chain in (ledger.chain, *(each.chain for each in ledger.liabilities.values()))
+        for entry in chain
+        if entry.incarnation == channel.sender
+        for mass in entry.resumed
     )
 
 
@@ -56,7 +70,7 @@ def reverse_shares(writer: StateWriter, channel: Channel) -> list[tuple[Contact,
     return [
         (receiver, replace(share, block=replace(share.block, scale=-share.block.scale)))
         for share in load_shares(outbox, writer.archive.load_blob)[start:end]
-        if isinstance(share, MassShare) and share.kind is ShareKind.RETURN
+        if is_return(share)
     ]
 
 

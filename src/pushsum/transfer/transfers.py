@@ -123,6 +123,8 @@ class Transfers(Component):
         self._reviewed_round = self._clock.swarm_round
         self._probed_at = self._clock.now
         self._commits: list[Commit] = []
+        # The channels from the running incarnation whose outboxes have expired.
+        self._expired_channels: set[Channel] = set()
 
     @property
     def is_delivering(self) -> bool:
@@ -198,6 +200,17 @@ class Transfers(Component):
         is_deferral = receiver.peer_id == self._state.ledger.peer_id
         return len(outbox.list_shares_after(outbox.acknowledged_number)) if outbox and not is_deferral else 0
 
+    def may_commit_after_gap(self) -> bool:
+        """Return whether the addressee of an expired outbox of the running incarnation is connected or a member.
+
+        A clone has then acknowledged those shares, so the addressee could credit no later one on that channel.
+        """
+        return bool(self._expired_channels) and any(
+            self._get_channel(each.contact) in self._expired_channels
+            for peers in (self._connections, self._state.counted)
+            for each in peers
+        )
+
     def has_unsent(self, receiver: Contact) -> bool:
         """Return whether a message that is sent now could overtake a share."""
         channel = self._get_channel(receiver)
@@ -246,6 +259,10 @@ class Transfers(Component):
     def _review_outboxes(self) -> None:
         for channel in list(self._state.outboxes):
             apply_retention(self._writer, self._clock, channel, is_in_flight=self._is_in_flight(channel))
+            if channel not in self._state.outboxes:
+                self._expired_channels.add(channel)
+        incarnation = self._state.ledger.head.incarnation
+        self._expired_channels = {each for each in self._expired_channels if each.sender == incarnation}
         self._active = dict.fromkeys(self._state.outboxes) | self._active
         if self._state.outboxes and (connections := list(self._connections)):
             self.locate_receivers(self._rng.choice(connections))
@@ -269,7 +286,7 @@ class Transfers(Component):
             receivers = [
                 (channel.receiver, outbox.receiver.peer_id)
                 for channel, outbox in self._state.outboxes.items()
-                if self._needs_locating(channel, outbox) and self._get_attempts(channel).is_passive == is_passive
+                if self._needs_locating(channel, outbox) and self._is_passive(channel, outbox) == is_passive
             ]
             sample += self._rng.sample(receivers, min(_MAX_LOCATE_COUNT, len(receivers)))
         if sample:
@@ -336,6 +353,10 @@ class Transfers(Component):
         return (
             self._get_attempts(channel).failing_since is not None or outbox.acknowledged_number >= outbox.first_number
         )
+
+    def _is_passive(self, channel: Channel, outbox: Outbox) -> bool:
+        is_acknowledged = outbox.acknowledged_number == outbox.last_number
+        return self._get_attempts(channel).is_passive or (is_acknowledged and self._is_overdue(outbox))
 
     def _is_relayed(self, channel: Channel) -> bool:
         outbox = self._state.outboxes.get(channel)

@@ -26,6 +26,8 @@ class Feature(enum.IntFlag):
     PROVISIONAL_HANDOVER = 32
     # Recovery of a lost owner's sums, which counts mass twice unless every neighbor takes part.
     SUM_RECOVERY = 64
+    # `Liability.is_partial`. A receiver without it would take the later restarts of that peer for a fork.
+    PARTIAL_LIABILITY = 1024
 
 
 SUPPORTED_FEATURES = Feature(sum(Feature))

@@ -300,10 +300,19 @@ class BatchAccountant:
         }
         own.outbox -= outbox
         for key in handover.liabilities.keys() - own.liabilities.keys():
+            if (source_key := handover.liabilities[key].chain[-1].incarnation) != key:
+                # A leaver's liability stays, and a copy that owes nothing yet moves.
+                holders, source_chain = own.liabilities[source_key]
+                own.liabilities[key] = holders, self._clear_debts(source_chain)
+                continue
             # What the disk has resumed is owed by exactly one of the disk and its successor.
-            nothing = Amount(0, np.zeros(self._state.schema.size))
-            emptied = tuple(start._replace(owed=nothing) for start in chain)
+            emptied = self._clear_debts(chain)
             self._version.chain, chain = (chain, emptied) if handover.liabilities[key].is_partial else (emptied, chain)
+        for key, inbox in handover.inboxes.items():
+            own.inboxes[key] = _rename_holders(own.inboxes[key], inbox.former_holders)
+        for key in handover.liabilities.keys() & own.liabilities.keys():
+            holders, held_chain = own.liabilities[key]
+            own.liabilities[key] = _rename_holders(holders, handover.liabilities[key].former_holders), held_chain
         return Obligations(
             outbox,
             {key: own.inboxes.pop(key) for key in handover.inboxes},
@@ -311,6 +320,10 @@ class BatchAccountant:
             {key: own.liabilities.pop(key, ({}, chain)) for key in handover.liabilities},
             own.join_ids.intersection(handover.joins),
         )
+
+    def _clear_debts(self, chain: Chain) -> Chain:
+        nothing = Amount(0, np.zeros(self._state.schema.size))
+        return tuple(start._replace(owed=nothing) for start in chain)
 
     def _list_chains(self) -> dict[int | None, Chain]:
         chains: dict[int | None, Chain] = {key: chain for key, (_, chain) in self._obligations.liabilities.items()}
@@ -358,6 +371,15 @@ class BatchAccountant:
             self._add_owed(own.liabilities[key][0], fork.owed, -1)
         own.inboxes = {receiver: each for receiver, each in own.inboxes.items() if self._is_held(each)}
         own.liabilities = {leaver: each for leaver, each in own.liabilities.items() if self._is_held(each[0])}
+
+
+def _rename_holders(holders: Holders, former_holders: dict[int, int]) -> Holders:
+    """Return `holders` with the new key that `former_holders` has for each holder whose liability has been copied."""
+    new_keys = {holder: key for key, holder in former_holders.items() if key not in holders}
+    return {
+        key if key is None or key in former_holders else new_keys.get(holder, key): holder
+        for key, holder in holders.items()
+    }
 
 
 def _add_to_chain(chain: Chain, amount: Amount, sign: int) -> Chain:

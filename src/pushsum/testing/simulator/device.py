@@ -40,6 +40,9 @@ class _MemoryArchive(dict[str, Buffer]):
     def load_blob(self, name: str) -> Buffer:
         return self[name]
 
+    def can_save_blob(self, size_bytes: int) -> bool:
+        return True
+
     def retain_blobs(self, names: set[str]) -> None:
         for name in self.keys() - names:
             del self[name]

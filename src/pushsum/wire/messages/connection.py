@@ -77,6 +77,8 @@ class DepartureNotice(Sequenced):
 
     successor: Contact | None
     sequence: int
+    # The peers for which the sender or its successor has an open share, or None if the sender does not say.
+    open_receiver_ids: tuple[int, ...] | None = None
 
 
 @dataclass(frozen=True, slots=True)
