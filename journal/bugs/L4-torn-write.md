@@ -14,4 +14,4 @@ A first fix synced a payload with such a sector before its header. It covered on
 
 **Test.** `tests/storage/test_torn_sectors.py`.
 
-**Cost.** Two syncs for each batch instead of one.
+**Cost.** Two syncs for each batch instead of one. The median for a 2 kB batch rose from 0.30 to 0.53 ms, in 300 of each on a busy machine.

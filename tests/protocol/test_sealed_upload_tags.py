@@ -18,7 +18,7 @@ def seal_without_tag(number, share, sealing_key):
 def test_an_upload_without_a_tag_is_unsealed_only_for_the_inbox_of_an_earlier_release(monkeypatch, is_old_inbox):
     monkeypatch.setattr("pushsum.ledger.masked_uploads.seal_share", seal_without_tag)
     if is_old_inbox:
-        monkeypatch.setattr("pushsum.node.protocol_node.generate_inbox_key", lambda: 10**39 + 2**128 - 1)
+        monkeypatch.setattr("pushsum.node.protocol_node.generate_inbox_key", lambda _: 10**39 + 2**128 - 1)
     swarm, owner, members = create_masked_swarm()
     sent = update_until(swarm, MaskedUpload, is_lost=True)
     swarm.devices[owner].stop()

@@ -5,6 +5,7 @@ SHAKE-128 output for the two members' X25519 secret and the batch's id. This is 
 on a ring, without its recovery from dropouts.
 """
 
+import copy
 import hashlib
 import hmac
 import random
@@ -116,9 +117,9 @@ class BatchCodec:
         return segments
 
 
-def generate_inbox_key() -> int:
-    """Every key has 40 digits, so that the size of a log does not depend on it."""
-    return _MIN_INBOX_KEY + secrets.randbits(128)
+def generate_inbox_key(rng: random.Random) -> int:
+    """Return a key of 40 digits from `rng`. A seeded `rng`, with which simulations replay exactly, does not advance."""
+    return _MIN_INBOX_KEY + (rng if isinstance(rng, random.SystemRandom) else copy.copy(rng)).getrandbits(128)
 
 
 def requires_tag(inbox_key: int) -> bool:
