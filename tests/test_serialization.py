@@ -46,7 +46,7 @@ MEMBER_NAMES = {
         PrivateBitCleared
         PublicationNoted ProvisionalWeightSet ProvisionalMassReleased LineageArchived PartnerAdded
         SavedDistance SavedRebases TrailingEstimateMoved CheckpointSaved RoundPeriodChanged FormIdSaved
-        PrivateBitSet ForkObserved SharesReversed GapFilled""",
+        PrivateBitSet ForkObserved SharesReversed GapFilled ConnectedSinceSet""",
     Share: "MassShare PublishShare WeightShare RecordsShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",
@@ -148,7 +148,7 @@ def test_appended_fields_are_ignored_in_remote_data_and_refused_in_stored_data()
 @pytest.mark.parametrize(
     ("header", "expected_message"),
     [
-        (b'[[6,[[1,2,"a:1",null,{"new":[]}],7,0,"new"]],[3]]', DepartureNotice(Contact(1, 2, "a:1"), 7)),
+        (b'[[6,[[1,2,"a:1",null,{"new":[]}],7,null,0,"new"]],[3]]', DepartureNotice(Contact(1, 2, "a:1"), 7)),
         (b'[[9999,[0,"new"]],[3]]', UnknownMessage()),
     ],
 )
