@@ -9,6 +9,6 @@
 **Fix.** Only a peer with the feature `PARTIAL_LIABILITY` gets one, and a suspend prefers such a successor. With any other, a suspend keeps the inboxes
 that need one, as 0.3 does. A leave passes them without it, so a share for them can count twice if that suspended peer was a copy.
 
-**Test.** `test_a_successor_without_the_feature_gets_no_partial_liability`.
+**Test.** `test_a_successor_without_the_feature_gets_no_partial_liability`. The next test, of the inbox that stays, is expected to fail.
 
 **Cost.** One feature bit.

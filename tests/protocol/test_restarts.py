@@ -125,11 +125,14 @@ def test_a_share_settles_on_a_channel_in_which_release_3_has_expired_another(mix
     assert_weight_settles(swarm, 2)
 
 
-def test_a_successor_fills_the_gap_of_a_leaver(mixing, monkeypatch):
+@pytest.mark.parametrize("is_marked", [True, pytest.param(False, marks=pytest.mark.xfail(reason="L2", strict=True))])
+def test_a_successor_fills_the_gap_of_a_leaver(mixing, is_marked, monkeypatch):
     start_as_release_3(monkeypatch)
     swarm = create_swarm("abc", mixing=mixing)
     block_channel(swarm)
     monkeypatch.undo()
+    if not is_marked:
+        monkeypatch.setattr("pushsum.node.channel_handover.may_have_expired_gap", lambda *_: False)
     swarm.devices["a"].stop()
     swarm.devices["b"].start()
     swarm.run_rounds(5)

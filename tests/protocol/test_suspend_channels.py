@@ -457,6 +457,17 @@ def test_a_successor_without_the_feature_gets_no_partial_liability(is_permanent,
     assert_converges_to(swarm, 2.0, [name for name, device in swarm.devices.items() if device.node])
 
 
+@pytest.mark.xfail(reason="L116", strict=True, raises=AssertionError)
+def test_a_suspend_among_peers_without_the_feature_keeps_no_earlier_inbox(monkeypatch):
+    monkeypatch.setattr(versions, "SUPPORTED_FEATURES", ~versions.Feature.PARTIAL_LIABILITY)
+    swarm = create_swarm("abc")
+    incarnation = commit_weight_and_stop(swarm, "c", "a")
+    restart_peer(swarm, "a")
+    swarm.run_rounds(5)
+    complete_handover(swarm, "a", is_permanent=False)
+    assert incarnation not in swarm.devices["a"].state.ledger.inboxes
+
+
 @pytest.mark.parametrize("fault", FAULTS)
 def test_a_suspend_leaves_no_share_that_its_sender_has_passed_to_a_successor(fault):
     swarm, owner, (*_, member) = create_swarm_with_sum("abcde")
