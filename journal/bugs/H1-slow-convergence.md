@@ -17,3 +17,6 @@ ten slow peers on one public peer's link, and passes or fails as other changes r
 a seed does.
 
 **Cost.** None.
+
+**Later seeds.** At 5231f5a, 4200009 mixes in pairs with three slow peers of eight, and is at 1.02e-3 after 60 rounds. In 5300040, one
+transfer takes five rounds, and an owner change returns a stale member's last installment. Both are open.

@@ -14,6 +14,10 @@ requires within 60 rounds. If it is only cut off, Same model forbids it, and the
 chooses the other promise. This does not rule out preventing the state, for example by counting a member only from its summed upload.
 That is a restructuring, and leaves late gossip shares.
 
+The argument assumes that the late mass stays with the connected peers. They could instead commit the dominant peer's part of it to that peer, as for
+[W62](W62-step-outlives-its-group.md). That part is nearly all of it, light peers' updates included, so an uninstall would turn a magnification into lost data. It was not built.
+In 30 simulated runs with faults, after which the dominant peer stopped for 45 rounds, no update was magnified.
+
 A handover also skips the wait for former owners. No run has shown a magnification from that, and it is unchanged.
 
 **Test.** Every trace in `tests/protocol/test_model_traces.py` must now stay within a factor of 1.01; three were allowed 2.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.protocol.support import assert_converges_to, create_swarm, restart_peer, submit_update
+from tests.protocol.support import assert_converges_to, create_swarm, list_owners, restart_peer, submit_update
 
 
 @pytest.mark.parametrize(
@@ -10,7 +10,9 @@ from tests.protocol.support import assert_converges_to, create_swarm, restart_pe
     [
         ("cdefghijkl", False),
         ("cdefghijkl", True),
-        pytest.param("ghijkl", False, marks=pytest.mark.xfail(reason="W62", strict=True, raises=AssertionError)),
+        ("ghijkl", False),
+        pytest.param("ghijkl", True, marks=pytest.mark.xfail(reason="W62", raises=AssertionError)),
+        ("l", False),
     ],
 )
 def test_a_step_waits_for_the_weight_that_it_was_scaled_for(stopped_names, has_restarted):
@@ -30,6 +32,21 @@ def test_a_step_waits_for_the_weight_that_it_was_scaled_for(stopped_names, has_r
     assert swarm.devices["b"].get_estimate().is_current
     swarm.network.heal()
     assert_converges_to(swarm, start_value + 1)
+
+
+def test_a_step_counts_at_its_size_if_members_were_uninstalled_before_its_upload():
+    swarm = create_swarm("abcdefghijkl")
+    start_value = 1 + submit_update(swarm, "a", 1.0, as_step=True).scale / 12
+    assert_converges_to(swarm, start_value)
+    swarm.network.set_offline("a", True)
+    for name in sorted(set(list_owners(swarm)).union("ijkl") - {"a"}):
+        swarm.destroy_disk(name)
+    swarm.run_rounds(0.2)
+    assert submit_update(swarm, "a", 1.0, as_step=True).scale == 12
+    swarm.network.heal()
+    swarm.run_rounds(40)
+    assert_converges_to(swarm, start_value + 1)
+    assert swarm.devices["a"].get_status().mixed_update_index == 2
 
 
 @pytest.mark.xfail(reason="H62", strict=True)

@@ -99,3 +99,19 @@ def test_updates_saved_offline_count_once_each():
         swarm.run_rounds(1)
     swarm.network.heal()
     assert_converges_to(swarm, 4.0)
+
+
+@pytest.mark.xfail(reason="W181", strict=True, raises=AssertionError)
+def test_a_stale_peer_that_suspends_enters_at_the_limited_rate():
+    swarm = create_swarm("abc", staleness_limit_rounds=6)
+    stale = add_peer(swarm, "stale", weight=3.0, is_dial_only=True)
+    wait_for_convergence(swarm)
+    stale.stop()
+    swarm.run_rounds(4)
+    submit_update(swarm, "a", 3.0)
+    swarm.run_rounds(10)
+    stale.start()
+    swarm.run_rounds(1)
+    stale.hand_over(20 * swarm.period_s, is_permanent=False)
+    swarm.run_rounds(2)
+    assert swarm.devices["a"].get_estimate().tensors["w"].min() > 1.7

@@ -162,7 +162,7 @@ class PublicationTracker(MixingComponent):
             self.record_rebase(index)
 
     def record_withholding(self, index: int) -> None:
-        """Note that the stripe's pending mass has become a share to this peer itself."""
+        """Note that pending mass of the stripe has become shares to this peer itself, or to former members."""
         self._add_own_doubts(index, [(self._get_saved(index).published_count, self._state.receipts.count)])
         self.record_return(index)
 
