@@ -8,7 +8,7 @@ import pytest
 from pushsum.base.tuning import MAX_WITHHOLDING_ROUNDS
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from pushsum.testing.simulator.traffic import list_payloads
-from pushsum.wire.messages import Acknowledgment, Delivery, Hello, UploadOutcome
+from pushsum.wire.messages import Acknowledgment, Delivery, Hello, OwnerReport, UploadOutcome
 from pushsum.wire.messages.recovery import RecoveredSum
 from pushsum.wire.versions import Feature
 from tests.protocol.support import (
@@ -141,6 +141,52 @@ def test_a_long_backlog_of_publishes_loses_no_update():
     swarm.destroy_disk(owner)
     swarm.run_rounds(_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors)
+
+
+@pytest.mark.parametrize("fault", ["uninstall", "restore"])
+def test_the_doubt_about_a_delivered_publish_ends_although_its_report_was_lost(fault):
+    swarm, owner, survivors = start_updates()
+    backup = swarm.take_backup(owner)
+    swarm.network.intercept = lambda sender, _, message: None if isinstance(message, OwnerReport) else message
+    wait_until(swarm, lambda: all(swarm.devices[name].state.holding.estimate.max() > 2 for name in survivors))
+    swarm.destroy_disk(owner) if fault == "uninstall" else swarm.restore_backup(backup, owner).start()
+    swarm.network.intercept = None
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors)
+    for status in (swarm.devices[name].get_status() for name in survivors):
+        assert (status.mixed_update_index, status.in_doubt_update_count) == (1, 0)
+
+
+@pytest.mark.parametrize("fault", ["pause", "partition"])
+@pytest.mark.parametrize("absence_rounds", [45, 150])
+def test_a_member_that_misses_the_recovery_takes_part_when_it_returns(fault, absence_rounds):
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    swarm.destroy_disk(owner)
+    node = swarm.devices[survivors[-1]].node
+    if fault == "pause":
+        node.is_paused = True
+    else:
+        swarm.network.set_partition([survivors[-1]])
+    swarm.run_rounds(absence_rounds)
+    node.resume() if fault == "pause" else swarm.network.heal()
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors)
+    assert swarm.devices[survivors[-1]].get_status().mixed_update_index == 1
+
+
+@pytest.mark.parametrize(("names", "group_size"), [("abcde", 48), ("abcdefgh", 5)])
+def test_an_uninstall_loses_no_update_that_its_owner_has_reported_as_published(names, group_size):
+    swarm = create_swarm(names, stripe_count=1, group_size=group_size)
+    swarm.run_rounds(4)
+    owner = swarm.devices[list_owners(swarm)[0]]
+    receipt = submit_update(swarm, owner.name, len(names))
+    wait_until(swarm, lambda: is_published(owner, receipt))
+    drop_publishes(swarm, owner.name, names)
+    swarm.network.set_partition([owner.name])
+    swarm.destroy_disk(owner.name)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    assert_converges_to(swarm, 2.0)
 
 
 def test_one_lagging_member_does_not_erase_the_published_update_of_the_owner():

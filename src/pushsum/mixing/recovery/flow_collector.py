@@ -137,7 +137,7 @@ class FlowCollector(MixingComponent):
         unclaimed, self._unclaimed = self._unclaimed, []
         return unclaimed
 
-    def advance(self) -> None:
+    def advance(self, *, may_dial: bool) -> None:
         """Abort a broken batch, open the next one if it is due, and send the unacknowledged sums."""
         if (batch := self._batch) is not None:
             failed = next((each for each in batch.missing if each and batch.batch_id not in each.requests), None)
@@ -157,7 +157,8 @@ class FlowCollector(MixingComponent):
                 del self._unacknowledged[key]
                 self._sender.send_message(None, total)
             elif (connection := self._find_connection(contact)) is None:
-                self._connections.connect(contact)
+                if may_dial:
+                    self._connections.connect(contact)
             elif (request_key := (self._owner_incarnation, total.batch_id)) not in connection.requests:
                 size_bytes = sum(map(len, total.data.values()))
                 self._counters.update(publish_bytes_sent=size_bytes, payload_bytes_sent=size_bytes)

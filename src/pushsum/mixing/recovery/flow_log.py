@@ -67,6 +67,11 @@ class FlowLog:
         cursors = checkpoint.cursors.get(self.own_incarnation) if checkpoint else None
         return cursors.committed_number if cursors else 0
 
+    def is_member_of_checkpoint(self) -> bool:
+        """Return whether the confirmed checkpoint counted this peer, and says which of its uploads were published."""
+        checkpoint, own = self.checkpoints.get(self.confirmed_sequence), self.own_incarnation
+        return checkpoint is not None and own in checkpoint.voters and own in checkpoint.cursors
+
     def may_lack_shares(self, credited_number: int) -> bool:
         """Return whether the confirmed checkpoint counted this peer, and may have a share after `credited_number`."""
         checkpoint = self.checkpoints.get(self.confirmed_sequence)

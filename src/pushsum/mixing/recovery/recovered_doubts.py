@@ -5,6 +5,7 @@ compensated it alone, the owner's return restores the doubt: the refund can be p
 """
 
 import math
+from collections.abc import Container
 from dataclasses import replace
 from functools import reduce
 
@@ -46,6 +47,15 @@ class RecoveredDoubts(MixingComponent):
         If `due_at` is infinite, the update stays in doubt.
         """
         self._due[owner.incarnation, index] = owner.peer_id, due_at + self._clock.period_s
+
+    def record_checkpoint(self, owner: Contact, unpublished_stripes: Container[int], due_at: float) -> None:
+        """Note that `owner` had published all uploads except those of `unpublished_stripes`, perhaps without a report.
+
+        Members that have missed the publish compensate it by the swarm time `due_at`.
+        """
+        for index in self._state.publications:
+            if index not in unpublished_stripes and self._list_doubts(index, owner.peer_id):
+                self.record_sum(owner, index, due_at)
 
     def record_refund(self, channel: Channel, index: int) -> list[Doubt]:
         """Restore and return the doubts of the stripe `index`, if the refund on `channel` reverts their recovery."""

@@ -39,6 +39,7 @@ from pushsum.mixing.recovery.flow_collector import FlowCollector
 from pushsum.mixing.recovery.flow_contributor import FlowContributor
 from pushsum.mixing.recovery.flow_log import Flow, FlowLog, choose_checkpoint
 from pushsum.mixing.recovery.flow_sender import FlowSender
+from pushsum.mixing.recovery.own_publishes import OwnPublishes
 from pushsum.mixing.recovery.publish_log import PublishLog
 from pushsum.mixing.recovery.recovered_doubts import RecoveredDoubts
 from pushsum.overlay.connections import Connection
@@ -65,8 +66,10 @@ from pushsum.wire.versions import Feature
 
 # An owner confirms a flow within two rounds. After this long without a report, its neighbor asks it for one.
 _MAX_REPORT_INTERVAL_ROUNDS = 1.6
-# How long a peer tries to recover a disconnected owner's sums, and answers for it.
-_RETENTION_ROUNDS = 60
+# How long a peer dials others to recover a disconnected owner's sums.
+_ACTIVE_ROUNDS = 60
+# After that, it keeps this many recoveries for the neighbors that were paused or cut off.
+_MAX_PASSIVE_COUNT = 16
 _CHECK_INTERVAL_ROUNDS = 0.25
 _SUM_KINDS = (ShareKind.GOSSIP, ShareKind.SUM)
 
@@ -77,6 +80,8 @@ class _Outage:
 
     started_at: float
     is_requested: bool = False
+    # Whether `_ACTIVE_ROUNDS` have passed.
+    is_passive: bool = False
     polled_at: float = math.inf
     # This peer's own, which must not change once it has been sent.
     vote: RecoveryReply | None = None
@@ -124,6 +129,9 @@ class _Owner:
             return False
         return any([self.log.flows, outage.contributor, outage.missed_parts, *(parts for _, parts in outage.sums)])
 
+    def cancel_recovery(self, now: float) -> None:
+        self.outage, self.log.flows = _Outage(now, result=RecoveryStatus.CANCELED), []
+
     def list_witnesses(self) -> list[Contact]:
         """Return the owner's other members: all of them if this peer is one, and otherwise those that it has named."""
         if self.is_in_group and self.configuration is not None:
@@ -139,6 +147,7 @@ class SumRecovery(MixingComponent):
         self._sender = FlowSender(self._connections)
         self._incarnation = self._state.ledger.head.incarnation
         self.checkpointer = Checkpointer(context)
+        self.own_publishes = OwnPublishes(context)
         self._doubts = RecoveredDoubts(context)
         self._configuration = self._group.configuration
         # By incarnation.
@@ -170,6 +179,10 @@ class SumRecovery(MixingComponent):
         kind, (block,) = _get_kind(share), state.list_share_blocks(share)
         if sender is None or channel.receiver != self._incarnation:
             return
+        returned = self._owners.get(share.owner_incarnation or 0) if isinstance(share, MassShare) else None
+        if returned and channel.sender not in (returned.contact.incarnation, *state.ledger.losing_incarnations):
+            # The owner has restarted with its sums, although this peer may meet only its successor.
+            returned.cancel_recovery(self._clock.now)
         if kind.is_upload or kind in _SUM_KINDS:
             self.checkpointer.record_flow(sender, is_upload=kind.is_upload)
         if isinstance(block, CodedBlock) and (kind is ShareKind.RETURN or kind in _SUM_KINDS):
@@ -200,7 +213,7 @@ class SumRecovery(MixingComponent):
         self.record_commits()
         for owner in self._owners.values():
             if owner.contact.peer_id == peer_id:
-                owner.outage, owner.log.flows = _Outage(self._clock.now, result=RecoveryStatus.CANCELED), []
+                owner.cancel_recovery(self._clock.now)
             elif owner.configuration is not None and peer_id in owner.configuration.by_peer_id:
                 owner.departed_ids.add(peer_id)
 
@@ -273,6 +286,7 @@ class SumRecovery(MixingComponent):
         """Handle `message`, which this peer has sent to itself if `connection` is None."""
         owner = self._owners.get(message.owner_incarnation)
         outage = self._update_outage(owner) if owner else None
+        owner_connection = self._connections.get_by_contact(owner.contact) if owner else None
         if outage is None or outage.result is RecoveryStatus.CANCELED:
             owner, outage = None, _Outage(self._clock.now)
         outage.is_requested, self._check_at = True, self._clock.now
@@ -293,6 +307,9 @@ class SumRecovery(MixingComponent):
                     self._connections.complete_request(connection, message.batch_id)
                 if outage.collector is not None:
                     outage.collector.handle_flows(connection, message)
+            case RecoveredSum() if owner_connection and not self._connections.confirm_alive(owner_connection):
+                # This peer may not have noticed the outage yet. Without an acknowledgment, the sum is repeated.
+                pass
             case RecoveredSum():
                 if owner is not None and message.receiver_incarnation == self._incarnation:
                     self._store_sum(owner, outage, message)
@@ -362,6 +379,13 @@ class SumRecovery(MixingComponent):
             self._has_open_outage = False
             for owner in list(self._owners.values()):
                 events += self._advance_owner(owner)
+            passive = [
+                (each.outage.started_at, key)
+                for key, each in self._owners.items()
+                if each.outage and each.outage.is_passive
+            ]
+            for _, incarnation in sorted(passive)[:-_MAX_PASSIVE_COUNT]:
+                del self._owners[incarnation]
         if self._has_open_outage:
             clock.schedule(self._check_at)
         return [*events, *self._doubts.release_doubts()]
@@ -466,21 +490,24 @@ class SumRecovery(MixingComponent):
                 self._connections.send(connection, RecoveryRequest(owner.contact.incarnation))
                 self._connections.confirm_alive(connection)
             return []
-        if outage.result is None and (owner.log.flows or outage.is_requested):
-            self._has_open_outage = True
+        active_s = _ACTIVE_ROUNDS * max(clock.period_s, self._connections.timeouts.base_s)
+        outage.is_passive = clock.now - outage.started_at > active_s
+        is_undecided = outage.result is None and bool(owner.log.flows or outage.is_requested)
+        if is_undecided:
+            self._has_open_outage |= not outage.is_passive
             self._poll_witnesses(owner, outage)
-        if clock.now - outage.started_at > _RETENTION_ROUNDS * max(clock.period_s, self._connections.timeouts.base_s):
+        elif outage.is_passive and outage.result is not RecoveryStatus.DECIDED:
             del self._owners[owner.contact.incarnation]
         if outage.result is RecoveryStatus.CANCELED:
             owner.log.flows, outage.sums, outage.contributor, outage.collector = [], [], None, None
             outage.missed_parts = []
             return []
         if outage.collector is not None:
-            outage.collector.advance()
+            outage.collector.advance(may_dial=not outage.is_passive)
             self._drain_loopback()
             for member, total in outage.collector.take_unclaimed_sums(owner.departed_ids):
                 _store_unclaimed_parts(owner, outage, member, total)
-            self._has_open_outage |= outage.collector.is_active
+            self._has_open_outage |= outage.collector.is_active and not outage.is_passive
         if outage.result is None:
             return []
         owner.log.confirm_checkpoint(owner.log.confirmed_sequence)
@@ -497,7 +524,7 @@ class SumRecovery(MixingComponent):
         credited_number = get_cursor(self._state.ledger, Channel(owner.contact.incarnation, self._incarnation))
         if credited_number is None or not owner.log.may_lack_shares(credited_number) or outage.missed_parts is not None:
             return
-        self._has_open_outage = True
+        self._has_open_outage |= not outage.is_passive
         if owner.contact.peer_id in self._configuration.stripes_by_owner:
             return
         for contact in owner.list_witnesses():
@@ -578,6 +605,10 @@ class SumRecovery(MixingComponent):
             return []
         due_at = max(self._clock.swarm_time, self._find_due_time(owner, outage))
         is_summed = any(self._incarnation in each.contributors for each, _ in outage.sums)
+        if contributor is not None and owner.log.is_member_of_checkpoint():
+            self._doubts.record_checkpoint(
+                owner.contact, {each.block.stripe_index for each in flows if each.has_update}, due_at
+            )
         is_refused = any(not each.contributors for each, _ in outage.sums)
         if contributor is not None and (is_summed or (contributor.has_uploaded and not is_refused)):
             share_ids = {(each.channel, each.number) for each in contributor.flows}
@@ -597,7 +628,9 @@ class SumRecovery(MixingComponent):
     def _poll_witnesses(self, owner: _Owner, outage: _Outage) -> None:
         """Dial `owner`. Once it has had the time to answer, ask each witness for its vote or decision."""
         clock, connections = self._clock, self._connections
-        if connections.connect(owner.contact) is not None:
+        if connections.get_by_peer_id(owner.contact.peer_id) or (
+            not outage.is_passive and connections.connect(owner.contact)
+        ):
             return
         is_urgent = self._is_stopping and connections.has_failed(owner.contact, owner.waiting_since)
         is_early = clock.now < outage.started_at + connections.timeouts.owner_unreachable_s
@@ -606,8 +639,9 @@ class SumRecovery(MixingComponent):
         outage.polled_at = min(outage.polled_at, clock.now)
         request = RecoveryRequest(owner.contact.incarnation)
         for contact in owner.list_witnesses():
-            if contact.peer_id != self._state.ledger.peer_id:
-                connection = connections.connect(contact)
+            has_replied = outage.is_passive and contact.incarnation in outage.replies
+            if contact.peer_id != self._state.ledger.peer_id and not (has_replied and not outage.sums):
+                connection = connections.get_by_contact(contact) if outage.is_passive else connections.connect(contact)
                 if connection and Feature.SUM_RECOVERY in connection.features and request not in connection.requests:
                     connections.send_request(connection, request, request)
         self._count_votes(owner, outage)
