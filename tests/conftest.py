@@ -71,3 +71,17 @@ def restore_training_log_level():
 def without_sum_recovery(monkeypatch):
     """Make every peer lack `Feature.SUM_RECOVERY`, as release 0.3 does, so that a stopped owner keeps its sums."""
     monkeypatch.setattr("pushsum.wire.versions.SUPPORTED_FEATURES", SUPPORTED_FEATURES & ~Feature.SUM_RECOVERY)
+
+
+@pytest.fixture(params=["without the feature", "after a restart"])
+def prevent_recovery(request):
+    """Return a function after which a simulated member cannot recover its uploads from a stopped owner."""
+    if request.param == "without the feature":
+        request.getfixturevalue("without_sum_recovery")
+
+    def discard_flows(device):
+        if request.param == "after a restart":
+            device.stop()
+            device.start()
+
+    return discard_flows

@@ -33,9 +33,9 @@ def test_a_successor_that_missed_the_departure_notice_answers_for_the_owner():
     assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
-@pytest.mark.usefixtures("without_sum_recovery")
-def test_a_doubt_ends_in_pairs_once_its_owner_has_returned():
+def test_a_doubt_ends_in_pairs_once_its_owner_has_returned(prevent_recovery):
     swarm, member, receipt, owner = stop_owner_before_publish("plain")
+    prevent_recovery(member)
     swarm.run_rounds(4)
 
     def select_pairs(core, now):
@@ -60,8 +60,8 @@ def test_a_restored_owner_does_not_wait_for_its_former_id():
     assert_converges_to(swarm, 2.0)
     device = swarm.restore_backup(backup, name)
     device.start()
+    wait_until(swarm, lambda: device.state.written_off_updates and not device.state.list_updates_in_doubt(), 20)
     assert_converges_to(swarm, 2.0)
-    wait_until(swarm, lambda: not device.state.list_updates_in_doubt())
     # The restored disk cannot tell whether its original published that sum, so a wait raises.
     assert device.state.written_off_updates == ((0, receipt.update_index),)
     later = submit_update(swarm, name, 3.0)

@@ -45,15 +45,17 @@ def test_a_successor_answers_for_an_owner_whose_first_inbox_is_elsewhere():
 
 @pytest.mark.parametrize("upload_mode", ["plain", "masked"])
 @pytest.mark.parametrize("has_second_successor", [False, True])
-@pytest.mark.usefixtures("without_sum_recovery")
-def test_a_doubt_lasts_while_the_upload_is_with_a_stopped_successor(upload_mode, has_second_successor):
+def test_a_doubt_lasts_while_the_upload_is_with_a_stopped_successor(
+    upload_mode, has_second_successor, prevent_recovery
+):
     swarm = create_swarm("abcdef", size=400, stripe_count=1, upload_mode=upload_mode, min_aggregation_count=3)
     member, owner = swarm.devices[find_non_owner(swarm)], swarm.devices[list_owners(swarm)[0]]
     receipt = submit_update(swarm, member.name, 6.0)
     wait_for_delivery(swarm, "upload", is_lost=True)
     owner.stop()
-    swarm.run_rounds(5)
     sender = member.state.ledger.head.incarnation
+    prevent_recovery(member)
+    swarm.run_rounds(5)
     complete_handover(swarm, member.name, is_permanent=False)
     if has_second_successor:
         first = find_deliverer(swarm, sender)

@@ -158,8 +158,7 @@ def test_refund_by_a_clone_of_the_owner_is_reversed():
 
 
 @pytest.mark.parametrize("lost_type", [MaskedUpload, UploadOutcome])
-@pytest.mark.usefixtures("without_sum_recovery")
-def test_successor_cannot_read_an_upload_in_doubt_and_still_settles_it(lost_type):
+def test_successor_cannot_read_an_upload_in_doubt_and_still_settles_it(lost_type, prevent_recovery):
     swarm, owner, members = create_masked_swarm()
     sent = update_until(swarm, lost_type, is_lost=True)
     swarm.devices[owner].stop()
@@ -167,6 +166,7 @@ def test_successor_cannot_read_an_upload_in_doubt_and_still_settles_it(lost_type
     leaver = next(sender for sender, _, message in sent if isinstance(message, MaskedUpload))
     (outbox,) = (each for key, each in swarm.devices[leaver].state.outboxes.items() if key.is_upload)
     data, sealing_key = bytes(outbox.shares[0].block.data), outbox.sealing_key
+    prevent_recovery(swarm.devices[leaver])
     wait_for_convergence(swarm, members)
     complete_handover(swarm, leaver, is_permanent=True)
     for name in set(members) - {leaver}:

@@ -40,8 +40,9 @@ def stop_owner_before_publish(upload_mode):
 
 @pytest.mark.parametrize("upload_mode", ["plain", "masked"])
 @pytest.mark.parametrize("restarts_member", [False, True])
-@pytest.mark.usefixtures("without_sum_recovery")
-def test_an_update_is_in_doubt_until_its_stopped_owner_returns(upload_mode, restarts_member):
+def test_an_update_is_in_doubt_until_its_stopped_owner_returns(request, upload_mode, restarts_member):
+    if not restarts_member:
+        request.getfixturevalue("without_sum_recovery")
     swarm, member, receipt, owner = stop_owner_before_publish(upload_mode)
     if restarts_member:
         restart_peer(swarm, member.name)
@@ -226,9 +227,9 @@ def test_the_successor_of_a_suspended_former_owner_ends_a_doubt(monkeypatch):
     assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
 
 
-@pytest.mark.usefixtures("without_sum_recovery")
-def test_a_second_doubt_with_the_same_owner_leaves_the_updates_between_them_published():
+def test_a_second_doubt_with_the_same_owner_leaves_the_updates_between_them_published(prevent_recovery):
     swarm, member, _, _ = stop_owner_before_publish("plain")
+    prevent_recovery(member)
     swarm.run_rounds(4)
     receipt = submit_update(swarm, member.name, 1.0)
     wait_until(swarm, lambda: is_published(member, receipt))

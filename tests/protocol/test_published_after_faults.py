@@ -83,9 +83,9 @@ def test_an_earlier_update_counts_again_only_after_a_complete_publish(cause):
     wait_until(swarm, lambda: is_published(member, receipt), max_rounds=2)
 
 
-@pytest.mark.usefixtures("without_sum_recovery")
-def test_a_doubt_lasts_while_other_members_have_their_parts_of_the_sum_pending(monkeypatch):
+def test_a_doubt_lasts_while_other_members_have_their_parts_of_the_sum_pending(monkeypatch, prevent_recovery):
     swarm, member, receipt, owner = stop_owner_before_publish("plain")
+    prevent_recovery(member)
     swarm.run_rounds(4)
     with monkeypatch.context() as patch:
         for name in swarm.devices.keys() - {member.name, owner.name}:

@@ -91,6 +91,13 @@ def test_a_recovered_update_is_published(names, group_size):
         assert (status.mixed_update_index, status.in_doubt_update_count) == (1, 0)
 
 
+def stop_owner_after_outcome():
+    swarm, owner, survivors = start_updates()
+    swarm.run_rounds(0.6)
+    swarm.devices[owner].stop()
+    return swarm, owner, survivors
+
+
 def stop_owner_before_outcome():
     """Return what `start_updates` does, once the owner has summed the batch and stopped without telling its members."""
     swarm, owner, survivors = start_updates()
@@ -429,10 +436,7 @@ def test_a_member_that_restarts_before_the_recovery_loses_no_update():
     [True, pytest.param(False, marks=pytest.mark.xfail(reason="W100", strict=True, raises=AssertionError))],
 )
 def test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_returns(is_acknowledged):
-    swarm, owner, survivors = start_updates() if is_acknowledged else stop_owner_before_outcome()
-    if is_acknowledged:
-        swarm.run_rounds(0.6)
-        swarm.devices[owner].stop()
+    swarm, owner, survivors = stop_owner_after_outcome() if is_acknowledged else stop_owner_before_outcome()
     swarm.run_rounds(_RECOVERY_ROUNDS)
     swarm.destroy_disk(survivors[-1])
     swarm.devices[owner].start()
@@ -440,10 +444,12 @@ def test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_re
     assert_has_updates(swarm, survivors)
 
 
-def test_the_return_of_an_owner_exposes_no_update_of_a_member_that_has_suspended():
-    swarm, owner, survivors = start_updates()
-    swarm.run_rounds(0.6)
-    swarm.devices[owner].stop()
+@pytest.mark.parametrize(
+    "is_acknowledged",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="W101", strict=True, raises=AssertionError))],
+)
+def test_the_return_of_an_owner_exposes_no_update_of_a_member_that_has_suspended(is_acknowledged):
+    swarm, owner, survivors = stop_owner_after_outcome() if is_acknowledged else stop_owner_before_outcome()
     swarm.run_rounds(_RECOVERY_ROUNDS)
     complete_handover(swarm, survivors[-1], is_permanent=False)
     swarm.devices[owner].start()

@@ -31,8 +31,6 @@ def run_seed(seed):
         "min_aggregation_count": 3,
     }
     swarm = create_swarm(names[:2], size=peer_count * _TRAINING_ROUND_COUNT, seed=seed, **options)
-    # W5: a share that a fault delays can make a coefficient negative.
-    swarm.oracle.allows_negative_updates = True
     nat_kind = rng.choice(("none", "home"))
     for name in names[2:]:
         add_peer(swarm, name, nat_kind=rng.choice(("none", nat_kind)))

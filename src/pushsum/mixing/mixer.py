@@ -166,7 +166,9 @@ class GroupMixer(Component):
         wait = None if self._membership.is_alone else self.gate.find_wait(is_leaving=self._drain.is_leaving)
         return MixerStatus(
             mean_partner_weight=to_float(group.weight) / len(group.members),
-            mixed_update_index=self.publication.find_last_published(self._state.receipts.count),
+            mixed_update_index=self.publication.find_last_published(
+                self.recovery.own_publishes.find_max_published_index()
+            ),
             settled_update_index=self.settled_update_index,
             staged_share_count=self.publisher.unpublished_upload_count,
             is_leaf=self.slowness.is_slow,
@@ -223,9 +225,11 @@ class GroupMixer(Component):
             drop_provisional_weight(self._writer)
         self.publish_if_alone()
         self.replica.advance()
-        self._route_events(events := self.publisher.advance())
-        published_count = sum(isinstance(each, Reported) and each.is_published for each in events)
-        self._route_events(self.recovery.advance(has_published=0 < published_count == len(self._group.owned_stripes)))
+        events = self.publisher.advance()
+        published = [each.stripe_index for each in events if isinstance(each, Reported) and each.is_published]
+        self.recovery.own_publishes.record_publish(published)
+        self._route_events(events)
+        self._route_events(self.recovery.advance(has_published=0 < len(published) == len(self._group.owned_stripes)))
         if self.gate.check_upload(is_leaving=self._drain.is_leaving) is None:
             self._route_events(self.uploader.advance())
         self._route_events(self.batches.advance())
@@ -268,7 +272,8 @@ class GroupMixer(Component):
             self.pending_weight.record_mass(self._state.joined_weight)
 
     def is_update_published(self, update_index: int) -> bool:
-        return self.publication.is_published(update_index)
+        is_delivered = update_index <= self.recovery.own_publishes.find_max_published_index()
+        return is_delivered and self.publication.is_published(update_index)
 
     def drain(self, *, has_unsettled_updates: bool, deadline: float) -> str | None:
         if not self._drain.is_leaving:

@@ -1,0 +1,13 @@
+# L101: an uninstall lost an update that its owner had reported as published
+
+**Found by.** A language model's independent check.
+
+**Symptom.** `wait_for_estimate` returned on a stripe's owner, which was then uninstalled. No other peer ever had that stripe of its update.
+
+**Cause.** The owner's own update counted as published when the publish was committed, before any member had it.
+
+**Fix.** It counts once most of the other members have acknowledged that publish. Slow members are left out, since they must not delay a fast one.
+
+**Test.** `test_an_uninstall_loses_no_update_that_its_owner_has_reported_as_published`.
+
+**Cost.** An owner's wait ends one round trip later. Trainers and handovers do not wait for that.
