@@ -10,7 +10,7 @@ import sys
 import numpy as np
 
 from pushsum.testing.simulator.history import PromiseViolationError
-from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
 from tests.protocol.support import add_peer, create_swarm, list_owners, submit_update
 
 FAULTS = ("uninstall", "restore", "kill", "partition")
@@ -18,8 +18,11 @@ _TRAINING_ROUND_COUNT = 5
 _UPDATE_SIZE = 100.0
 
 
-def run_seed(seed):
-    """Return a description of the run if an update of another peer has a wrong coefficient, and otherwise None."""
+def run_seed(seed, *, has_second_fault=False):
+    """Return a description of the run if an update of another peer has a wrong coefficient, and otherwise None.
+
+    With `has_second_fault`, another peer departs before a killed or partitioned one returns.
+    """
     rng = random.Random(seed)
     peer_count, group_size = rng.choice([(3, 48), (5, 48), (9, 48), (6, 3), (8, 5), (12, 5), (14, 8)])
     names, fault = [f"p{index}" for index in range(peer_count)], FAULTS[seed % len(FAULTS)]
@@ -72,8 +75,20 @@ def run_seed(seed):
     max_coefficient = peer_count / (peer_count - 1)
     failure = check_coefficients("while it is absent", (1 - 1 / member_count) * max_coefficient, max_coefficient)
     if failure is None and fault in ("kill", "partition"):
+        limits = 1, 1
+        if has_second_fault:
+            departed, method = (
+                survivors.pop(rng.randrange(len(survivors))),
+                rng.choice(("uninstall", "suspend", "leave")),
+            )
+            if method == "uninstall":
+                swarm.destroy_disk(departed)
+                # Its weight departs with the coefficient that the updates had without the victim.
+                limits = (1 - 1 / (peer_count - 1)) * max_coefficient, max_coefficient
+            else:
+                complete_handover(swarm, departed, is_permanent=method == "leave")
         swarm.devices[victim].start() if fault == "kill" else swarm.network.heal()
-        failure = check_coefficients("after its return", 1, 1)
+        failure = check_coefficients("after its return", *limits)
     return failure
 
 
@@ -82,6 +97,6 @@ if __name__ == "__main__":
     first_seed, seed_count = map(int, sys.argv[1:])
     for seed in range(first_seed, first_seed + seed_count):
         try:
-            print(run_seed(seed) or f"seed {seed} passed", flush=True)
+            print(run_seed(seed, has_second_fault=seed % 8 > 3) or f"seed {seed} passed", flush=True)
         except PromiseViolationError as violation:
             print(f"seed {seed}: {violation}", flush=True)
