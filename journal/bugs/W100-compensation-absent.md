@@ -13,12 +13,12 @@ The two cancelled only in the total over all members. Now the neighbors add up t
 that the owner owes it ([architecture](../../docs/architecture.md#recovering-a-lost-owners-sums)). The part and the refund meet on one disk, or
 both wait for it. That also ends [W101](W101-successor-reads-compensation.md) and [W102](W102-refund-precedes-sum.md).
 
-One case stays open. The survivors cannot tell an upload that the owner never read from one whose acknowledgment was lost. The owner returns the first
-whole and the second in parts, so either compensation is wrong for one of them. The member assumes the first, since the second needs a failure
-within one message delay of the sum. An acknowledged upload is compensated in that way too if no collector takes it, or `hold` keeps it out of a small batch.
+One case stays open: a member still compensates its own upload if no collector takes it. That needs a `close` or a handover during the batch, no member
+with weight, or `hold` with too few updates. The alternative is to lose that update if the owner never returns.
 
-**Test.** `tests/protocol/test_owner_return.py`, and `test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_returns`,
-whose case without an acknowledgment is expected to fail.
+**Test.** `tests/protocol/test_owner_return.py`, `test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_returns` and
+`test_each_update_counts_once_if_another_peer_departs_before_the_owner_returns`.
+`test_an_update_that_no_collector_has_taken_counts_once_if_its_member_is_uninstalled` is expected to fail.
 
 **Cost.** A recovery sends each of the owner's stripes once from every neighbor to the collector, and once back to every member. It does so also if the
 owner returns within the 30 rounds. The feature has a new bit, so a peer with the earlier recovery takes no part.
@@ -30,3 +30,4 @@ owner returns within the 30 rounds. The feature has a new bit, so a peer with th
 | The returning owner voids its sums | That is exact only if every neighbor has compensated. A partitioned owner has already divided and partly published them. |
 | Copies of a member's compensation | A refund is credited on the member's side, so both copies would be refunded. |
 | The collector commits the negative of the whole sum to the owner, and others keep copies | The owner has divided its sum before a copy finds it, so the two enter in different groups. |
+| A member compensates an unacknowledged upload alone, since the owner has most likely not read it | Built first. If only the acknowledgment was lost, the bug remained: a search found 1.97 times. Adding it to the sum is wrong only until the refunds have mixed. |

@@ -9,6 +9,7 @@ It was exact afterwards. After a switch to pairs, it counts -0.75 times on its o
 
 **Fix.** A member compensates the part that the owner will send it ([W100](W100-compensation-absent.md)). The refund waits for that part, and
 both enter in one step (`transfer/compensation_refunds.py`). A longer delay before the compensation had only made the bug rarer.
+A share that the owner had never read still cancels only after it has mixed, like any delayed share ([W5](W5-negative-updates.md)).
 
 **Test.** `test_a_recovered_update_never_counts_negatively_when_its_owner_returns`, `test_new_settings_during_the_delay_lose_no_update`,
 and `test_each_update_counts_once_throughout_the_return_of_its_owner`.

@@ -360,8 +360,9 @@ def test_new_settings_during_the_delay_lose_no_update():
     assert_has_updates(swarm, survivors, "abcdefgh")
 
 
-def test_a_successor_cannot_read_a_compensation_while_the_owner_is_absent():
-    swarm, _, survivors = stop_owner_before_outcome()
+def test_a_successor_cannot_read_a_compensation_while_the_owner_is_absent(monkeypatch):
+    monkeypatch.setattr("pushsum.mixing.recovery.sum_recovery.SumRecovery._find_collector", lambda *_: None)
+    swarm, _, survivors = stop_owner_after_outcome()
     swarm.run_rounds(_RECOVERY_ROUNDS)
     (outbox,) = (each for key, each in swarm.devices[survivors[-1]].state.outboxes.items() if key.is_compensation)
     secrets = bytes(outbox.shares[0].block.data), outbox.sealing_key
@@ -431,10 +432,7 @@ def test_a_member_that_restarts_before_the_recovery_loses_no_update():
     assert_has_updates(swarm, survivors)
 
 
-@pytest.mark.parametrize(
-    "is_acknowledged",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="W100", strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("is_acknowledged", [True, False])
 def test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_returns(is_acknowledged):
     swarm, owner, survivors = stop_owner_after_outcome() if is_acknowledged else stop_owner_before_outcome()
     swarm.run_rounds(_RECOVERY_ROUNDS)
@@ -444,10 +442,7 @@ def test_no_update_counts_twice_if_its_member_is_uninstalled_before_the_owner_re
     assert_has_updates(swarm, survivors)
 
 
-@pytest.mark.parametrize(
-    "is_acknowledged",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="W101", strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("is_acknowledged", [True, False])
 def test_the_return_of_an_owner_exposes_no_update_of_a_member_that_has_suspended(is_acknowledged):
     swarm, owner, survivors = stop_owner_after_outcome() if is_acknowledged else stop_owner_before_outcome()
     swarm.run_rounds(_RECOVERY_ROUNDS)
@@ -464,7 +459,7 @@ def test_an_undelivered_upload_is_recovered_and_counts_once_when_its_owner_retur
     swarm.run_rounds(50)
     if sender_leaves:
         complete_handover(swarm, sender, is_permanent=True)
-    assert_converges_to(swarm, 1 + 8 / 3, sorted(swarm.devices.keys() - {owner}))
+    assert_converges_to(swarm, 3.0, sorted(swarm.devices.keys() - {owner}))
     swarm.devices[owner].start()
     assert_converges_to(swarm, 3.0)
     assert check_audit(swarm).live_weight == 4
@@ -484,6 +479,20 @@ def test_a_recovered_update_stays_published_while_other_members_have_their_parts
     swarm.run_rounds(4)
     assert is_published(member, receipt)
     assert member.get_estimate().tensors["w"] == pytest.approx(2, abs=1e-2)
+
+
+@pytest.mark.xfail(reason="W100", strict=True, raises=AssertionError)
+def test_an_update_that_no_collector_has_taken_counts_once_if_its_member_is_uninstalled():
+    swarm, owner, survivors = stop_owner_after_outcome()
+    member = swarm.devices[survivors[-1]]
+    wait_until(swarm, lambda: get_protocol(swarm, member.name).mixer.recovery.has_due_compensation)
+    member.call(lambda core, now: core.prepare_close(now))
+    restart_peer(swarm, member.name)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    swarm.destroy_disk(member.name)
+    swarm.devices[owner].start()
+    swarm.run_rounds(16)
+    assert_has_updates(swarm, survivors)
 
 
 def test_a_recovered_update_never_counts_negatively_when_its_owner_returns():

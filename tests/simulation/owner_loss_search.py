@@ -77,6 +77,8 @@ def run_seed(seed, *, has_second_fault=False):
     if failure is None and fault in ("kill", "partition"):
         limits = 1, 1
         if has_second_fault:
+            # Until the recovery has finished, an uninstalled member takes its part of the sums with it.
+            swarm.run_rounds(40)
             departed, method = (
                 survivors.pop(rng.randrange(len(survivors))),
                 rng.choice(("uninstall", "suspend", "leave")),
@@ -84,7 +86,8 @@ def run_seed(seed, *, has_second_fault=False):
             if method == "uninstall":
                 swarm.destroy_disk(departed)
                 # Its weight departs with the coefficient that the updates had without the victim.
-                limits = (1 - 1 / (peer_count - 1)) * max_coefficient, max_coefficient
+                # L61: as an owner, it also takes the victim's undelivered part of its own sums.
+                limits = (1 - 1 / (peer_count - 1)) * (1 - 1 / member_count) * max_coefficient, max_coefficient
             else:
                 complete_handover(swarm, departed, is_permanent=method == "leave")
         swarm.devices[victim].start() if fault == "kill" else swarm.network.heal()

@@ -1,7 +1,7 @@
 """Ends the doubts about updates that have been recovered from a lost owner.
 
-A recovered update is pending again, here or in parts on all members, so a later publish has it. If this peer has
-compensated it alone, the owner's return restores the doubt: the refund can be published before that owner's sum is.
+A recovered update is pending again, here or in parts on all members, so a later publish has it. If the owner may not
+return it in the same parts, that return restores the doubt: the refunds can be published before the update is.
 """
 
 import math
@@ -39,6 +39,10 @@ class RecoveredDoubts(MixingComponent):
     def record_recovery(self, owner: Contact, index: int) -> None:
         """Note that this peer has compensated an update of the stripe `index` that it had uploaded to `owner`."""
         self._due.setdefault((owner.incarnation, index), (owner.peer_id, self._clock.swarm_time))
+        self.mark_reversible(owner, index)
+
+    def mark_reversible(self, owner: Contact, index: int) -> None:
+        """Restore the doubts of the stripe `index` if `owner` returns, since no part may cancel the refund."""
         self._released.put((owner.incarnation, index), self._released.get((owner.incarnation, index), []))
 
     def record_sum(self, owner: Contact, index: int, due_at: float) -> None:

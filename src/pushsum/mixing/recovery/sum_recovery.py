@@ -14,8 +14,9 @@ The neighbors then add up their later flows under masks (`flow_collector.py`), w
 If the owner returns, it sends each member the same part, and the compensation is refunded with it
 (`transfer/compensation_refunds.py`). So a member that is absent by then lacks both, and nothing counts twice.
 
-A flow that the owner has not acknowledged is most likely not in its sums, and would come back to its sender whole. So
-that sender compensates it alone. Compensations are committed shares, so conservation depends on none of these steps.
+A flow that the owner has not acknowledged is added too. If the owner had not read it, it returns to its sender whole,
+and cancels the refunds once it has mixed. Only a flow that no collector takes is compensated by its neighbor alone.
+Compensations are committed shares, so conservation depends on none of these steps.
 """
 
 import math
@@ -549,18 +550,17 @@ class SumRecovery(MixingComponent):
         owner.outage.missed_parts, self._check_at = parts, self._clock.now
 
     def _contribute_flows(self, owner: _Owner, outage: _Outage) -> bool:
-        """Offer the flows that are known to be in the sums of `owner`. Return whether the wait for a total has ended.
+        """Offer the flows with `owner` to a collector. Return whether the wait for a total has ended.
 
         A member's publishes are left out, since they are the part of the sums that it already has.
         """
         if outage.contributor is None and not outage.is_compensated and (owner.log.flows or owner.is_in_group):
-            flows = [each for each in owner.log.flows if each.owner_sequence < math.inf]
             outage.contributor = FlowContributor(
                 self._mixing_context,
                 self._sender,
                 owner.contact.incarnation,
                 owner.log.confirmed_sequence,
-                [each for each in flows if not (each.is_publish and owner.is_in_group)],
+                [each for each in owner.log.flows if not (each.is_publish and owner.is_in_group)],
                 owner.list_witnesses(),
             )
         if (contributor := outage.contributor) is None:
@@ -615,6 +615,8 @@ class SumRecovery(MixingComponent):
             flows = [each for each in flows if (each.channel, each.number) not in share_ids]
             for index in sorted({each.block.stripe_index for each in contributor.flows if each.has_update}):
                 self._doubts.record_sum(owner.contact, index, due_at if is_summed else math.inf)
+            for flow in (each for each in contributor.flows if each.has_update and each.owner_sequence == math.inf):
+                self._doubts.mark_reversible(owner.contact, flow.block.stripe_index)
         if self._clock.swarm_time < due_at and not any(each.contributors for each, _ in outage.sums):
             # Reverting the publishes would remove updates that nobody has recovered yet.
             flows = [each for each in flows if not each.is_publish]
