@@ -203,6 +203,8 @@ def test_a_member_contacts_a_former_owner_that_it_has_no_share_for(monkeypatch):
     swarm, member, receipt, owner = stop_owner_before_publish("plain")
     swarm.network.intercept = report_idle
     with monkeypatch.context() as patch:
+        # An owner that was killed would also name one for the senders of its previous run.
+        patch.setattr("pushsum.transfer.expected_senders.ExpectedSenders.expected_since", float("inf"))
         patch.setattr(SumRelease, "advance", lambda self: [])
         owner.start()
         wait_for_convergence(swarm)
