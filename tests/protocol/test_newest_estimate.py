@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from pushsum.ledger.weights import to_float
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
 
@@ -204,8 +205,9 @@ def expect_failure(*values, bug_id):
         ("groups", "x", 0),
         ("groups", "x", 20),
         ("groups", "xy", 0),
-        expect_failure("groups", "xy", 20, bug_id="L51"),
-        expect_failure("pairs", "x", 0, bug_id="L51"),
+        ("groups", "xy", 20),
+        ("pairs", "x", 0),
+        ("pairs", "xy", 20),
     ],
 )
 def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightless_phones(
@@ -219,7 +221,9 @@ def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightl
         swarm.devices[name].stop()
     submit_update(swarm, "b", 3.0)
     swarm.run_rounds(45)
-    expected_value = read_value(swarm, "b")
+    # In pairs, weight has evened out before the seeds stopped, so they count with more than they joined with.
+    spare_weight = sum(to_float(swarm.devices[name].state.holding.weight) for name in spare_names)
+    expected_value = (2 * read_value(swarm, "b") + spare_weight) / (2 + spare_weight)
     for name in "bc":
         complete_handover(swarm, name, is_permanent=False)
     swarm.devices["a"].stop()
@@ -228,6 +232,27 @@ def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightl
             swarm.devices[name].start()
         swarm.run_rounds(round_count)
     assert read_value(swarm, "b") == pytest.approx(expected_value, rel=0.01)
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 2.0)
+
+
+@for_each_mixing
+@pytest.mark.parametrize(
+    ("new_values", "delay_rounds"), [([1.0], 0), ([1.0, 1.0], 0), ([1.0, 1.0], 20), ([1.0, -5.0], 20)]
+)
+def test_new_seeds_of_negligible_weight_do_not_replace_the_model_of_weightless_phones(mixing, new_values, delay_rounds):
+    swarm = create_swarm("abc", mixing=mixing)
+    train_peers(swarm, "abc", 2.0)
+    for name in "bc":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.devices["a"].stop()
+    for name in "bc":
+        swarm.devices[name].start()
+    swarm.run_rounds(delay_rounds)
+    for name, value in zip("xy", new_values, strict=False):
+        add_peer(swarm, name, value, weight=1e-6, seeds=["b", "x"])
+    swarm.run_rounds(25)
+    assert [read_value(swarm, name) for name in "bcx"] == pytest.approx([2.0] * 3, rel=0.01)
     swarm.devices["a"].start()
     assert_converges_to(swarm, 2.0)
 

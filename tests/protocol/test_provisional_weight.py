@@ -125,8 +125,9 @@ def test_the_provisional_mass_of_a_leaver_delays_neither_updates_nor_handovers(m
     assert_converges_to(swarm, 5.0)
 
 
-def test_the_weight_of_new_peers_does_not_repeat_the_updates_that_they_adopted():
-    swarm = create_trained_swarm("groups")
+@pytest.mark.parametrize("group_size", [48, 6])
+def test_the_weight_of_new_peers_does_not_repeat_the_updates_that_they_adopted(group_size):
+    swarm = create_trained_swarm("groups", group_size=group_size)
     swarm.destroy_disk("a")
     add_peer(swarm, "e", seeds=["c"], adopt=True, weight=30.0)
     swarm.run_rounds(10)

@@ -19,15 +19,9 @@ def test_fixed_seeds_pass_and_cover_every_fault(first_seed):
     counters = Counter()
     for seed in range(first_seed, first_seed + 20):
         result = run_seed(seed)
-        failures = {check: text for check, text in result.failures.items() if (seed, check) != (28, "convergence")}
-        assert not failures, f"pushsum simulate --seed {seed} --trace: {failures}"
+        assert not result.failures, f"pushsum simulate --seed {seed} --trace: {result.failures}"
         counters.update(result.counters)
     assert {*FAULT_NAMES, "RolledBack", "Left", "Adopted", "StripePublished", "ShareCredited"} <= counters.keys()
-
-
-@pytest.mark.xfail(reason="L67", raises=AssertionError)
-def test_inherited_mass_enters_although_a_little_of_its_weight_is_destroyed():
-    assert "convergence" not in run_seed(28).failures
 
 
 def test_trace_is_identical_in_other_processes():

@@ -5,7 +5,7 @@
 - A peer that is about to impose its estimate on others first copies any newer one: a coordinator, from a peer that
   asks to join, and a peer without weight, from another one. `Clock.mixed_round` orders the estimates.
 - Provisional updates renew that time. An estimate that has them is compared with a weightless peer's by how far
-  training has moved each.
+  training has moved each. So is the estimate of negligible weight, whose mixes renew that time too.
 """
 
 import math
@@ -14,6 +14,7 @@ from dataclasses import replace
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Buffer, Float64Array
+from pushsum.base.limits import BoundedDict
 from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import ProtocolError
 from pushsum.ledger.records import StripeRebased
@@ -23,17 +24,21 @@ from pushsum.mixing.provisional_weight import (
     drop_provisional_weight,
     has_provisional_updates,
     has_training,
+    is_negligible_weight,
 )
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.tensors.stripes import Stripe
+from pushsum.wire.configuration import Member
 from pushsum.wire.messages import DistanceReport, NewerEstimateReply, NewerEstimateRequest, Shuffle
 
 _REQUEST = "newer estimate"
 # Members date one publish a little differently.
 MIN_LEAD_ROUNDS = 0.5
 _SAMPLE_INTERVAL_ROUNDS = 0.25
+# The training distance of an update arrives within this time after the update has changed the estimate.
+_DISTANCE_DELAY_ROUNDS = 2
 
 
 def decode_estimate(state: PeerState, reply: NewerEstimateReply) -> Iterator[tuple[Stripe, Float64Array]]:
@@ -55,12 +60,51 @@ class Freshness(Component):
         self._offered_at = -math.inf
         # The partners that have said that they are current since this peer became stale.
         self.current_ids: set[int] = set()
+        # By incarnation, the peers that have asked to join.
+        self._joiners = BoundedDict[int, Member](tuning.VIEW_SIZE)
+        # The training distance that the estimate has. The saved one also rises on contact with a current peer.
+        self._estimate_distance = self._state.training.distance.published
+        # The digests of the estimate's stripes, and when they last changed.
+        self._digests: list[int] = []
+        self._changed_at = -math.inf
 
     @property
     def is_copying(self) -> bool:
         """Whether a newer estimate has been requested, or is about to be requested again."""
         is_offered = self._clock.now < self._offered_at + self._connections.timeouts.base_s
         return is_offered or any(_REQUEST in each.requests for each in self._connections)
+
+    def track_estimate_distance(self, group_weight: int) -> None:
+        """Count a rise of the saved distance if the estimate has changed: just now, if `group_weight` is negligible."""
+        state, clock, distance = self._state, self._clock, self._state.training.distance.published
+        previous_digests, self._digests = self._digests, list(map(state.holding.get_digest, state.stripes))
+        if previous_digests and previous_digests != self._digests:
+            self._changed_at = clock.now
+        if distance <= self._estimate_distance:
+            return
+        max_weight = max((each.joined_weight for each in state.ledger.observations.values()), default=0)
+        is_negligible = is_negligible_weight(group_weight, max_weight)
+        has_mixed = group_weight > 0 and not is_negligible and self._changed_at > -math.inf
+        if has_mixed or clock.now < self._changed_at + _DISTANCE_DELAY_ROUNDS * clock.period_s:
+            self._estimate_distance = distance
+        elif is_negligible and not self._estimate_distance:
+            # Mixes between untrained seeds must not order their estimate after a trained one.
+            clock.mixed_round = 0.0
+
+    def record_joiner(self, joiner: Member) -> None:
+        self._joiners.put(joiner.contact.incarnation, joiner)
+
+    def find_weightless_joiner(self, connection: Connection, group_weight: int) -> Member | None:
+        """Return the joiner on `connection` if it holds no weight, and `group_weight` is negligible for it."""
+        joiner = self._joiners.get(connection.contact.incarnation)
+        if joiner is None or joiner.weight > (joiner.provisional_weight or 0) or joiner.is_written_off:
+            return None
+        return joiner if is_negligible_weight(group_weight, joiner.joined_weight) else None
+
+    def compute_published_lead(self, connection: Connection) -> float:
+        """Return how much more published training the peer on `connection` reports than this estimate has."""
+        report = connection.distance_report
+        return report.distance.published - self._estimate_distance if report else 0.0
 
     def is_searching(self, *, needs_current_partner: bool = True) -> bool:
         """Return whether this peer is stale, and a mix with stale peers must not make it current yet.
@@ -150,6 +194,7 @@ class Freshness(Component):
         clock.record_mix(clock.local_time - reply.age_s, reply.mixed_round)
         self._writer.write(clock.build_record())
         self._offered_at = -math.inf
+        self._estimate_distance += max(0.0, self.compute_published_lead(connection))
         return True
 
     def _add_provisional_change(self, reply: NewerEstimateReply) -> tuple[Buffer, ...]:

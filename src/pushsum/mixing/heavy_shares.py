@@ -44,14 +44,15 @@ class HeavyShares(MixingComponent):
         summaries = [each.summary for each in self._list_recent() if each.is_direct]
         return self._rng.choices(summaries, [to_float(each.weight) for each in summaries])[0] if summaries else None
 
+    def list_other_groups(self) -> list[GroupSummary]:
+        """Return the recently seen groups that hold weight, except this peer's own."""
+        member_ids = self._group.configuration.by_peer_id
+        return [each.summary for each in self._list_recent() if each.summary.coordinator.peer_id not in member_ids]
+
     def divide_share(self, weight: float) -> dict[Contact, float]:
         """Return the fractions of a share for `weight` that go to other coordinators, or {} if they lack weight."""
-        own = self._group.configuration
-        others = [
-            each.summary for each in self._list_recent() if each.summary.coordinator.peer_id not in own.by_peer_id
-        ]
-        total, weights = to_float(max(0, own.weight)), {}
-        for summary in sorted(others, key=lambda each: -each.weight):
+        total, weights = to_float(max(0, self._group.configuration.weight)), {}
+        for summary in sorted(self.list_other_groups(), key=lambda each: -each.weight):
             if total < weight and self._connections.connect(summary.coordinator) is not None:
                 weights[summary.coordinator] = to_float(summary.weight)
                 total += to_float(summary.weight)

@@ -13,6 +13,7 @@ An owner receives a masked upload in `owner/masked_batches.py`. Every other shar
 import enum
 import math
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from functools import lru_cache, partial
 from typing import Any, get_args
 
@@ -49,7 +50,12 @@ from pushsum.mixing.owner.gossip import Gossip
 from pushsum.mixing.owner.masked_batches import BatchCollector
 from pushsum.mixing.owner.publish import Publisher
 from pushsum.mixing.precision import Precision
-from pushsum.mixing.provisional_weight import drop_provisional_weight, has_provisional_updates, release_provisional_mass
+from pushsum.mixing.provisional_weight import (
+    drop_provisional_weight,
+    has_provisional_updates,
+    is_negligible_weight,
+    release_provisional_mass,
+)
 from pushsum.mixing.recovery.sum_recovery import SumRecovery
 from pushsum.mixing.share_router import ShareRouter
 from pushsum.overlay.connections import Connection
@@ -111,6 +117,7 @@ class GroupMixer(Component):
         self._drain = Drain(context, transfers)
         self._merge_stage = _MergeStage.MERGED
         self._has_stale_mass = False
+        self._is_outdated = False
         self._unreported_stripes = set(range(self._state.stripe_count))
         self._weight_sender = weight_sender = WeightSender(context, transfers)
         own = OwnStatus(self._describe_member(self._state.joined_weight), self._state.has_late_mass)
@@ -127,7 +134,7 @@ class GroupMixer(Component):
         self._late_mass = late_mass = LateMass(context)
         self.recovery = SumRecovery(context, late_mass)
         self.publication = PublicationTracker(context)
-        self.pending_weight = pending_weight = PendingWeight(context, self.publication)
+        self.pending_weight = pending_weight = PendingWeight(context, self.publication, self.heavy_shares)
         self.gate = gate = MixingGate(context, self.formation, pending_weight, late_mass, self.heavy_shares)
         self.sum_release = SumRelease(context, self.publication)
         self.replica = replica = Replica(context, self._freshness)
@@ -205,6 +212,7 @@ class GroupMixer(Component):
         if self.is_current:
             self._late_mass.record_current_estimate()
         self._freshness.advance(lacks_weight=False)
+        self._freshness.track_estimate_distance(self.configuration.summary.weight)
         self._advance_merge_stage()
         if self.has_group and self._merge_stage is not _MergeStage.SYNCING:
             self.masking.record_sync()
@@ -219,7 +227,8 @@ class GroupMixer(Component):
         self._apply_configuration()
         if self.gate.check_group() is None:
             is_synced = self._merge_stage is not _MergeStage.SYNCING and not self._freshness.is_copying
-            self.pending_weight.advance(may_assume_weight=is_synced and not self._drain.is_releasing)
+            may_assume_weight = is_synced and not self._drain.is_releasing
+            self.pending_weight.advance(may_assume_weight=may_assume_weight, is_outdated=self._is_outdated)
         elif self._clock.is_stale:
             # With it, the old estimate would pull the next group back.
             drop_provisional_weight(self._writer)
@@ -357,10 +366,15 @@ class GroupMixer(Component):
             return False
         if self.configuration.summary.weight <= 0 and self._freshness.has_more_training(connection):
             return True
+        joiner = self._freshness.find_weightless_joiner(connection, self.configuration.weight)
+        if joiner and self._freshness.compute_published_lead(connection) > 0:
+            return True
         is_current = self.replica.has_mixed_recently and not is_unchanged
         return self._freshness.is_newer(connection, mixed_round, is_current=is_current)
 
     def _handle_member_report(self, connection: Connection, report: messages.MemberReport) -> None:
+        if connection.contact.peer_id not in self.configuration.by_peer_id:
+            self._freshness.record_joiner(replace(report.member, contact=connection.contact))
         if self._needs_estimate(connection, report.mixed_round):
             self._freshness.request_estimate(connection)
             self._connections.send(connection, messages.Redirect(None))
@@ -375,16 +389,20 @@ class GroupMixer(Component):
     def _handle_newer_estimate(self, connection: Connection, reply: messages.NewerEstimateReply) -> None:
         is_needed, was_stale = self._needs_estimate(connection, reply.mixed_round), self._clock.is_stale
         if self._freshness.handle_reply(connection, reply, is_needed=is_needed):
-            self._restart_group(range(self._state.stripe_count), was_stale=was_stale and not self._clock.is_stale)
+            # With that peer in the group from the start, each member withholds its difference.
+            joiner = self._freshness.find_weightless_joiner(connection, self.configuration.weight)
+            was_stale &= not self._clock.is_stale
+            self._restart_group(range(self._state.stripe_count), was_stale=was_stale, joiner=joiner)
+            self.pending_weight.withhold_rebase()
         elif indexes := self._heavy_joins.handle_reply(
             connection, reply, is_needed=self.formation.role is Role.COORDINATOR
         ):
             self._restart_group(indexes, was_stale=False)
 
-    def _restart_group(self, indexes: list[int] | range, *, was_stale: bool) -> None:
+    def _restart_group(self, indexes: list[int] | range, *, was_stale: bool, joiner: Member | None = None) -> None:
         """Make the members fetch the stripes `indexes`, which this coordinator has just rebased."""
         self.replica.record_mix(indexes, None)
-        self.formation.restart_group(self._describe_self())
+        self.formation.restart_group(self._describe_self(), [joiner] if joiner else [])
         self._apply_configuration()
         self._route_events(Rebased(index, was_stale) for index in indexes)
 
@@ -561,8 +579,12 @@ class GroupMixer(Component):
         if has_restarted or new.coordinator.peer_id not in old.by_peer_id:
             self._merge_stage = _MergeStage.SYNCING
             self._counters["groups_joined"] += 1
+            connection = self._connections.get_by_peer_id(new.coordinator.peer_id)
+            self._is_outdated = connection is not None and self._freshness.compute_published_lead(connection) > 0
+            self._is_outdated |= new.coordinator == old.coordinator
             is_replaced = new.coordinator == old.coordinator and new.summary.weight <= 0
-            if is_replaced or not has_provisional_updates(self._state):
+            is_needed = not self._is_outdated and is_negligible_weight(new.summary.weight, self._state.joined_weight)
+            if is_replaced or not (is_needed or has_provisional_updates(self._state)):
                 drop_provisional_weight(self._writer)
         self.pending_weight.reconfigure(change)
         self.publication.reconfigure(change)

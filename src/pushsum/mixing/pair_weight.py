@@ -4,6 +4,7 @@ import math
 from collections import deque
 
 from pushsum.base import tuning
+from pushsum.ledger.rebase_state import TrainingDistance
 from pushsum.ledger.weights import MAX_PEER_UNITS
 from pushsum.mixing import provisional_weight
 from pushsum.mixing.freshness import Freshness
@@ -11,6 +12,7 @@ from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.settings import SwarmSettings
 from pushsum.wire.messages import PairReply, PairSummary
+from pushsum.wire.versions import Feature
 
 # How long a peer without weight searches for some if its partner already mixes with provisional weight.
 _SHORT_SEARCH_ROUNDS = 1
@@ -72,7 +74,22 @@ class WeightSearch(Component):
         timeout_s = provisional_weight.compute_search_timeout_s(self._settings)
         if partner.provisional_weight:
             timeout_s = _SHORT_SEARCH_ROUNDS * self._clock.period_s
-        self._deadline = math.inf if partner.weight > 0 else min(self._deadline, self._clock.now + timeout_s)
+        has_found_weight = partner.weight > 0 and not self.would_lose_training(connection, partner)
+        self._deadline = math.inf if has_found_weight else min(self._deadline, self._clock.now + timeout_s)
+
+    def would_lose_training(self, connection: Connection, partner: PairSummary) -> bool:
+        """Return whether one of this peer and `partner` has no weight, and the other has weight with less training.
+
+        That weight would replace the estimate. So the search goes on, and at its timeout the two are averaged.
+        """
+        if Feature.TRAINING_DISTANCE not in connection.features or partner.is_leaving:
+            return False
+        # A peer that has any distance reports it before its first offer or reply.
+        report, holding = connection.distance_report, self._state.holding
+        own, other = self._state.training.distance, report.distance if report else TrainingDistance()
+        if holding.weight == 0 == holding.provisional_weight:
+            return partner.weight > 0 and own.compute_lead(other) > 0
+        return holding.weight > 0 and partner.weight == 0 == partner.provisional_weight and other.compute_lead(own) > 0
 
     def observe_reply(self, connection: Connection, reply: PairReply) -> None:
         self.observe_partner(connection, reply.summary)

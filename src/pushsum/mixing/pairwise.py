@@ -477,7 +477,7 @@ class PairwiseMixer:
             reply = replace(reply, mean_joined_weight=self._weight_search.compute_mean_joined_weight())
         if self._round_weight[0] != self._clock.swarm_round:
             self._round_weight = self._clock.swarm_round, own.weight
-        if self._is_leaving or not (offer.summary.is_leaving or self._can_answer(connection.contact, offer.summary)):
+        if self._is_leaving or not (offer.summary.is_leaving or self._can_answer(connection, offer.summary)):
             self._connections.send(connection, reply)
             return
         self._update_estimate()
@@ -485,12 +485,14 @@ class PairwiseMixer:
         self._connections.send(connection, replace(reply, distances=distances))
         self._exchange_shares(connection.contact, offer.summary, distances)
 
-    def _can_answer(self, contact: Contact, partner: PairSummary) -> bool:
-        """Return whether this peer can commit a share to `contact`, whose offer has the summary `partner`."""
+    def _can_answer(self, connection: Connection, partner: PairSummary) -> bool:
+        """Return whether this peer can answer an offer on `connection`, with the summary `partner`, by a share."""
+        if self._weight_search.would_lose_training(connection, partner):
+            return False
         own, is_idle = self._summarize(), self._exchange is None or self._exchange.stage is _Stage.CONNECTING
         has_weight = _MAX_WEIGHT_LOSS_FACTOR * own.weight > self._round_weight[1] or _pays_debt(own, partner)
         loses_weight = compute_share_weight(own, partner) > compute_share_weight(partner, own)
-        is_ready = is_idle and self._budget.has_room and not self._transfers.count_unacknowledged(contact)
+        is_ready = is_idle and self._budget.has_room and not self._transfers.count_unacknowledged(connection.contact)
         return is_ready and (has_weight or not loses_weight) and not self._would_replace_newer_estimate(partner)
 
     def _handle_reply(self, connection: Connection, reply: PairReply) -> None:

@@ -34,6 +34,11 @@ def compute_search_timeout_s(settings: SwarmSettings) -> float:
     return min(settings.departure_timeout_s, tuning.WEIGHT_SEARCH_ROUNDS * settings.round_period_s)
 
 
+def is_negligible_weight(weight: int, absent_weight: int) -> bool:
+    """Return whether `weight` is positive, but too light to replace the estimate of peers that lack `absent_weight`."""
+    return 0 < weight < tuning.STALE_WEIGHT_FRACTION * absent_weight
+
+
 def has_provisional_updates(state: PeerState) -> bool:
     """Return whether the provisional mass of any tensor is more than published rounding remainders leave."""
     max_ratio, estimate = _MAX_REMAINDER_RATIO * to_float(state.joined_weight), state.holding.estimate

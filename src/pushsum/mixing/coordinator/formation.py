@@ -56,9 +56,9 @@ class Formation(Component):
         self._apply_event(RoleEvent.WITHDREW)
         self._start_group(own)
 
-    def restart_group(self, own: OwnStatus) -> None:
-        """As a coordinator, start a group of one. The members join it again, and fetch this peer's estimate."""
-        self._start_group(own)
+    def restart_group(self, own: OwnStatus, joiners: Sequence[Member] = ()) -> None:
+        """As a coordinator, start a group with `joiners`. The members join it again, and fetch this peer's estimate."""
+        self._start_group(own, [replace(each, is_synced=False, is_merged=False) for each in joiners])
 
     def observe_backlog(self, round_count: float, own: OwnStatus) -> None:
         """Stay alone from when `round_count` rounds of undelivered publishes exceed the limit until none is left."""

@@ -25,7 +25,7 @@ from pushsum.ledger.weights import to_float
 from pushsum.mixing import provisional_weight
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.group_view import GroupChange
-from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION
+from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION, HeavyShares
 from pushsum.mixing.member.publication import PublicationTracker
 from pushsum.mixing.member.weight_return import WeightReturn
 from pushsum.mixing.precision import UNIT_REMAINDER_STEP
@@ -34,13 +34,13 @@ from pushsum.tensors.stripes import Stripe
 
 
 class PendingWeight(MixingComponent):
-    def __init__(self, context: MixingContext, publication: PublicationTracker) -> None:
+    def __init__(self, context: MixingContext, publication: PublicationTracker, heavy_shares: HeavyShares) -> None:
         super().__init__(context)
         self._publication = publication
         self.units = self._state.joined_weight
         # Since when the group has had insufficient weight for this peer's joined weight.
         self._insufficient_since = math.inf
-        self._weight_return = WeightReturn(context)
+        self._weight_return = WeightReturn(context, heavy_shares)
         self._is_step_check_due = True
         # The update count when `withhold_heavy_steps` last withheld the pending mass.
         self._withheld_count = 0
@@ -90,13 +90,18 @@ class PendingWeight(MixingComponent):
         self.record_mass(units)
         return units / joined_weight
 
-    def advance(self, *, may_assume_weight: bool) -> None:
-        """End a wait that has timed out. `may_assume_weight` says that the peer is synced, and keeps its weight."""
+    def advance(self, *, may_assume_weight: bool, is_outdated: bool = False) -> None:
+        """End a wait that has timed out. `may_assume_weight` says that the peer is synced, and keeps its weight.
+
+        `is_outdated` says that its estimate had less training than the group's when it joined.
+        """
         group, holding = self._group.configuration, self._state.holding
         if self._is_step_check_due and group.weight > 0:
             self._is_step_check_due = False
             self.withhold_heavy_steps(max(self._withheld_count, self._count_published()))
-        self._withhold_stale_rebase()
+        own = self._group.own_member
+        if own.is_stale or (is_outdated and not own.is_merged):
+            self.withhold_rebase()
         self._weight_return.advance()
         if holding.provisional_weight:
             return
@@ -129,13 +134,13 @@ class PendingWeight(MixingComponent):
             self._reduce_weight(group_weight)
             self.units, self._withheld_count = units, state.receipts.count
 
-    def _withhold_stale_rebase(self) -> None:
-        """Withhold the difference of a stale estimate that would replace that of members whose weight is absent."""
+    def withhold_rebase(self) -> None:
+        """Withhold the difference of an outdated estimate that would replace that of members whose weight is absent."""
         state, group, units = self._state, self._group.configuration, self.units
-        if not self._group.own_member.is_stale or self._count_published() < state.receipts.count:
+        if self._count_published() < state.receipts.count:
             return
         absent_weight = sum(each.joined_weight for each in group.members if each.weight <= 0)
-        if 0 < group.weight < tuning.STALE_WEIGHT_FRACTION * absent_weight:
+        if provisional_weight.is_negligible_weight(group.weight, absent_weight):
             self.units = absent_weight // 2
             self._reduce_weight(group.weight)
             self.units = units

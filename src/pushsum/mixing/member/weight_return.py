@@ -18,12 +18,14 @@ from pushsum.ledger.weights import to_float
 from pushsum.mixing import provisional_weight
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.group_view import GroupChange
+from pushsum.mixing.heavy_shares import HeavyShares
 from pushsum.wire.configuration import Member, get_min_size
 
 
 class WeightReturn(MixingComponent):
-    def __init__(self, context: MixingContext) -> None:
+    def __init__(self, context: MixingContext, heavy_shares: HeavyShares) -> None:
         super().__init__(context)
+        self._heavy_shares = heavy_shares
         # Since when the group has held over half of the weight that its members and the withdrawn peers joined with.
         self._majority_since = math.inf
 
@@ -78,10 +80,7 @@ class WeightReturn(MixingComponent):
 
     def _release_all(self, *, is_rest_departed: bool) -> None:
         """Release all mass. If it is for more weight than the group holds, other groups share it, or it waits."""
-        state, holding = self._state, self._state.holding
-        inherited_weights = holding.provisional_account.inherited_weights
-        total_weight = sum((inherited_weights | {state.ledger.peer_id: state.ledger.joined_weight}).values())
-        units = int(tuning.MIN_REMAINING_WEIGHT_FRACTION * total_weight) if inherited_weights else 0
+        state, holding, units = self._state, self._state.holding, self._compute_required_weight()
         is_cancelled = is_rest_departed and provisional_weight.has_training(state)
         is_heavy = units > max(0, self._group.configuration.merged_weight) and not is_cancelled
         previous = {index: np.copy(holding.pending.get(index, 0.0)) for index in holding.provisional_mass if is_heavy}
@@ -90,7 +89,16 @@ class WeightReturn(MixingComponent):
             block = RawBlock(index, to_float(units), (holding.pending[index] - mass) / to_float(units))
             self._transfers.commit(state.own_contact, MassShare(ShareKind.WITHHELD, block))
 
+    def _compute_required_weight(self) -> int:
+        """Return the weight over which inherited mass must spread, or 0 if this peer has inherited none."""
+        state, inherited_weights = self._state, self._state.holding.provisional_account.inherited_weights
+        total_weight = sum((inherited_weights | {state.ledger.peer_id: state.ledger.joined_weight}).values())
+        return int(tuning.MIN_REMAINING_WEIGHT_FRACTION * total_weight) if inherited_weights else 0
+
     def _advance_account(self, balance: WeightBalance) -> None:
+        if self._group.configuration.members[0].provisional_weight is None:
+            # A coordinator of release 0.3 lists provisional weight as held weight.
+            return
         account = self._state.holding.provisional_account
         saved = account.balance or balance
         if balance.present_weight < saved.present_weight and balance.missing_weight > saved.missing_weight:
@@ -148,8 +156,12 @@ class WeightReturn(MixingComponent):
         return group.members[0].provisional_weight is not None and group.merged_weight >= min_weight
 
     def _may_have_partners(self) -> bool:
-        """A smaller group merges with any other, so weight that has returned cannot be elsewhere."""
-        return len(self._group.configuration.members) >= get_min_size(self._settings.group_size)
+        """Return whether weight that has returned can be in another group. A small group merges with any other.
+
+        A peer with provisional mass must have seen such a group, since a release is final.
+        """
+        is_large = len(self._group.configuration.members) >= get_min_size(self._settings.group_size)
+        return is_large and (not self._state.holding.provisional_mass or bool(self._heavy_shares.list_other_groups()))
 
     def _is_rest_departed(self) -> bool:
         return self._clock.now - self._majority_since > self._settings.departure_timeout_s
@@ -171,6 +183,8 @@ class WeightReturn(MixingComponent):
         if (
             self._may_have_partners()
             and group.merged_weight >= tuning.MIN_REMAINING_WEIGHT_FRACTION * group.joined_weight
+            and group.merged_weight + sum(each.weight for each in self._heavy_shares.list_other_groups())
+            >= self._compute_required_weight()
         ):
             return True
         saved = state.holding.provisional_account.balance
