@@ -1,12 +1,22 @@
 """Updates that were published with provisional weight count once, whichever peers leave or return afterwards."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
 from pushsum.wire import versions
 from pushsum.wire.messages import Delivery
-from tests.protocol.support import FixedWorkload, add_peer, assert_converges_to, create_swarm, submit_update, wait_until
+from tests.protocol.support import (
+    FixedWorkload,
+    add_peer,
+    assert_converges_to,
+    create_swarm,
+    get_protocol,
+    submit_update,
+    wait_until,
+)
 from tests.protocol.test_provisional_weight import create_trained_swarm, create_weightless_swarm, for_each_mixing
 
 
@@ -159,7 +169,7 @@ def test_a_suspended_phone_keeps_no_updates_of_other_phones(mixing, names):
     [
         *(("groups", 30.0, event) for event in ("suspend", "leave", "resume", "timeout")),
         ("pairs", 3.0, "suspend"),
-        pytest.param("pairs", 30.0, "suspend", marks=pytest.mark.xfail(reason="W81", strict=True)),
+        ("pairs", 30.0, "suspend"),
     ],
 )
 def test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_adopted(mixing, weight, event):
@@ -229,3 +239,39 @@ def test_an_unanswered_share_of_provisional_weight_delays_no_handover():
         swarm.devices[name].start()
     assert_converges_to(swarm, 4.75)
     assert check_audit(swarm).is_balanced
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_release_of_inherited_mass_in_pairs_does_not_overshoot(seed):
+    swarm = create_trained_swarm("pairs", seed=seed)
+    for name in "bc":
+        complete_handover(swarm, name, is_permanent=False)
+    for name in "abc":
+        swarm.devices[name].start()
+    for _ in range(200):
+        swarm.run_rounds(0.2)
+        assert max(get_value(swarm, name) for name in "abcd") < 5.01
+    assert_converges_to(swarm, 4.0)
+
+
+def test_a_configuration_of_release_0_3_releases_no_mass():
+    swarm = create_trained_swarm("groups")
+    mixer, holding = get_protocol(swarm, "b").mixer, swarm.devices["b"].state.holding
+    coordinator, *others = (replace(each, provisional_weight=None) for each in mixer.configuration.members)
+    mixer._group.configuration = replace(mixer.configuration, members=(replace(coordinator, weight=0), *others))
+    expected_mass = holding.provisional_mass[0].copy()
+    mixer.pending_weight.advance(may_assume_weight=True)
+    assert expected_mass.any()
+    np.testing.assert_array_equal(holding.provisional_mass[0], expected_mass)
+
+
+@pytest.mark.xfail(reason="W81", raises=AssertionError)
+def test_new_peers_release_no_mass_in_a_swarm_of_several_groups():
+    swarm = create_trained_swarm("groups", group_size=4)
+    for name, seeds in (("e", ["f"]), ("f", ["e"])):
+        add_peer(swarm, name, 5.0, seeds=seeds, weight=30.0)
+    add_peer(swarm, "g", seeds=["c"], adopt=True, weight=30.0)
+    swarm.run_rounds(10)
+    add_peer(swarm, "h", 5.0, seeds=["c", "e"])
+    swarm.run_rounds(20)
+    assert get_value(swarm, "b") == pytest.approx(5.0, rel=1e-3)

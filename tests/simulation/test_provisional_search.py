@@ -12,7 +12,7 @@ from tests.simulation.provisional_search import (
 )
 
 
-@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=pytest.mark.xfail(reason="W161")), 2, 3])
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 11, 37])
 def test_updates_count_once_through_handovers_while_their_weight_is_absent(seed):
     run_seed(seed)
 

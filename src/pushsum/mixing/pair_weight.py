@@ -5,6 +5,7 @@ from collections import deque
 
 from pushsum.base import tuning
 from pushsum.ledger.rebase_state import TrainingDistance
+from pushsum.ledger.records import ProvisionalMassReleased
 from pushsum.ledger.weights import MAX_PEER_UNITS
 from pushsum.mixing import provisional_weight
 from pushsum.mixing.freshness import Freshness
@@ -18,6 +19,10 @@ from pushsum.wire.versions import Feature
 _SHORT_SEARCH_ROUNDS = 1
 # Returning weight passes through its first receivers, so only what a peer has held for this long counts.
 _SETTLING_ROUNDS = 4
+# Released mass enters this peer's own estimate, so it does in falling installments, which exchanges spread meanwhile.
+_INSTALLMENT_COUNT = 12
+# With provisional weight, exchanges go on until weights differ by this fraction, so that each shows what is missing.
+WEIGHT_TOLERANCE = 1 / 1024
 
 
 class WeightSearch(Component):
@@ -31,10 +36,17 @@ class WeightSearch(Component):
         self._partner_mean_weight = MAX_PEER_UNITS
         # Swarm rounds, and the weight that this peer held at its first offer in each.
         self._weight_samples: deque[tuple[int, int]] = deque(maxlen=_SETTLING_ROUNDS)
+        # Of `_compute_expected_weight`, which falls with a resumed partner before that has taken any weight.
+        self._expected_samples: deque[int] = deque(maxlen=2 * _SETTLING_ROUNDS)
+        self._max_partner_provisional_weight = 0
+        # The installments of a release that have yet to enter.
+        self._installment_count = 0
         # Since when this peer has held over half of the mean joined weight.
         self._majority_since = math.inf
         # Whether a partner has mixed mostly with provisional weight, which then moves this peer's estimate too.
         self._has_provisional_partner = False
+        # The local time at which a search found no weight. Peers that were seen only before it are absent.
+        self._searched_at = -math.inf
         # The local time at which this peer last learned of a handover.
         self._handover_at = self._clock.local_time
 
@@ -62,6 +74,8 @@ class WeightSearch(Component):
         if holding.weight > 0:
             self._deadline = self._clock.now if holding.provisional_mass or self._has_provisional_partner else math.inf
         if self._clock.is_due(self._deadline) and not (is_offering or self._freshness.is_copying):
+            if holding.weight <= 0 and not holding.provisional_mass:
+                self._searched_at = self._clock.local_time
             is_one_unit = holding.weight > 0 and not provisional_weight.has_provisional_updates(self._state)
             provisional_weight.assume_provisional_weight(self._writer, is_one_unit=is_one_unit)
 
@@ -69,6 +83,7 @@ class WeightSearch(Component):
         """Copy the estimate of `partner` if it is needed, and start or cancel the timeout of the search."""
         if self.needs_estimate(connection, partner.mixed_round or 0.0):
             self._freshness.request_estimate(connection)
+        self._max_partner_provisional_weight = max(self._max_partner_provisional_weight, partner.provisional_weight)
         if partner.provisional_weight > 1 and 2 * partner.weight < partner.provisional_weight:
             self._has_provisional_partner = True
         timeout_s = provisional_weight.compute_search_timeout_s(self._settings)
@@ -100,11 +115,14 @@ class WeightSearch(Component):
         weights = self._list_recent_weights()
         return min(MAX_PEER_UNITS, (sum(weights.values()) + self._state.joined_weight) // (len(weights) + 1))
 
+    def _is_present(self, seen_at: float) -> bool:
+        return seen_at >= self._searched_at and self._clock.is_recent(seen_at)
+
     def _list_recent_weights(self) -> dict[int, int]:
         return {
             peer_id: each.joined_weight
             for peer_id, each in self._state.ledger.observations.items()
-            if each.joined_weight and (self._clock.is_recent(each.seen_at) or self._connections.get_by_peer_id(peer_id))
+            if each.joined_weight and (self._is_present(each.seen_at) or self._connections.get_by_peer_id(peer_id))
         }
 
     def record_departure(self, peer_id: int) -> None:
@@ -125,7 +143,7 @@ class WeightSearch(Component):
         cutoff = self._handover_at + _SETTLING_ROUNDS * clock.period_s
         partner_count = sum(
             self._connections.get_by_peer_id(peer_id) is not None
-            or (clock.is_recent(each.seen_at) and (peer_id not in absent_weights or each.seen_at > cutoff))
+            or (self._is_present(each.seen_at) and (peer_id not in absent_weights or each.seen_at > cutoff))
             for peer_id, each in state.ledger.observations.items()
         )
         if len(state.ledger.observations) > tuning.VIEW_SIZE:
@@ -141,15 +159,51 @@ class WeightSearch(Component):
         state, clock, samples = self._state, self._clock, self._weight_samples
         if not state.holding.provisional_weight:
             samples.clear()
+            self._expected_samples.clear()
+            self._installment_count = 0
             return
         if samples and samples[-1][0] == clock.swarm_round:
             return
         samples.append((clock.swarm_round, state.holding.weight))
+        if self._installment_count:
+            self._release_installment()
+            return
         held_weight = min(weight for _, weight in samples) if len(samples) == _SETTLING_ROUNDS else 0
         mean_weight = min(self.compute_mean_joined_weight(), self._partner_mean_weight)
-        expected_weight = max(1, self._compute_expected_weight(mean_weight))
+        self._expected_samples.append(self._compute_expected_weight(mean_weight))
+        expected_weight = max(1, *self._expected_samples)
         self._majority_since = min(self._majority_since, clock.now) if 2 * held_weight > expected_weight else math.inf
-        if held_weight >= tuning.MIN_REMAINING_WEIGHT_FRACTION * expected_weight:
-            provisional_weight.release_mass(self._context, 1.0)
+        if expected_weight - held_weight <= self._compute_max_missing_weight(expected_weight):
+            self._start_release(is_rest_departed=False)
         elif clock.now - self._majority_since > self._settings.departure_timeout_s:
-            provisional_weight.release_mass(self._context, 1.0, is_rest_departed=True)
+            self._start_release(is_rest_departed=True)
+
+    def _compute_max_missing_weight(self, expected_weight: int) -> float:
+        """Return how much of `expected_weight` may be missing at a release.
+
+        The weight of new peers does not raise that limit, unless `expected_weight` is only the mean of a sample.
+        """
+        holding, weight = self._state.holding, expected_weight
+        own_weight = holding.provisional_weight + sum(holding.provisional_account.inherited_weights.values())
+        if own_weight > 1 and len(self._state.ledger.observations) <= tuning.VIEW_SIZE:
+            weight = min(weight, max(own_weight, self._max_partner_provisional_weight))
+        return max((1 - tuning.MIN_REMAINING_WEIGHT_FRACTION) * weight, 2 * WEIGHT_TOLERANCE * expected_weight)
+
+    def _start_release(self, *, is_rest_departed: bool) -> None:
+        """Release all mass at once if it has no updates or a receipt cancels some, and otherwise by installments."""
+        is_cancelled = provisional_weight.compute_cancelled_distance(self._state, is_rest_departed=is_rest_departed)
+        if is_cancelled or not provisional_weight.has_provisional_updates(self._state):
+            provisional_weight.release_mass(self._context, 1.0, is_rest_departed=is_rest_departed)
+            return
+        provisional_weight.assume_provisional_weight(self._writer, is_one_unit=True)
+        self._installment_count = _INSTALLMENT_COUNT
+        self._release_installment()
+
+    def _release_installment(self) -> None:
+        """Release so much that the remaining mass falls with the square of the remaining installments."""
+        self._installment_count = count = self._installment_count - 1
+        if count:
+            account = self._state.holding.provisional_account
+            self._writer.write(ProvisionalMassReleased(1 - (count / (count + 1)) ** 2, account))
+        else:
+            provisional_weight.release_provisional_mass(self._writer)

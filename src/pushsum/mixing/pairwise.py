@@ -29,7 +29,7 @@ from pushsum.mixing.freshness import MIN_LEAD_ROUNDS, Freshness
 from pushsum.mixing.interface import MixerStatus, Withdrawal
 from pushsum.mixing.pair_coding import PairCodec
 from pushsum.mixing.pair_doubts import PairDoubts
-from pushsum.mixing.pair_weight import WeightSearch
+from pushsum.mixing.pair_weight import WEIGHT_TOLERANCE, WeightSearch
 from pushsum.mixing.precision import Precision
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
@@ -98,7 +98,7 @@ def _have_similar_weights(first: PairSummary, second: PairSummary) -> bool:
     if first.provisional_weight and second.provisional_weight and heavier <= 0:
         return True
     if first.provisional_weight or second.provisional_weight:
-        return lighter > tuning.MIN_REMAINING_WEIGHT_FRACTION * heavier
+        return lighter > (1 - WEIGHT_TOLERANCE) * heavier
     return heavier < _MAX_WEIGHT_RATIO * lighter
 
 
@@ -216,6 +216,9 @@ class PairwiseMixer:
         """Credit `share`. One without weight comes from a leaver, or from the time when the swarm mixed in groups."""
         own_weight, exchange = self._state.holding.mixing_weight, self._exchange
         self._counters["stale_shares_limited"] += origin.is_stale or self._summarize().is_stale
+        if isinstance(share, MassShare) and share.provisional_account:
+            self._transfers.receiver.credit_share(origin.channel, share, Location.PROVISIONAL)
+            return
         if isinstance(share, WeightShare) and share.weight > _REBASE_WEIGHT_RATIO * abs(own_weight):
             for index, data in share.copies.items():
                 self._writer.write(StripeRebased(index, data))

@@ -95,10 +95,9 @@ def release_mass(context: PeerContext, fraction: float, *, is_rest_departed: boo
         if fraction == 1:
             release_provisional_mass(writer)
         return
-    account = _complete_account(state)
-    weight = to_float(sum(account.inherited_weights.values()))
-    distance = math.inf if is_rest_departed else account.concurrent_distance
-    change = compute_provisional_change(state) if distance and account.has_training else None
+    weight = to_float(sum(_complete_account(state).inherited_weights.values()))
+    distance = compute_cancelled_distance(state, is_rest_departed=is_rest_departed)
+    change = compute_provisional_change(state) if distance else None
     if fraction < 1:
         writer.write(ProvisionalMassReleased(fraction, holding.provisional_account))
     else:
@@ -107,6 +106,14 @@ def release_mass(context: PeerContext, fraction: float, *, is_rest_departed: boo
         change *= -1 / max(1.0, float(np.linalg.norm(change)) / distance)
         scale = fraction * weight / to_float(state.joined_weight)
         save_rebase_update(context, change, scale, context.clock.local_time, is_correction=True)
+
+
+def compute_cancelled_distance(state: PeerState, *, is_rest_departed: bool) -> float:
+    """Return the length of the provisional change that `release_mass` would cancel at most."""
+    account = _complete_account(state)
+    if not account.has_training:
+        return 0.0
+    return math.inf if is_rest_departed else account.concurrent_distance
 
 
 def hand_over_mass(writer: StateWriter, transfers: Transfers, successor: Contact) -> None:
