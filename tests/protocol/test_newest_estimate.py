@@ -283,3 +283,43 @@ def test_weightless_phones_continue_from_the_model_with_more_training(mixing, se
     assert_converges_to(swarm, expected_value, list("bcde"))
     swarm.devices["a"].start()
     assert_converges_to(swarm, 10 + update_value / 5)
+
+
+def create_staggered_swarm(mixing, seed=0):
+    """Return a swarm whose stopped peer a has all weight. b and c have suspended at w = 1, d at 4, and e at 10."""
+    swarm = create_swarm("abcde", mixing=mixing, seed=seed)
+    for names, value in (("bc", 15.0), ("d", 30.0)):
+        for name in names:
+            complete_handover(swarm, name, is_permanent=False)
+        submit_update(swarm, "e", value)
+        swarm.run_rounds(20)
+    complete_handover(swarm, "e", is_permanent=False)
+    swarm.devices["a"].stop()
+    return swarm
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_copied_estimate_is_not_replaced_by_one_with_less_training(seed):
+    swarm = create_staggered_swarm("groups", seed)
+    for name in "bce":
+        swarm.devices[name].start()
+    wait_until(swarm, lambda: min(read_value(swarm, name) for name in "bc") > 9.9)
+    swarm.devices["e"].stop()
+    submit_update(swarm, "b", 0.4)
+    swarm.run_rounds(20)
+    swarm.devices["d"].start()
+    assert_converges_to(swarm, 10.2, list("bcd"))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_phones_with_a_new_seed_continue_from_the_model_with_more_training(seed):
+    swarm = create_staggered_swarm("groups", seed)
+    for name in "bc":
+        swarm.devices[name].start()
+    submit_update(swarm, "b", 0.4)
+    swarm.run_rounds(20)
+    add_peer(swarm, "x", seeds=["b"], adopt=True, weight=1e-3)
+    swarm.run_rounds(10)
+    swarm.devices["e"].start()
+    swarm.run_rounds(10)
+    assert_converges_to(swarm, 10.2, list("bcex"))

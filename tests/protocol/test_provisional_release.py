@@ -268,8 +268,8 @@ def test_a_configuration_of_release_0_3_releases_no_mass():
 @pytest.mark.xfail(reason="W81", raises=AssertionError)
 def test_new_peers_release_no_mass_in_a_swarm_of_several_groups():
     swarm = create_trained_swarm("groups", group_size=4)
-    for name, seeds in (("e", ["f"]), ("f", ["e"])):
-        add_peer(swarm, name, 5.0, seeds=seeds, weight=30.0)
+    for name in "ef":
+        add_peer(swarm, name, 5.0, seeds=["e"], weight=30.0)
     add_peer(swarm, "g", seeds=["c"], adopt=True, weight=30.0)
     swarm.run_rounds(10)
     add_peer(swarm, "h", 5.0, seeds=["c", "e"])

@@ -181,13 +181,13 @@ class Freshness(Component):
         for _ in decode_estimate(state, reply):
             pass
         stripes = reply.stripes
-        if (report := connection.distance_report) and self.has_more_training(connection):
+        report, has_more_training = connection.distance_report, self.has_more_training(connection)
+        if has_more_training:
             stripes = self._add_provisional_change(reply)
+        if has_more_training or not has_provisional_updates(state):
             drop_provisional_weight(self._writer)
-            distance = state.training.distance.merge(report.distance)
-            self._writer.write(replace(state.training, distance=distance))
-        elif not has_provisional_updates(state):
-            drop_provisional_weight(self._writer)
+        if report and (has_more_training or state.holding.weight <= 0):
+            self._writer.write(replace(state.training, distance=state.training.distance.merge(report.distance)))
         for index, data in enumerate(stripes):
             self._writer.write(StripeRebased(index, data))
         self._counters["stale_shares_limited"] += clock.is_stale and state.holding.weight > 0

@@ -364,7 +364,7 @@ class GroupMixer(Component):
         is_unchanged = self._freshness.is_unchanged(self.configuration.summary.weight)
         if self.formation.role is not Role.COORDINATOR or connection.contact.peer_id in self.configuration.by_peer_id:
             return False
-        if self.configuration.summary.weight <= 0 and self._freshness.has_more_training(connection):
+        if self.configuration.is_mostly_provisional and self._freshness.has_more_training(connection):
             return True
         joiner = self._freshness.find_weightless_joiner(connection, self.configuration.weight)
         if joiner and self._freshness.compute_published_lead(connection) > 0:
@@ -390,7 +390,7 @@ class GroupMixer(Component):
         is_needed, was_stale = self._needs_estimate(connection, reply.mixed_round), self._clock.is_stale
         if self._freshness.handle_reply(connection, reply, is_needed=is_needed):
             # With that peer in the group from the start, each member withholds its difference.
-            joiner = self._freshness.find_weightless_joiner(connection, self.configuration.weight)
+            joiner = self._freshness.find_weightless_joiner(connection, self.configuration.summary.weight)
             was_stale &= not self._clock.is_stale
             self._restart_group(range(self._state.stripe_count), was_stale=was_stale, joiner=joiner)
             self.pending_weight.withhold_rebase()
@@ -582,7 +582,7 @@ class GroupMixer(Component):
             connection = self._connections.get_by_peer_id(new.coordinator.peer_id)
             self._is_outdated = connection is not None and self._freshness.compute_published_lead(connection) > 0
             self._is_outdated |= new.coordinator == old.coordinator
-            is_replaced = new.coordinator == old.coordinator and new.summary.weight <= 0
+            is_replaced = new.coordinator == old.coordinator and (new.summary.weight <= 0 or old.is_mostly_provisional)
             is_needed = not self._is_outdated and is_negligible_weight(new.summary.weight, self._state.joined_weight)
             if is_replaced or not (is_needed or has_provisional_updates(self._state)):
                 drop_provisional_weight(self._writer)

@@ -163,6 +163,11 @@ class GroupConfiguration:
     def provisional_weight(self) -> int:
         return sum(member.provisional_weight or 0 for member in self.members)
 
+    @property
+    def is_mostly_provisional(self) -> bool:
+        """Whether the group holds no weight, or no more than it has provisional weight."""
+        return self.summary.weight <= self.provisional_weight
+
     @cached_property
     def merged_weight(self) -> int:
         merged = (each for each in self.members if each.is_merged and not each.is_stale)
