@@ -6,7 +6,7 @@
 
 **Cause.** The other lacks a lost peer's weight. It cannot tell that from being cut off from a newer model, so it serves no estimate (W17). Seed 13 at 68e425e was the case with several stale phones, which 5bf7267 fixed.
 
-**Fix.** Open. Serving it would bring back the wrong answer of W17.
+**Fix.** Open. Serving it would bring back the wrong answer of W17. Its disk and its messages are the same in both cases, so no protocol can fix both.
 
 **Test.** `test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone`, expected to fail.
 

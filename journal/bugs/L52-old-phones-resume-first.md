@@ -6,8 +6,8 @@
 
 **Cause.** Weightless estimates are ordered by their last mix, and a provisional update renews that time.
 
-**Fix.** Fixed in groups. Provisional updates count in a distance of their own. A provisional group copies the estimate of a returning, weightless peer that training has moved further, and adds its own updates unless they are a trainer's. That peer no longer copies the group's estimate. In pairs the two are averaged.
+**Fix.** Fixed in groups. Provisional updates count in a distance of their own. A provisional group copies the estimate of a returning, weightless peer that training has moved further, and adds its own updates unless they are a trainer's. That peer no longer copies the group's estimate. In pairs, each weightless peer copies such an estimate before it mixes with it, and until then does not take its distance. Peers that hold any weight, as beside a new seed, still average the two.
 
-**Test.** `test_weightless_phones_continue_from_the_model_with_more_training`. Its case for pairs is expected to fail.
+**Test.** `test_weightless_phones_continue_from_the_model_with_more_training`. `test_weightless_phones_in_pairs_continue_from_the_model_with_more_training`, whose case with a new seed is expected to fail.
 
 **Cost.** A defaulted field in each distance report. A trainer's provisional steps leave the estimate when a longer training replaces it.

@@ -6,7 +6,7 @@
 
 **Cause.** The mass that the absent weight has yet to receive is on the phones' disks. The lost phone's weight is not, so it returns without its part.
 
-**Fix.** Open. Keeping the mass with the peer that saved it was tried (L50), and loses more. The survivors could create the lost part again, but cannot tell an uninstall from a stop, after which it would count twice.
+**Fix.** Open. Keeping the mass with the peer that saved it was tried (L50), and loses more. The survivors could create the lost part again, but cannot tell an uninstall from a stop, after which it would count twice. A negative share to the absent phone would cancel that, as for a lost owner. But its part depends on when it resumed and on what it has inherited, so each member would have to keep one float64 model for each other member. That was not built.
 
 **Test.** `test_a_phone_that_is_uninstalled_without_a_handover_takes_no_updates_of_other_phones`, expected to fail.
 

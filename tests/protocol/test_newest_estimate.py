@@ -195,10 +195,6 @@ def test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone(
     wait_until(swarm, lambda: not device.state.is_joining, 60)
 
 
-def expect_failure(*values, bug_id):
-    return pytest.param(*values, marks=pytest.mark.xfail(reason=bug_id, strict=True))
-
-
 @pytest.mark.parametrize(
     ("mixing", "spare_names", "delay_rounds"),
     [
@@ -262,7 +258,6 @@ def test_new_seeds_of_negligible_weight_do_not_replace_the_model_of_weightless_p
     [
         *(("groups", seed, 0.4, 10.2) for seed in range(3)),
         ("groups", 0, 60.0, 31.0),
-        expect_failure("pairs", 0, 0.4, 10.2, bug_id="L52"),
     ],
 )
 def test_weightless_phones_continue_from_the_model_with_more_training(mixing, seed, update_value, expected_value):
@@ -323,3 +318,38 @@ def test_phones_with_a_new_seed_continue_from_the_model_with_more_training(seed)
     swarm.devices["e"].start()
     swarm.run_rounds(10)
     assert_converges_to(swarm, 10.2, list("bcex"))
+
+
+@pytest.mark.parametrize(
+    ("seed", "has_new_seed"),
+    [*((seed, False) for seed in range(4)), pytest.param(0, True, marks=pytest.mark.xfail(reason="L52", strict=True))],
+)
+def test_weightless_phones_in_pairs_continue_from_the_model_with_more_training(seed, has_new_seed):
+    swarm = create_staggered_swarm("pairs", seed)
+    for name in "bcd":
+        swarm.devices[name].start()
+    submit_update(swarm, "b", 0.6)
+    swarm.run_rounds(25)
+    if has_new_seed:
+        add_peer(swarm, "x", seeds=["b"], adopt=True, weight=1e-3)
+        swarm.run_rounds(10)
+    swarm.devices["e"].start()
+    swarm.run_rounds(25)
+    # e has none of the change of 0.2, unless it has copied it.
+    assert all(10.1 < read_value(swarm, name) < 10.21 for name in "bcde"), [read_value(swarm, name) for name in "bcde"]
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 10.12)
+
+
+@for_each_mixing
+@pytest.mark.parametrize("seed", range(4))
+def test_a_phone_that_copies_provisional_updates_does_not_repeat_them(mixing, seed):
+    swarm = create_staggered_swarm(mixing, seed)
+    for name in "bc":
+        swarm.devices[name].start()
+    submit_update(swarm, "b", 60.0)
+    swarm.run_rounds(25)
+    for name in "de":
+        swarm.devices[name].start()
+    swarm.run_rounds(20)
+    assert 10 < read_value(swarm, "b") < 31.1

@@ -275,3 +275,16 @@ def test_new_peers_release_no_mass_in_a_swarm_of_several_groups():
     add_peer(swarm, "h", 5.0, seeds=["c", "e"])
     swarm.run_rounds(20)
     assert get_value(swarm, "b") == pytest.approx(5.0, rel=1e-3)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("absent_rounds", [0, 45])
+def test_a_wait_returns_no_estimate_that_the_returning_weight_has_diluted(absent_rounds, seed):
+    swarm = create_trained_swarm("groups", seed=seed)
+    swarm.run_rounds(absent_rounds + seed / 3)
+    swarm.devices["a"].start()
+    core = swarm.devices["b"].node.core
+    for _ in range(400):
+        swarm.run_rounds(0.05)
+        assert get_value(swarm, "b") > 3.99 or not core.is_serving_update(1)
+    assert core.is_serving_update(1)

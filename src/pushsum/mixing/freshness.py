@@ -17,6 +17,7 @@ from pushsum.base.arrays import Buffer, Float64Array
 from pushsum.base.limits import BoundedDict
 from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import ProtocolError
+from pushsum.ledger.rebase_state import TrainingDistance
 from pushsum.ledger.records import StripeRebased
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.provisional_weight import (
@@ -47,6 +48,10 @@ def decode_estimate(state: PeerState, reply: NewerEstimateReply) -> Iterator[tup
         raise ProtocolError(f"expected an estimate of {state.stripe_count} stripes, got {len(reply.stripes)}")
     for stripe, data in zip(state.stripes, reply.stripes, strict=True):
         yield stripe, decode_vector(data, stripe.bounds)
+
+
+def _sum_distance(distance: TrainingDistance) -> float:
+    return distance.published + distance.provisional
 
 
 class Freshness(Component):
@@ -163,9 +168,20 @@ class Freshness(Component):
             return False
         return has_provisional_updates(self._state)
 
+    def has_newer_base(self, connection: Connection) -> bool:
+        """Return whether both peers are weightless, and that on `connection` had more training before any provisional.
+
+        Unlike `has_more_training`, it also holds for a current peer that has copied such an estimate.
+        """
+        report, state = connection.distance_report, self._state
+        return (
+            report is not None
+            and report.has_newer_base(state.training.distance, state.holding.weight)
+            and has_provisional_updates(state)
+        )
+
     def _compute_lead(self, report: DistanceReport) -> float:
-        own, other = self._state.training.distance, report.distance
-        return other.published + other.provisional - own.published - own.provisional
+        return _sum_distance(report.distance) - _sum_distance(self._state.training.distance)
 
     def request_estimate(self, connection: Connection) -> None:
         self._offered_at = self._clock.now
@@ -181,13 +197,17 @@ class Freshness(Component):
         for _ in decode_estimate(state, reply):
             pass
         stripes = reply.stripes
-        report, has_more_training = connection.distance_report, self.has_more_training(connection)
-        if has_more_training:
+        report = connection.distance_report
+        has_more_training = self.has_more_training(connection) or self.has_newer_base(connection)
+        if report and has_more_training and not (report.is_provisional and report.is_current):
             stripes = self._add_provisional_change(reply)
         if has_more_training or not has_provisional_updates(state):
             drop_provisional_weight(self._writer)
         if report and (has_more_training or state.holding.weight <= 0):
-            self._writer.write(replace(state.training, distance=state.training.distance.merge(report.distance)))
+            distance = state.training.distance.merge(report.distance)
+            # A plain copy must not seem to have more training than its source.
+            if has_more_training or _sum_distance(distance) <= _sum_distance(report.distance):
+                self._writer.write(replace(state.training, distance=distance))
         for index, data in enumerate(stripes):
             self._writer.write(StripeRebased(index, data))
         self._counters["stale_shares_limited"] += clock.is_stale and state.holding.weight > 0

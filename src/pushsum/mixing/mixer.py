@@ -229,6 +229,9 @@ class GroupMixer(Component):
             is_synced = self._merge_stage is not _MergeStage.SYNCING and not self._freshness.is_copying
             may_assume_weight = is_synced and not self._drain.is_releasing
             self.pending_weight.advance(may_assume_weight=may_assume_weight, is_outdated=self._is_outdated)
+            for index in sorted(self.pending_weight.released_stripes):
+                self._late_mass.add_pending(index, Correction(to_float(self._state.joined_weight)))
+            self.pending_weight.released_stripes.clear()
         elif self._clock.is_stale:
             # With it, the old estimate would pull the next group back.
             drop_provisional_weight(self._writer)

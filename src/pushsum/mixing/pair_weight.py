@@ -55,7 +55,12 @@ class WeightSearch(Component):
         return self._deadline < math.inf
 
     def needs_estimate(self, connection: Connection, mixed_round: float) -> bool:
-        """Return whether this peer's estimate stands for no mass, and is older than `mixed_round`."""
+        """Return whether this peer's estimate stands for no mass, and is older than `mixed_round`.
+
+        An estimate with provisional updates is needed too if that on `connection` has more training without them.
+        """
+        if self._freshness.has_newer_base(connection):
+            return True
         is_unchanged = self._freshness.is_unchanged(self._state.holding.weight)
         return is_unchanged and self._freshness.is_newer(connection, mixed_round, is_current=False)
 

@@ -444,6 +444,9 @@ class PairwiseMixer:
             if not clock.is_due(exchange.retry_at):
                 return True
             if (connection := connections.connect(partner)) is not None:
+                if not self._is_leaving and self._freshness.has_newer_base(connection):
+                    self._freshness.request_estimate(connection)
+                    return False
                 if is_suitable := self._is_suitable(connection):
                     self._send_offer(connection)
                     exchange.stage = _Stage.OFFERED
@@ -490,7 +493,7 @@ class PairwiseMixer:
 
     def _can_answer(self, connection: Connection, partner: PairSummary) -> bool:
         """Return whether this peer can answer an offer on `connection`, with the summary `partner`, by a share."""
-        if self._weight_search.would_lose_training(connection, partner):
+        if self._weight_search.would_lose_training(connection, partner) or self._freshness.has_newer_base(connection):
             return False
         own, is_idle = self._summarize(), self._exchange is None or self._exchange.stage is _Stage.CONNECTING
         has_weight = _MAX_WEIGHT_LOSS_FACTOR * own.weight > self._round_weight[1] or _pays_debt(own, partner)

@@ -196,6 +196,9 @@ class DistanceTracker(Component):
     def _merge_reports(self, reports: list[DistanceReport]) -> None:
         """Merge the furthest current one of `reports`, and count what mixing with it reverts of the newer estimate."""
         self._track_return()
+        if self._is_provisional and not self._state.counted:
+            # In pairs, this peer has yet to copy such an estimate.
+            reports = [each for each in reports if not each.has_newer_base(self.distance, self._state.holding.weight)]
         report = max((each for each in reports if each.is_current), key=_get_published, default=None)
         if report is None:
             return

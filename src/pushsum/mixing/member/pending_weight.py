@@ -41,6 +41,9 @@ class PendingWeight(MixingComponent):
         # Since when the group has had insufficient weight for this peer's joined weight.
         self._insufficient_since = math.inf
         self._weight_return = WeightReturn(context, heavy_shares)
+        # The stripes whose provisional mass has become pending since the mixer last removed them.
+        self.released_stripes: set[int] = set()
+        self._released_at = -math.inf
         self._is_step_check_due = True
         # The update count when `withhold_heavy_steps` last withheld the pending mass.
         self._withheld_count = 0
@@ -102,7 +105,7 @@ class PendingWeight(MixingComponent):
         own = self._group.own_member
         if own.is_stale or (is_outdated and not own.is_merged):
             self.withhold_rebase()
-        self._weight_return.advance()
+        self._advance_return()
         if holding.provisional_weight:
             return
         is_overdue = self._clock.now - self._insufficient_since > self._compute_timeout_s()
@@ -114,6 +117,19 @@ class PendingWeight(MixingComponent):
             if self.units > MAX_MAGNIFICATION * group.weight:
                 self._reduce_weight(group.weight, only_remainders=not self._state.is_last_update_step)
             self.units = group.weight
+
+    def _advance_return(self) -> None:
+        """Release provisional mass. Until it is published, the returned weight dilutes the updates in the estimate."""
+        holding = self._state.holding
+        previous_mass = holding.provisional_mass
+        self._weight_return.advance()
+        if previous_mass and holding.provisional_mass is not previous_mass:
+            self.released_stripes.update(previous_mass)
+            self._released_at = self._clock.now
+        is_recent = self._clock.now < self._released_at + tuning.MAX_STALE_ROUNDS * self._clock.period_s
+        is_diluted = self._weight_return.is_weight_returning or (is_recent and self._weight_return.has_excess_weight)
+        for index in range(self._state.stripe_count) if is_diluted else self.released_stripes:
+            self._publication.record_rebase(index)
 
     def withhold_waiting_mass(self) -> None:
         """Make the mass that waits for weight a share, so that it goes on waiting at this peer's successor."""

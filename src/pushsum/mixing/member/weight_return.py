@@ -39,6 +39,21 @@ class WeightReturn(MixingComponent):
         """Whether weight is missing even if that of members who have yet to merge counts."""
         return not self._is_negligible(self._compute_balance(includes_unmerged=True).missing_weight)
 
+    @property
+    def is_weight_returning(self) -> bool:
+        """Whether the group counts returned weight whose part of this peer's provisional mass is not released yet."""
+        holding = self._state.holding
+        saved, coordinator = holding.provisional_account.balance, self._group.configuration.members[0]
+        if saved is None or not holding.provisional_mass or coordinator.provisional_weight is None:
+            return False
+        return _compute_returned_weight(saved, self._compute_balance(includes_unmerged=True)) > 0
+
+    @property
+    def has_excess_weight(self) -> bool:
+        """Whether the members count with more provisional weight than is missing, beyond one unit each."""
+        group = self._group.configuration
+        return group.provisional_weight > max(0, self._compute_balance().missing_weight) + len(group.members)
+
     def record_withdrawals(self, change: GroupChange) -> None:
         old_members = change.old.by_peer_id
         withdrawn_weights = {

@@ -21,6 +21,11 @@ class DistanceReport:
     # Whether its estimate has moved by provisional mass, which a returning weight receives without a rebase.
     is_provisional: bool
 
+    def has_newer_base(self, distance: TrainingDistance, weight: int) -> bool:
+        """Return whether `weight` and the sender's are both zero, and it has published more than `distance`."""
+        is_weightless = self.weight == 0 and weight <= 0
+        return is_weightless and self.distance.published > distance.published + distance.provisional
+
 
 @dataclass(frozen=True, slots=True)
 class RebaseRequest:
