@@ -17,4 +17,8 @@ wait still exceeds 6 rounds.
 
 **After idle time** that wait took 31 rounds, as a later check found. The time before a peer's first step counted as an interval for four steps.
 It, and a pause of over K rounds, now count only while no other is known (`test_idle_time_before_a_run_does_not_delay_its_last_step`).
-After exactly one step of each member it still takes that long: nothing tells idle time from slow training then, and a shorter wait exposes steps.
+After exactly one step of each member, the age of that step's `base` tells idle time from slow training
+(`test_the_base_of_a_first_step_tells_idle_time_from_slow_training`). The default timeout now extends to 45 rounds, so none of these waits fails.
+
+**No fix exists for first steps without `base`.** Members that idle for 16 rounds, step once and stop make the same calls as members that need 16 rounds
+for each step. A short wait for the first exposes a step among the second, which `test_steps_wait_for_members_that_train_slowly` forbids.

@@ -1,5 +1,6 @@
 """The table of operations matches the interface and the documented API, and both front ends apply it alike."""
 
+import contextlib
 import dataclasses
 import inspect
 import json
@@ -10,10 +11,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from pushsum import Client, Estimate, InvalidInputError, Peer, PeerInterface, StaleUpdateError
+from pushsum import Client, Estimate, InvalidInputError, Peer, PeerInterface, PeerTimeoutError, StaleUpdateError
+from pushsum.node.core import PeerCore
 from pushsum.peer import api_formats
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.driver import PeerDriver
+from pushsum.peer.interface import DefaultTimeout
 from pushsum.peer.operations import OPERATIONS, REQUIRED, Encoding
 from tests.peer.support import create_model, serve_in_thread
 
@@ -136,3 +139,25 @@ def test_invalid_timeout_runs_no_stop_callback(open_peer):
 def test_status_of_another_release_may_have_more_fields(open_peer):
     status = open_peer().get_status()
     assert api_formats.STATUS.decode(json.dumps(dataclasses.asdict(status) | {"other_field": 1}).encode()) == status
+
+
+@pytest.mark.parametrize(
+    ("timeout_s", "changes", "is_extended"),
+    [
+        (DefaultTimeout(0), {}, True),
+        (0.0, {}, False),
+        (DefaultTimeout(0), {"is_current": False}, False),
+        (DefaultTimeout(0), {"in_doubt_update_count": 1}, False),
+    ],
+)
+def test_only_the_default_wait_for_an_update_is_extended(monkeypatch, front_end, timeout_s, changes, is_extended):
+    receipt, get_status = front_end.submit_update(**UPDATE), front_end.get_status
+    monkeypatch.setattr(PeerCore, "has_mixed", lambda *_: False)
+
+    def publish_after_status():
+        monkeypatch.setattr(PeerCore, "has_mixed", lambda *_: True)
+        return dataclasses.replace(get_status(), **{"round_period_s": 10.0, "is_current": True} | changes)
+
+    monkeypatch.setattr(front_end, "get_status", publish_after_status)
+    with contextlib.nullcontext() if is_extended else pytest.raises(PeerTimeoutError):
+        assert front_end.wait_for_estimate(mixed_after=receipt, timeout_s=timeout_s).tensors

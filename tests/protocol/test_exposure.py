@@ -36,13 +36,13 @@ def create_group(stripe_count=1, **settings):
     return swarm, sorted(set(NAMES) - set(list_owners(swarm)))
 
 
-def submit_steps(swarm, names, *, tensor_name="v", size=None, as_step=True):
+def submit_steps(swarm, names, *, tensor_name="v", size=None, as_step=True, has_base=False):
     """Save an update of the first `size` values of `tensor_name` on each of `names`."""
     for name in names:
         delta = {key: np.zeros_like(values) for key, values in MODEL.items()}
         values = delta[tensor_name][:size]
         values += np.random.default_rng([ord(name), int(swarm.scheduler.now)]).normal(0, 0.1, len(values))
-        swarm.submit_update(name, delta, as_step=as_step)
+        swarm.submit_update(name, delta, as_step=as_step, has_base=has_base)
 
 
 def list_exposed_invitations(sent):
@@ -74,6 +74,20 @@ def test_idle_time_before_a_run_does_not_delay_its_last_step(earlier_step_count,
         swarm.run_rounds(1)
     swarm.run_rounds(5)
     assert swarm.devices["a"].get_status().mixed_update_index == earlier_step_count + step_count + 1
+
+
+@pytest.mark.parametrize("is_training_slow", [False, True])
+def test_the_base_of_a_first_step_tells_idle_time_from_slow_training(is_training_slow):
+    swarm, _ = create_group()
+    swarm.run_rounds(0 if is_training_slow else 16)
+    for name in NAMES:
+        swarm.devices[name].get_estimate()
+    swarm.run_rounds(16 if is_training_slow else 0)
+    for names in (NAMES, "a"):
+        submit_steps(swarm, names, has_base=True)
+        swarm.run_rounds(1)
+    swarm.run_rounds(5)
+    assert swarm.devices["a"].get_status().mixed_update_index == (1 if is_training_slow else 2)
 
 
 def test_the_last_step_converges_once_the_others_have_stopped():

@@ -183,7 +183,7 @@ def test_an_update_is_mixed_only_after_an_exchange():
 
     assert not swarm.run_rounds(5, has_mixed)
     swarm.network.heal()
-    wait_until(swarm, has_mixed)
+    wait_until(swarm, has_mixed, 20)
     assert read_mean(swarm, "a") == pytest.approx(3.0, rel=0.05)
 
 

@@ -27,16 +27,14 @@ def test_the_uninstall_of_an_owner_loses_no_update_of_a_member(is_publish_lost):
     assert compute_min_estimate(swarm) > 25.9
 
 
-@pytest.mark.parametrize(
-    "mixing", ["groups", pytest.param("pairs", marks=pytest.mark.xfail(reason="L23", strict=True))]
-)
-def test_an_uninstall_loses_no_update_that_was_reported_as_published(mixing):
+@pytest.mark.parametrize(("mixing", "max_rounds"), [("groups", 10), ("pairs", 20)])
+def test_an_uninstall_loses_no_update_that_was_reported_as_published(mixing, max_rounds):
     swarm = create_swarm("abc", mixing=mixing)
     phone = add_peer(swarm, "phone", is_dial_only=True)
     swarm.run_rounds(10)
     submit_update(swarm, "phone", 100.0)
     previous_index = phone.get_status().mixed_update_index
-    wait_until(swarm, lambda: phone.get_status().mixed_update_index != previous_index)
+    wait_until(swarm, lambda: phone.get_status().mixed_update_index != previous_index, max_rounds)
     swarm.destroy_disk("phone")
     assert compute_min_estimate(swarm) > 25.9
 

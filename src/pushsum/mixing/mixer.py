@@ -279,7 +279,7 @@ class GroupMixer(Component):
 
     def record_update(self, *, is_nonzero_delta: bool) -> None:
         self.uploader.record_update()
-        self.masking.record_update()
+        self.masking.record_update(self._steps.step_duration_s)
         if is_nonzero_delta and self.pending_weight.units < self._state.joined_weight:
             self.pending_weight.record_mass(self._state.joined_weight)
 

@@ -29,6 +29,7 @@ from pushsum.mixing.freshness import MIN_LEAD_ROUNDS, Freshness
 from pushsum.mixing.interface import MixerStatus, Withdrawal
 from pushsum.mixing.pair_coding import PairCodec
 from pushsum.mixing.pair_doubts import PairDoubts
+from pushsum.mixing.pair_spread import UpdateSpread
 from pushsum.mixing.pair_weight import WEIGHT_TOLERANCE, WeightSearch
 from pushsum.mixing.precision import Precision
 from pushsum.overlay.clock import Clock
@@ -142,6 +143,7 @@ class PairwiseMixer:
         # The update count at the start of the last exchange, and of the last one that mixed, if any has.
         self._offered_update_count = writer.state.receipts.count
         self._mixed_update_count: int | None = None
+        self._spread = UpdateSpread(clock)
 
     @property
     def is_current(self) -> bool:
@@ -153,6 +155,10 @@ class PairwiseMixer:
         return self._state.receipts.count if self._is_drained else self._mixed_update_count or 0
 
     @property
+    def _published_update_index(self) -> int:
+        return self._state.receipts.count if self._is_drained else self._spread.update_index
+
+    @property
     def has_group(self) -> bool:
         return False
 
@@ -161,11 +167,11 @@ class PairwiseMixer:
         return self._is_leaving
 
     def get_status(self) -> MixerStatus:
-        update_index, weight = self.settled_update_index, self._state.holding.mixing_weight
+        weight = self._state.holding.mixing_weight
         return MixerStatus(
             to_float(max(0, weight)),
-            update_index,
-            update_index,
+            self._published_update_index,
+            self.settled_update_index,
             is_waiting_for_weight=weight <= 0,
             is_withholding_mass=self._state.holding.provisional_weight > 0,
         )
@@ -251,7 +257,7 @@ class PairwiseMixer:
 
     def is_update_published(self, update_index: int) -> bool:
         is_in_doubt = any(start < update_index <= end for start, end in self._state.list_updates_in_doubt())
-        return update_index <= self.settled_update_index and not is_in_doubt
+        return update_index <= self._published_update_index and not is_in_doubt
 
     def drain(self, *, has_unsettled_updates: bool, deadline: float) -> str | None:
         if not self._is_leaving:
@@ -318,6 +324,7 @@ class PairwiseMixer:
         is_handover = own.is_leaving or partner.is_leaving
         if not is_handover and _have_similar_weights(own, partner) and self._codec.is_within_tolerance(distances):
             self._record_mix(is_partner_stale=partner.is_stale)
+            self._spread.record_agreement()
             return
         expects_share = compute_share_weight(partner, own) > 0
         self._exchange = _Exchange(
@@ -352,6 +359,7 @@ class PairwiseMixer:
             # A deferred share may have this peer's own updates.
             is_complete = not self._has_deferred_share
             self._mixed_update_count = self._offered_update_count if is_complete else self.settled_update_index
+            self._spread.record_exchange(self._mixed_update_count, is_alone=self._membership.is_alone)
 
     def _summarize(self) -> PairSummary:
         clock, weight = self._clock, self._state.holding.weight

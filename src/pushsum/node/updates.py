@@ -53,7 +53,7 @@ def save_update(
     norm = math.sqrt(np.einsum("i,i", delta, delta, dtype=np.float64))
     if settings.max_update_norm is not None and norm > settings.max_update_norm:
         raise InvalidInputError(f"the update's L2 norm is {norm:g}; max_update_norm is {settings.max_update_norm:g}")
-    scale = _scale_step(protocol, step_weight or state.joined_weight) if as_step else 1.0
+    scale = _scale_step(protocol, step_weight or state.joined_weight, base_round_index) if as_step else 1.0
     receipt = Receipt(update_id, state.receipts.count + 1, clock.round_index, scale, digest, state.generation_number)
     protocol.writer.write(clock.build_record())
     increment = _compute_sequence_increment(protocol.started_at, receipt.update_index)
@@ -93,8 +93,8 @@ def _compute_sequence_increment(started_at: float, update_index: int) -> int:
     return 1 + int(fraction * 2**bit_count)
 
 
-def _scale_step(protocol: ProtocolNode, step_weight: int) -> float:
-    protocol.steps.record_step(step_weight)
+def _scale_step(protocol: ProtocolNode, step_weight: int, base_round_index: int | None) -> float:
+    protocol.steps.record_step(step_weight, base_round_index)
     if protocol.mixer is None:
         return protocol.steps.estimate_scale(step_weight, protocol.settings.group_size)
     return protocol.mixer.scale_step(step_weight)

@@ -41,7 +41,12 @@ from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.budget_tracker import BudgetTracker
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.document_installer import DocumentInstaller, recover_staged_generation
-from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
+from pushsum.peer.interface import (
+    DEFAULT_SUSPEND_TIMEOUT_S,
+    DEFAULT_TIMEOUT_S,
+    DefaultTimeout,
+    compute_timeout_extension_s,
+)
 from pushsum.peer.operations import Operation
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
@@ -204,6 +209,12 @@ class PeerDriver:
 
         Raise StaleUpdateError if that update was replaced by a generation or written off, before or during the wait.
         """
+        if isinstance(timeout_s, DefaultTimeout):
+            try:
+                return await self.wait_for_estimate(mixed_after=mixed_after, timeout_s=float(timeout_s))
+            except PeerTimeoutError:
+                if mixed_after is None or not (timeout_s := compute_timeout_extension_s(await self.get_status())):
+                    raise
         receipt = None
         if mixed_after is not None:
             receipt = await self._batches.submit_call(lambda core, _: _find_receipt(core, mixed_after))

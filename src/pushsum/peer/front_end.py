@@ -6,13 +6,21 @@ from abc import abstractmethod
 from typing import Self, SupportsFloat, TypeVar
 
 from pushsum.base.arrays import Tensors
+from pushsum.errors import PeerTimeoutError
 from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics
 from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.ledger.audit import LedgerReport
 from pushsum.peer import operations
 from pushsum.peer.api_formats import Arguments
 from pushsum.peer.config import check_type
-from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, PeerInterface
+from pushsum.peer.interface import (
+    DEFAULT_SUSPEND_TIMEOUT_S,
+    DEFAULT_TIMEOUT_S,
+    DEFAULT_WAIT_TIMEOUT_S,
+    DefaultTimeout,
+    PeerInterface,
+    compute_timeout_extension_s,
+)
 from pushsum.peer.operations import Operation
 from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
 
@@ -97,8 +105,15 @@ class FrontEnd(PeerInterface):
         return self._call_operation(operations.GET_REBASE)
 
     def wait_for_estimate(
-        self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
+        self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_WAIT_TIMEOUT_S
     ) -> Estimate:
+        if isinstance(timeout_s, DefaultTimeout):
+            # Each call has its timeout, by which a `Client` detects a silent peer.
+            try:
+                return self.wait_for_estimate(mixed_after=mixed_after, timeout_s=float(timeout_s))
+            except PeerTimeoutError:
+                if mixed_after is None or not (timeout_s := compute_timeout_extension_s(self.get_status())):
+                    raise
         return self._call_operation(operations.WAIT_FOR_ESTIMATE, mixed_after=mixed_after, timeout_s=timeout_s)
 
     def fetch_partner_estimate(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Estimate:

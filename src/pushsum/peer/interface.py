@@ -12,6 +12,21 @@ if TYPE_CHECKING:
 
 DEFAULT_TIMEOUT_S = 60.0
 DEFAULT_SUSPEND_TIMEOUT_S = 20.0
+# Longer than an update takes to spread in pairs, or waits for a full batch.
+_PUBLISH_TIMEOUT_ROUNDS = 45
+
+
+class DefaultTimeout(float):
+    """Marks a `timeout_s` that the caller has omitted."""
+
+
+DEFAULT_WAIT_TIMEOUT_S = DefaultTimeout(DEFAULT_TIMEOUT_S)
+
+
+def compute_timeout_extension_s(status: Status) -> float:
+    """Return how much longer a wait for an update lasts by default, if the peer has `status` at its timeout."""
+    is_publishing = status.is_current and not (status.in_doubt_update_count or status.is_waiting_for_weight)
+    return max(0.0, _PUBLISH_TIMEOUT_ROUNDS * status.round_period_s - DEFAULT_TIMEOUT_S) if is_publishing else 0.0
 
 
 class PeerInterface(Protocol):
@@ -74,9 +89,12 @@ class PeerInterface(Protocol):
         """Return the oldest unacknowledged update that the peer has saved for a rebase, or None."""
 
     def wait_for_estimate(
-        self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
+        self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_WAIT_TIMEOUT_S
     ) -> Estimate:
-        """Return the estimate once it is current and the peer has mixed since the update `mixed_after`."""
+        """Return the estimate once it is current and the update `mixed_after` is published.
+
+        With `mixed_after`, `compute_timeout_extension_s` is added to the default `timeout_s`.
+        """
 
     def fetch_partner_estimate(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Estimate:
         """Download another peer's estimate. No mass or weight moves."""

@@ -8,7 +8,7 @@ passes to the same coroutine. The driver therefore checks only what depends on t
 import enum
 import re
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Generic, TypeVar
 
 from pushsum.errors import InvalidInputError
@@ -17,7 +17,7 @@ from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, check_window_count
 from pushsum.peer import api_formats as formats
 from pushsum.peer.api_formats import Arguments, RequestFormat, ResultFormat
 from pushsum.peer.config import check_step_weight, check_timeout, check_type
-from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S
+from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, DEFAULT_WAIT_TIMEOUT_S, DefaultTimeout
 from pushsum.results import Rebase, Receipt
 from pushsum.tensors.schema import convert_to_arrays
 
@@ -99,7 +99,7 @@ def _convert_update(arguments: Arguments) -> Arguments:
 
 def _convert_timeout(arguments: Arguments) -> Arguments:
     check_timeout("timeout_s", arguments["timeout_s"])
-    return {"timeout_s": float(arguments["timeout_s"])}
+    return {} if isinstance(arguments["timeout_s"], DefaultTimeout) else {"timeout_s": float(arguments["timeout_s"])}
 
 
 def _convert_metric(arguments: Arguments) -> Arguments:
@@ -127,7 +127,10 @@ WAIT_FOR_ESTIMATE = Operation(
     "wait_for_estimate",
     "GET /v1/current-estimate",
     formats.ESTIMATE,
-    (Parameter("mixed_after", Encoding.RECEIPT, Receipt, default=None), _TIMEOUT),
+    (
+        Parameter("mixed_after", Encoding.RECEIPT, Receipt, default=None),
+        replace(_TIMEOUT, default=DEFAULT_WAIT_TIMEOUT_S),
+    ),
     _convert_timeout,
 )
 FETCH_PARTNER_ESTIMATE = Operation(

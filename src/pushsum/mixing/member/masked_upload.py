@@ -85,10 +85,10 @@ class MaskedSender(MixingComponent):
         has_update = bool(self._state.holding.private_stripe_bits)
         return self._is_enabled and (has_update or (self._forecast.expects_step and not is_leaving))
 
-    def record_update(self) -> None:
+    def record_update(self, step_duration_s: float) -> None:
         self._tensor_peaks = None
         if self._state.is_last_update_step and self.list_private_stripes():
-            self._forecast.record_step(is_slow=self._slowness.is_slow)
+            self._forecast.record_step(step_duration_s, is_slow=self._slowness.is_slow)
             if len(self._group.configuration.members) >= self._settings.min_aggregation_count:
                 self._step_stripes = set(range(self._state.stripe_count))
 

@@ -38,6 +38,8 @@ class StepScaler:
         self._reported: _ReportedTotals | None = None
         # The weight of this peer's steps, as its group is told.
         self.step_weight = state.joined_weight
+        # The time for which the last step was trained: the age of its base, if it had one.
+        self.step_duration_s = math.inf
 
     @property
     def is_training(self) -> bool:
@@ -53,7 +55,9 @@ class StepScaler:
         if totals is not None and (previous is None or totals.measured_at >= previous.measured_at):
             self._reported = _ReportedTotals(totals, group_id, self._clock.now)
 
-    def record_step(self, step_weight: int) -> None:
+    def record_step(self, step_weight: int, base_round_index: int | None) -> None:
+        age_rounds = math.inf if base_round_index is None else self._clock.round_index - base_round_index
+        self.step_duration_s = age_rounds * self._clock.period_s
         if not self.is_training:
             self._training_since = self._clock.now
         self._first_stepped_at = min(self._first_stepped_at, self._clock.now)
