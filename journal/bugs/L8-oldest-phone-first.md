@@ -40,6 +40,9 @@ to most rebases. With random steps five times their drift, it cancelled over 99%
 all of it. The training of the last rounds before a stop counts as unshared, which covers a partition that is too short to notice.
 See `tests/training/test_rebase_directions.py`.
 
-**Open, after a failed attempt.** If earlier common training is longer and has the same values, that direction hides the partition's:
-33% of it was kept in groups, and 4 to 19% in pairs. A three-way merge needs the estimate from before the cut, and a peer cannot keep one for
-each peer that it may meet. The pull of stale weight in flight, such as a deferred share in pairs, is not cancelled either.
+**After common training.** Longer common training hid that direction: 19 to 33% of a partition's training was kept, and a language model's check lost half on
+processes. A peer now saves a rounded snapshot when it loses a partner, and protects the progress since each of up to four (`node/estimate_history.py`).
+That costs one more blob write at most every 8 rounds. On a noisy quadratic problem, a rebase still covered 99% of the difference, and 69% once that was mostly noise.
+
+**Open, after these attempts.** A dense step from the round or two before that loss is noticed, or from the 8 rounds after another snapshot, counts as common. Of one such step, 32% was kept.
+If the other side trains further in the same direction, a rebase takes its values. The pull of stale weight in flight, such as a deferred share in pairs, is not cancelled.

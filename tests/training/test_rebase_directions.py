@@ -5,6 +5,7 @@ import pytest
 
 from pushsum import Peer
 from pushsum.ledger.rebase_state import TrainingDistance
+from pushsum.node.estimate_history import EstimateHistory
 from pushsum.node.rebase import Rebaser
 from pushsum.node.stale_holding import StaleHolding
 from tests.training.night_search import MODEL_SIZE, Fleet
@@ -73,14 +74,35 @@ def test_a_rebase_keeps_a_step_that_stayed_in_one_pair(monkeypatch, deltas):
 
 
 @pytest.mark.parametrize(
-    "deltas", [SPARSE_DELTAS, pytest.param(DENSE_DELTAS, marks=pytest.mark.xfail(reason="L8", strict=True))]
+    ("mixing", "deltas", "delay_rounds", "step_count"),
+    [
+        ("groups", DENSE_DELTAS, 8, 3),
+        ("pairs", DENSE_DELTAS, 8, 3),
+        ("groups", SPARSE_DELTAS, 0, 1),
+        pytest.param("groups", DENSE_DELTAS, 0, 1, marks=pytest.mark.xfail(reason="L8", strict=True)),
+    ],
 )
-def test_a_rebase_keeps_the_training_of_a_partition_after_longer_common_training(monkeypatch, deltas):
-    fleet = Fleet(monkeypatch, "groups")
+def test_a_rebase_keeps_the_training_of_a_partition_after_longer_common_training(
+    monkeypatch, mixing, deltas, delay_rounds, step_count
+):
+    fleet = Fleet(monkeypatch, mixing)
     fleet.phones["phone2"].take_steps(10, 3 * deltas[2])
     fleet.swarm.run_rounds(10)
-    train_apart(fleet, deltas, delay_rounds=8, step_count=3)
+    train_apart(fleet, deltas, delay_rounds, step_count)
     assert compute_receipt_ratio(fleet, deltas[0]) == pytest.approx(1, rel=0.01)
+
+
+def test_a_peer_keeps_a_bounded_number_of_snapshots_of_one_generation(monkeypatch):
+    fleet = Fleet(monkeypatch, "groups", phone_count=2)
+    state = fleet.swarm.devices["phone0"].state
+    for delta in DENSE_DELTAS[:6]:
+        fleet.phones["phone0"].take_steps(3, delta)
+        fleet.stop_phones("phone1")
+        fleet.swarm.run_rounds(8)
+        fleet.start_phone("phone1")
+    assert len(state.rebases.snapshots) == 4
+    fleet.swarm.publish_generation("phone0")
+    assert not state.rebases.snapshots
 
 
 @pytest.mark.parametrize("noise_scale", [0, 0.02])
@@ -105,7 +127,7 @@ def test_a_peer_keeps_the_initial_model_of_its_application(monkeypatch, tmp_path
         options = {"credentials": credentials, "model": initial_model, "seeds": [seed.address], "adopt": True}
         if is_upgrade:
             with monkeypatch.context() as patch:
-                patch.setattr(Rebaser, "record_initial_model", lambda *_: None)
+                patch.setattr(EstimateHistory, "record_initial_model", lambda *_: None)
                 Peer(tmp_path / "phone", **options).close()
         Peer(tmp_path / "phone", **options).close()
         with Peer(tmp_path / "phone", credentials=credentials) as phone:

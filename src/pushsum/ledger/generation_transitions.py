@@ -34,7 +34,8 @@ def switch_generation(state: PeerState, record: records.GenerationSwitched) -> N
     state.set_generation(_get_download(state).generation)
     state.download, state.counted, state.publications = None, (), {}
     state.has_adopted = state.has_late_mass = False
-    state.training, state.rebases, state.trailing_estimate = SavedDistance(), replace(state.rebases, updates=()), None
+    state.training, state.trailing_estimate = SavedDistance(), None
+    state.rebases = replace(state.rebases, updates=(), snapshots=())
     state.holding = LocalMass(np.empty(state.schema.size, state.schema.estimate_dtype), state.holding.weight)
     is_negative_zero = np.empty(state.schema.size, bool)
     for stripe, data in zip(state.stripes, record.pieces, strict=True):

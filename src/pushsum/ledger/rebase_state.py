@@ -83,6 +83,14 @@ class RebaseUpdate:
 
 
 @dataclass(frozen=True, slots=True)
+class EstimateSnapshot:
+    # The archive blob with an earlier estimate minus the first, rounded.
+    blob_name: str
+    # Its `TrainingDistance.published`.
+    distance: Distance
+
+
+@dataclass(frozen=True, slots=True)
 class SavedRebases:
     # None until the application has chosen.
     is_enabled: bool | None = None
@@ -94,9 +102,12 @@ class SavedRebases:
     witness_ids: tuple[int, ...] = ()
     # The archive blob with the application's initial model minus any adopted estimate, rounded.
     model_blob_name: str | None = None
+    # The estimates at which the peer lost a witness, oldest first.
+    snapshots: tuple[EstimateSnapshot, ...] = ()
 
     def list_unacknowledged(self) -> list[RebaseUpdate]:
         return [each for each in self.updates if each.receipt.update_index > self.acknowledged_index]
 
     def list_blob_names(self) -> list[str]:
-        return [*(each.blob_name for each in self.updates), *filter(None, [self.model_blob_name])]
+        names = [each.blob_name for each in self.updates] + [each.blob_name for each in self.snapshots]
+        return [*names, *filter(None, [self.model_blob_name])]

@@ -277,7 +277,7 @@ class PeerCore:
 
     def record_initial_model(self, model: Tensors) -> None:
         """Note the `model` with which the application has opened the peer. Its schema must be the peer's."""
-        self._protocol.rebaser.record_initial_model(model)
+        self._protocol.rebaser.history.record_initial_model(model)
 
     def get_rebase(self) -> Rebase | None:
         return self._protocol.rebaser.get_unacknowledged()

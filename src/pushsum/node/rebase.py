@@ -5,29 +5,25 @@ update. Its old mass therefore never reaches the estimate that it rebases on, an
 """
 
 import math
-from collections import deque
 from dataclasses import dataclass, replace
 
 import numpy as np
 
-from pushsum.base.arrays import Array, Buffer, Float64Array, Tensors
-from pushsum.codec.batch_plan import MIN_STEP
-from pushsum.codec.vectors import decode_vector, encode_exact, encode_rounded
+from pushsum.base.arrays import Array, Buffer, Float64Array
+from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import ProtocolError
-from pushsum.ledger.ledger import MODEL_MASS_NAME
 from pushsum.ledger.rebase_state import RebaseUpdate, TrainingDistance
 from pushsum.ledger.records import StripeRebased, TrailingEstimateMoved
 from pushsum.ledger.shares import Block, MassShare, PublishShare, Share
-from pushsum.ledger.state import ADOPTED_BLOB_NAME
-from pushsum.ledger.weights import to_float, to_units
+from pushsum.ledger.weights import to_float
 from pushsum.mixing.interface import Mixer
 from pushsum.mixing.rebase_updates import save_rebase_update
 from pushsum.node.distance_tracker import DistanceTracker, is_legacy_peer
+from pushsum.node.estimate_history import EstimateHistory
 from pushsum.node.stale_holding import StaleHolding, omit_unmixed_mass
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.results import Rebase
-from pushsum.tensors.arithmetic import compute_rms
 from pushsum.transfer.share_receiver import Origin
 from pushsum.wire.messages import DistanceReport, EstimateReply, EstimateRequest, RebaseReply, RebaseRequest
 
@@ -35,13 +31,8 @@ from pushsum.wire.messages import DistanceReport, EstimateReply, EstimateRequest
 MAX_UNACKNOWLEDGED_REBASE_COUNT = 8
 # In each round with an exchange. The trailing estimate must follow more slowly than exchanges halve an update.
 _TRAILING_FRACTION = 0.2
-# In this many rounds with a mix, training spreads in pairs, and the connections across a partition close.
-_SETTLING_ROUNDS = {False: 4, True: 12}
-# The rounding step of the saved initial model, over its RMS distance from the adopted estimate.
-_MODEL_STEP_RATIO = 1 / 256
 # How long a legacy peer is asked again. Unless it is current, its refusal does not say whether it is only busy.
 _LEGACY_TIMEOUT_ROUNDS = 4
-_MAX_WITNESS_COUNT = 32
 _REQUEST_KEY = "rebase"
 
 
@@ -60,17 +51,15 @@ class Rebaser(Component):
     def __init__(self, context: PeerContext, distances: DistanceTracker) -> None:
         super().__init__(context)
         self._distances = distances
+        self.history = EstimateHistory(context)
         self._retry_at = self._clock.now
         self._proposal: _Proposal | None = None
         self._late_blocks: list[Block] = []
         # An estimate without a lead is copied only once: from each of these peers, and from one current peer.
         self._compared_at: dict[Connection, float] = {}
         self._current_compared_at: float | None = None
-        # `Clock.mixed_at` at the end of the last round with a mix, and `TrainingDistance.published` at the last few.
+        # `Clock.mixed_at` at the end of the last round with a mix.
         self._counted_mix_time = self._clock.mixed_at
-        self._recent_distances: deque[float] = deque()
-        # `TrainingDistance.published` when the witnesses were last recorded.
-        self._witnessed_distance = distances.distance.published
         # The saved updates that the mixer knows of. A release of provisional mass can add one.
         self._reported_updates = self._state.rebases.updates
 
@@ -95,25 +84,15 @@ class Rebaser(Component):
 
     def discard_pending_work(self) -> None:
         self._late_blocks.clear()
-        self._recent_distances.clear()
+        self.history.clear_distances()
         self._proposal = None
-
-    def record_initial_model(self, model: Tensors) -> None:
-        """Save the application's `model` once, if a rebase may need it and no generation has replaced it."""
-        state, saved, bounds = self._state, self._state.rebases, self._state.schema.bounds
-        is_needed = state.has_adopted or (saved.is_enabled and not state.is_joining)
-        if is_needed and state.generation is None and saved.model_blob_name is None:
-            offset = np.subtract(state.schema.flatten(model), self._load_adopted_estimate(), dtype=np.float64)
-            steps = np.maximum(_MODEL_STEP_RATIO * compute_rms(offset, bounds), MIN_STEP)
-            blob_name = self._writer.save_blob("initial-model", [encode_rounded(offset, bounds, steps)])
-            self._writer.write(replace(saved, model_blob_name=blob_name), sync=True)
 
     def start_round(self, *, is_pairwise: bool, is_current: bool) -> None:
         """Move the trailing estimate. In pairs, the estimate itself has updates that few other peers have yet."""
         self._compared_at = {key: each for key, each in self._compared_at.items() if self._clock.is_recent(each)}
         if has_mixed := is_current and self._clock.mixed_at != self._counted_mix_time:
             self._counted_mix_time = self._clock.mixed_at
-            self._settle_training(_SETTLING_ROUNDS[is_pairwise])
+            self.history.record_mixed_round(is_pairwise=is_pairwise)
         if is_pairwise and self._state.rebases.is_enabled:
             if has_mixed:
                 self._writer.write(TrailingEstimateMoved(_TRAILING_FRACTION))
@@ -123,8 +102,7 @@ class Rebaser(Component):
     def advance(self, mixer: Mixer | None, *, is_pairwise: bool, is_fenced: bool) -> None:
         """Request an estimate if a rebase is due, or else save the updates that concern the running `mixer`."""
         state = self._state
-        if self._witnessed_distance != self._distances.distance.published:
-            self._record_witnesses()
+        self.history.advance()
         if is_pairwise and state.rebases.is_enabled and state.trailing_estimate is None and not state.is_joining:
             self._writer.write(TrailingEstimateMoved(1.0))
         if state.rebases.is_enabled is None and self._proposal is None and (sources := self._list_sources()):
@@ -160,7 +138,7 @@ class Rebaser(Component):
             return
         estimate, holding = self._decode_estimate(stripes), self._capture_holding()
         delta = full_delta = holding.compute_delta(estimate, report.distance)
-        if holding.distance.published and not self._is_witness(connection):
+        if holding.distance.published and not self.history.is_witness(connection):
             delta = replace(holding, has_unshared_training=True).compute_delta(estimate, report.distance)
         if not np.array_equal(delta, full_delta):
             # Averaging will dilute the training that this peer keeps.
@@ -180,25 +158,6 @@ class Rebaser(Component):
         self._counters["stale_shares_limited"] += 1
         self._save_rebase(delta, holding.weight)
         self._distances.record_rebase(report)
-
-    def _settle_training(self, round_count: int) -> None:
-        """Count the training from before the last `round_count` rounds with a mix as spread to the connected peers."""
-        saved, distances = self._state.training, self._recent_distances
-        distances.append(saved.distance.published)
-        if len(distances) > round_count and (settled := distances.popleft()) != saved.settled:
-            self._writer.write(replace(saved, settled=settled))
-            self._record_witnesses()
-
-    def _record_witnesses(self) -> None:
-        saved, published = self._state.rebases, self._distances.distance.published
-        if saved.is_enabled:
-            self._witnessed_distance = published
-            peer_ids = sorted(each.contact.peer_id for each in self._connections if each.can_mix)
-            if (witness_ids := tuple(peer_ids[:_MAX_WITNESS_COUNT])) != saved.witness_ids:
-                self._writer.write(replace(saved, witness_ids=witness_ids))
-
-    def _is_witness(self, connection: Connection) -> bool:
-        return connection.contact.peer_id in self._state.rebases.witness_ids
 
     def _replace_estimate(self, values: Array) -> None:
         """Change the estimate, but not the mass."""
@@ -271,28 +230,10 @@ class Rebaser(Component):
         parts = [decode_vector(data, stripe.bounds) for stripe, data in zip(state.stripes, stripes, strict=True)]
         return state.holding.cast_values(np.concatenate(parts))
 
-    def _load_adopted_estimate(self) -> Array:
-        """Return zeros if the peer has not adopted."""
-        state = self._state
-        if not state.has_adopted:
-            return np.zeros(state.schema.size)
-        return np.frombuffer(self._writer.archive.load_blob(ADOPTED_BLOB_NAME), state.schema.estimate_dtype)
-
-    def _load_initial_model(self) -> Float64Array:
-        """Return the model before any training in this generation, or zeros if it is unknown."""
-        state, blob_name = self._state, self._state.rebases.model_blob_name
-        if state.generation is not None or blob_name is None:
-            return state.sum_blocks(self._writer.load_blocks(MODEL_MASS_NAME, to_units(1.0)))
-        data = self._writer.archive.load_blob(blob_name)
-        model = decode_vector(data, state.schema.bounds) if len(data) else np.zeros(state.schema.size)
-        model += self._load_adopted_estimate()
-        return model
-
     def _capture_holding(self) -> StaleHolding:
         state, weight = self._state, self._state.holding.weight
         base = state.holding.estimate if state.trailing_estimate is None else state.trailing_estimate
-        initial_model = self._load_initial_model()
-        origin = self._load_adopted_estimate() if state.has_adopted else initial_model
+        origin = self.history.load_origin()
         mean = state.compute_mass() / to_float(weight)
         distance = self._distances.distance
         has_uncounted_updates = bool(state.receipts.count and not distance.saved)
@@ -310,8 +251,9 @@ class Rebaser(Component):
             any(each.rebased_at > (self._clock.mixed_at or 0.0) for each in state.rebases.updates),
             # In pairs, a step moves its own peer's estimate by up to twice its size.
             (1 + is_base_trailing) * (distance.published - state.training.settled),
-            origin - initial_model,
+            origin - self.history.load_initial_model(),
             min(1.0, state.joined_weight / weight),
+            self.history.load_snapshots(),
         )
 
     def _advance_proposal(self, mixer: Mixer) -> None:

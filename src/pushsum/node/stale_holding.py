@@ -1,12 +1,13 @@
 """The arithmetic of a rebase: which part of the difference from another estimate is training that a holding lacks.
 
 The rest of that difference is training that the other estimate lacks, and taking it would erase saved steps. It points
-against a known direction: the holding's unmixed mass, or its progress. Each direction is protected value by value,
+against a known direction: the holding's unmixed mass, or a part of its progress. These are protected value by value,
 which is exact for steps on different values, and as a whole, which is exact for dense steps that are orthogonal.
 """
 
 import math
 from dataclasses import dataclass
+from itertools import chain
 
 import numpy as np
 
@@ -43,6 +44,8 @@ class StaleHolding:
     adopted_progress: Float64Array | None = None
     # The part of `weight` that the peer has joined with. Other peers may keep provisional mass for the rest.
     own_weight_fraction: float = 1.0
+    # Estimates between `origin` and `mean`, after each of which other peers may have missed training.
+    snapshots: tuple[Array, ...] = ()
 
     def compute_delta(self, estimate: Array, distance: TrainingDistance) -> Float64Array:
         """Return the change of `mean` that adds the training which `estimate`, at `distance`, has had since."""
@@ -67,7 +70,7 @@ class StaleHolding:
         backward = np.where(delta * progress < 0, delta, 0)
         noise_norm = _compute_norm(np.maximum(np.abs(backward) - np.abs(progress), 0)) / _MIN_CROSSING_FRACTION
         result = delta - limit_norm(backward, min(max_norm, _compute_norm(backward) - noise_norm))
-        for direction in (self.adopted_progress, progress):
+        for direction in chain([self.adopted_progress, progress], (self.mean - each for each in self.snapshots)):
             if direction is not None and (norm := _compute_norm(direction)):
                 min_product = min(0.0, float(delta @ direction) + min(max_norm, norm) * norm)
                 result = _set_dot_product(result, direction, max(min_product, float(result @ direction)), result)
