@@ -86,6 +86,21 @@ def test_updates_that_were_unpublished_during_the_absence_count_once(create_flee
     assert fleet.compute_average() == pytest.approx(fleet.compute_step_average(), rel=0.01)
 
 
+@pytest.mark.parametrize("pause_rounds", [4, 25])
+def test_a_phone_rebases_on_steps_whose_runs_ended_before_their_publish(create_fleet, pause_rounds):
+    fleet = create_fleet(phone_count=3)
+    fleet.stop_phones()
+    for name in ("phone1", "phone2", "phone1"):
+        fleet.swarm.run_rounds(pause_rounds)
+        fleet.start_phone(name)
+        fleet.swarm.run_rounds(4)
+        save_and_stop(fleet, name, 1.0)
+    start_phones(fleet, fleet.names[1:])
+    newest = fleet.get_estimate()
+    start_phones(fleet, ["phone0"])
+    assert fleet.get_estimate() == pytest.approx(newest, rel=0.01)
+
+
 def test_a_rebase_keeps_the_own_unmixed_update_and_adds_later_ones(create_fleet):
     fleet, (own_delta, later_delta) = create_fleet(seed_weight=PHONE_WEIGHT), np.eye(MODEL_SIZE)[:2]
     save_and_stop(fleet, "phone0", own_delta)

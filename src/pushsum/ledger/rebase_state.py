@@ -9,6 +9,8 @@ from pushsum.results import Receipt
 REBASE_ID_PREFIX = "rebase-"
 Distance = Annotated[float, Range(0, 1e100)]
 _MAX_PUBLISHER_COUNT = 4
+# A group can count a member for this long after its last mix.
+_COUNTED_ROUNDS = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,6 +33,11 @@ class TrainingDistance:
     provisional: Distance = 0.0
     # The value of `provisional` when a peer last released all of its provisional mass.
     released: Distance = 0.0
+    # The value of `published` of the last estimate that has replaced a provisional one.
+    copied: Distance = 0.0
+    # By updates that `published` omits after a restart or K rounds, and the last swarm round in which one was saved.
+    late: Distance = 0.0
+    late_round: SwarmRound = 0.0
 
     def merge(self, other: "TrainingDistance") -> "TrainingDistance":
         publishers = dict(sorted(self.publishers + other.publishers))
@@ -43,6 +50,9 @@ class TrainingDistance:
             tuple(publishers.items())[-_MAX_PUBLISHER_COUNT:],
             max(self.provisional, other.provisional),
             max(self.released, other.released),
+            max(self.copied, other.copied),
+            max(self.late, other.late),
+            max(self.late_round, other.late_round),
         )
 
     def has_different_training(self, other: "TrainingDistance", max_round: int) -> bool:
@@ -54,9 +64,13 @@ class TrainingDistance:
         """Return how far training has moved this estimate beyond `other`. It is positive only if this one is newer."""
         return self.published - other.saved - abs(self.reverted - other.reverted)
 
-    def compute_total_lead(self, other: "TrainingDistance") -> float:
-        """Return `compute_lead`, including the updates that were published with provisional weight."""
-        return self.compute_lead(other) + max(0.0, self.provisional - other.provisional)
+    def compute_total_lead(self, other: "TrainingDistance", mixed_round: float) -> float:
+        """Return `compute_lead` with the provisional and late updates, if `other` last mixed in `mixed_round`.
+
+        Late updates from up to that round were scaled for the weight at `other` too, so they alone give no lead.
+        """
+        late = max(0.0, self.late - other.late) if self.late_round > mixed_round + _COUNTED_ROUNDS else 0.0
+        return self.compute_lead(other) + max(0.0, self.provisional - other.provisional) + late
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +82,9 @@ class SavedDistance:
     concurrent_range: tuple[float, float] | None = None
     # The value of `distance.published` up to which training has had the time to spread from this peer.
     settled: Distance = 0.0
+    # The summed norms of this peer's updates that only `distance.saved` has, and the swarm round of the last.
+    pending_norm: Distance = 0.0
+    pending_round: SwarmRound = 0.0
 
 
 @dataclass(frozen=True, slots=True)

@@ -34,6 +34,8 @@ class _UnpublishedUpdate(NamedTuple):
     distance: float
     provisional_distance: float
     saved_at: float
+    saved_round: float = 0.0
+    norm: float = 0.0
 
 
 @dataclass(slots=True)
@@ -51,6 +53,8 @@ class DistanceTracker(Component):
         self._received: dict[Connection, DistanceReport] = {}
         self._sent: dict[Connection, DistanceReport] = {}
         self._unpublished: deque[_UnpublishedUpdate] = deque()
+        # The summed norms of the updates that are late and not yet counted as such, and the swarm round of the last.
+        self._late_norm, self._late_round = self._state.training.pending_norm, self._state.training.pending_round
         self._return = _Return(self._state.holding.weight) if self._clock.mixed_at is None else None
         self._is_current = False
         self._was_provisional = self._is_provisional
@@ -85,7 +89,9 @@ class DistanceTracker(Component):
             last = self._unpublished[-1] if self._unpublished else _UnpublishedUpdate(0, 0.0, 0.0, 0.0)
             total = max(self.distance.published, last.distance) + norm
             provisional_total = max(self.distance.provisional, last.provisional_distance) + norm
-            self._unpublished.append(_UnpublishedUpdate(update_index, total, provisional_total, self._clock.local_time))
+            times = self._clock.local_time, max(0.0, float(self._clock.swarm_round))
+            self._unpublished.append(_UnpublishedUpdate(update_index, total, provisional_total, *times, norm))
+            self._save_pending_norm()
             self._merge_distance(TrainingDistance(saved=total))
 
     def record_rebase(self, report: DistanceReport) -> None:
@@ -97,6 +103,7 @@ class DistanceTracker(Component):
 
     def discard_updates(self) -> None:
         self._unpublished.clear()
+        self._late_norm = 0.0
         self._jumps.clear_samples()
 
     def _merge_distance(self, other: TrainingDistance, age_s: float = 0.0) -> None:
@@ -107,12 +114,14 @@ class DistanceTracker(Component):
             published_at = self._clock.local_time - age_s if is_raised else saved.published_at
             self._writer.write(replace(saved, distance=merged, published_at=published_at))
 
-    def _record_concurrent_training(self, published: float) -> None:
-        """Note that a partner has reached the distance `published`, which provisional updates do not raise."""
+    def _record_concurrent_training(self, other: TrainingDistance) -> None:
+        """Note that a partner has reached the distance `other`. Provisional updates cannot repeat a copied part."""
         saved = self._state.training
         start, end = saved.concurrent_range or (saved.distance.published, saved.distance.published)
-        if published > end and (saved.concurrent_range or has_provisional_updates(self._state)):
-            self._writer.write(replace(saved, concurrent_range=(start, published)))
+        copied = max(saved.distance.copied, other.copied)
+        new_range = max(start, copied), max(end, copied, other.published)
+        if new_range != (start, end) and (saved.concurrent_range or has_provisional_updates(self._state)):
+            self._writer.write(replace(saved, concurrent_range=new_range))
 
     def handle_connected(self, connection: Connection) -> None:
         if is_legacy_peer(connection):
@@ -124,7 +133,7 @@ class DistanceTracker(Component):
         self._track_return()
         if self._return is not None and (not self._is_current or report.age_s > self._clock.staleness_limit_s):
             self._return.lead = max(self._return.lead, report.distance.compute_lead(self.distance))
-        self._record_concurrent_training(report.distance.published)
+        self._record_concurrent_training(report.distance)
         self._received[connection], previous = report, self.distance
         connection.distance_report = report
         self._record_dilution(report)
@@ -141,7 +150,7 @@ class DistanceTracker(Component):
             self._merge_distance(TrainingDistance(uncounted_round=self._clock.mixed_round))
             self._has_legacy_partner = any(map(is_legacy_peer, self._connections))
         while self._unpublished and not self._clock.is_recent(self._unpublished[0].saved_at):
-            self._unpublished.popleft()
+            self._record_late_update(self._unpublished.popleft())
         if self.distance.published and self._is_current and self._return is None:
             reverted = self._jumps.add_sample(self._state.holding.estimate, self.distance)
             self._merge_distance(TrainingDistance(reverted=reverted))
@@ -166,12 +175,36 @@ class DistanceTracker(Component):
                 elif self._clock.is_recent(update.saved_at):
                     publisher = self._clock.swarm_round // _PERIOD_ROUNDS * _PERIOD_ROUNDS, self._state.ledger.peer_id
                     self._merge_distance(TrainingDistance(update.distance, update.distance, publishers=(publisher,)))
+                else:
+                    self._record_late_update(update)
+                self._save_pending_norm()
+        if self._late_norm and mixer is not None and is_current:
+            self._count_late_updates(mixer.settled_update_index)
         # A peer without weight has only handed its provisional mass over.
         if self._was_provisional and not self._is_provisional and self._state.holding.weight > 0:
             self._merge_distance(TrainingDistance(released=self.distance.provisional))
         self._was_provisional = self._is_provisional
         if is_current and (self.distance != previous or not was_current):
             self._announce_distance()
+
+    def _record_late_update(self, update: _UnpublishedUpdate) -> None:
+        self._late_norm, self._late_round = self._late_norm + update.norm, update.saved_round
+
+    def _count_late_updates(self, settled_index: int) -> None:
+        last_index = self._unpublished[0].update_index - 1 if self._unpublished else self._state.receipts.count
+        if settled_index < last_index:
+            return
+        norm, self._late_norm = self._late_norm, 0.0
+        if self._is_provisional:
+            self._merge_distance(TrainingDistance(provisional=self.distance.provisional + norm))
+        else:
+            self._merge_distance(TrainingDistance(late=self.distance.late + norm, late_round=self._late_round))
+        self._save_pending_norm()
+
+    def _save_pending_norm(self) -> None:
+        norm = self._late_norm + sum(each.norm for each in self._unpublished)
+        saved_round = self._unpublished[-1].saved_round if self._unpublished else self._late_round
+        self._writer.write(replace(self._state.training, pending_norm=norm, pending_round=saved_round))
 
     def _track_return(self) -> None:
         clock, weight = self._clock, max(0, self._state.holding.weight)

@@ -40,6 +40,7 @@ class JumpDetector:
         moves = samples[_JUMP_END_INDEX].sketch - samples[_JUMP_START_INDEX].sketch, last.sketch - first.sketch
         norm = float(np.linalg.norm(moves, axis=1).min())
         update_norm = distance.saved - first.distance.published + distance.provisional - first.distance.provisional
+        update_norm += distance.late - first.distance.late
         min_norm = max(_MIN_UPDATE_RATIO * update_norm, _MIN_ESTIMATE_RATIO * float(np.linalg.norm(last.sketch)))
         return first.distance.reverted + norm if norm > min_norm else 0.0
 

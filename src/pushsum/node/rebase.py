@@ -146,7 +146,7 @@ class Rebaser(Component):
         self._compared_at[connection] = self._clock.local_time
         if report.is_current:
             self._current_compared_at = self._clock.local_time
-        if not delta.any() and report.distance.compute_total_lead(holding.distance) <= 0:
+        if not delta.any() and self._compute_lead(report.distance) <= 0:
             return
         rebased = self._state.holding.estimate + delta
         if (trailing := self._state.trailing_estimate) is not None:
@@ -178,7 +178,7 @@ class Rebaser(Component):
 
     def _list_sources(self) -> list[tuple[Connection, TrainingDistance]]:
         """Return the connections to peers whose estimate may be newer, by falling lead, if this one has stale mass."""
-        clock, own = self._clock, self._distances.distance
+        clock = self._clock
         # A peer may have stopped before its first mix.
         if self._state.holding.weight <= 0 or clock.is_recent(clock.mixed_at or 0.0):
             return []
@@ -188,8 +188,11 @@ class Rebaser(Component):
         reports = self._distances.list_reports()
         reports += [(each, self._build_legacy_report()) for each in self._connections if is_legacy_peer(each)]
         sources = [(connection, report.distance) for connection, report in reports]
-        sources.sort(key=lambda each: -each[1].compute_total_lead(own))
-        return [each for each in sources if each[1].compute_total_lead(own) > 0 or self._needs_comparison(*each)]
+        sources.sort(key=lambda each: -self._compute_lead(each[1]))
+        return [each for each in sources if self._compute_lead(each[1]) > 0 or self._needs_comparison(*each)]
+
+    def _compute_lead(self, distance: TrainingDistance) -> float:
+        return distance.compute_total_lead(self._distances.distance, self._clock.mixed_round)
 
     def _needs_comparison(self, connection: Connection, distance: TrainingDistance) -> bool:
         """Return whether only the values of the estimate at `distance` can show if it is newer."""
@@ -210,15 +213,13 @@ class Rebaser(Component):
         return any(each.peer_id == connection.contact.peer_id for each in partners)
 
     def _request_estimate(self) -> None:
-        clock, sources, own = self._clock, self._list_sources(), self._distances.distance
+        clock, sources = self._clock, self._list_sources()
         if not any(_REQUEST_KEY in connection.requests for connection, _ in sources) and clock.is_due(self._retry_at):
             self._retry_at = clock.now + clock.poll_s
             # A random choice among nearly equal estimates avoids a peer that has reached its limit of copies.
-            max_lead = sources[0][1].compute_total_lead(own)
+            max_lead = self._compute_lead(sources[0][1])
             min_lead = 0.95 * max_lead if max_lead > 0 else -math.inf
-            connection = self._rng.choice(
-                [each for each, other in sources if other.compute_total_lead(own) >= min_lead]
-            )
+            connection = self._rng.choice([each for each, other in sources if self._compute_lead(other) >= min_lead])
             legacy_request = EstimateRequest(needs_current=not self._is_last_partner(connection), accepts_stale=True)
             request = legacy_request if is_legacy_peer(connection) else RebaseRequest()
             self._connections.send_request(connection, request, _REQUEST_KEY)

@@ -55,7 +55,9 @@ class StaleHolding:
         is_diluted = distance.diluted > own.diluted or distance.diluted >= own.published > 0
         if is_diluted or self.has_uncounted_updates or self.has_unshared_training:
             uncertain_norm = math.inf
-        deltas = [limit_norm(self._omit_dilution(delta, uncertain_norm), distance.compute_total_lead(own))]
+        deltas = [
+            limit_norm(self._omit_dilution(delta, uncertain_norm), distance.compute_total_lead(own, self.mixed_round))
+        ]
         if distance.uncounted_round > self.mixed_round:
             deltas.append(limit_norm(self._omit_dilution(delta, math.inf), self._estimate_uncounted_lead(delta)))
         has_provisional_mass = distance.provisional > max(distance.released, own.provisional)
