@@ -25,6 +25,17 @@ An attempt kept only 0.7 rounds after the batch instead of 2. Six members steppe
 
 It was dropped: it hides under half of those steps, and a phone whose `suspend` times out keeps its weight.
 
+A second attempt let a handover wait for as long as enough members were expected to step. Of 10 suspends with the default timeout:
+
+| The other members | Exposed before and after | Timed out before and after |
+|---|---|---|
+| Step in every round | 1, 0 | 0, 0 |
+| Step in every second round | 3, 0 | 0, 2 |
+| Have just stopped | 3, 0 | 0, 6 |
+
+It failed, because `suspend` is promised to finish in two rounds. Keeping the step on the phone would lose it in an uninstall. Meeting both needs
+the step to be secret-shared among the members that stay, which was not built.
+
 Phones on budgets could fill batches if they woke at common times. That was not built, and would not cover a first burst, which starts at the opening.
 
 **Test.** The first four tests of `tests/protocol/test_exposure.py`. `test_the_only_update_of_a_group_is_not_exposed` and

@@ -14,3 +14,7 @@ rounds, in the run that saved it.
 **Open.** If other training gives an estimate a lead, a rebase also copies a late update in it, although that was
 scaled for the absent weight too. The average stays below the estimate that was served. In seed 244 of the night
 search, in groups, a step then counted 1.13 times. A scalar distance cannot separate that update from the training.
+
+**A failed attempt.** No peer rebased on an estimate with a late update that it lacked. The step's coefficient then was its receipt's, 0.25 instead of 0.33,
+but the phone pulled the other training from 9.3 to 7.0. Any fraction of the rebase trades one error for the other: the returning peer sees only the
+sum of the two, and masked uploads keep any other peer from knowing the step. Its test is an expected failure.
