@@ -205,6 +205,8 @@ class Freshness(Component):
             drop_provisional_weight(self._writer)
         if report and (has_more_training or state.holding.weight <= 0):
             distance = state.training.distance.merge(report.distance)
+            if has_more_training:
+                distance = replace(distance, copied=max(distance.copied, report.distance.published))
             # A plain copy must not seem to have more training than its source.
             if has_more_training or _sum_distance(distance) <= _sum_distance(report.distance):
                 self._writer.write(replace(state.training, distance=distance))
