@@ -46,6 +46,7 @@ def test_phones_average_after_all_weight_was_destroyed(mixing):
     swarm.destroy_disk("a")
     receipt = submit_update(swarm, "c", 3.0, as_step=True)
     assert_converges_to(swarm, 5.0 + receipt.scale)
+    swarm.run_rounds(16 if mixing == "pairs" else 0)
     assert [swarm.devices[name].get_status().mixed_update_index for name in "bc"] == [1, 1]
     audit = check_audit(swarm)
     assert (audit.joined_weight, audit.live_weight, audit.departed_weight, audit.is_balanced) == (4, 0, 4, True)
