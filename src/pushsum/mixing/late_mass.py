@@ -54,6 +54,8 @@ class _StripeAccount:
     withheld_count: int = 0
     # The incarnations whose corrections have entered the sum since its last publish.
     senders: set[int | None] = field(default_factory=set)
+    # Whether, since that publish, a heavier group's mean with stale mass has replaced most of this one.
+    has_stale_average: bool = False
 
     def record_exchange(self, time: float) -> None:
         self.exchanged_at, self.corrected_weight = time, 0.0
@@ -217,6 +219,11 @@ class LateMass(MixingComponent):
         senders, self._accounts[index].senders = self._accounts[index].senders, set()
         return senders
 
+    def take_stale_average(self, index: int) -> bool:
+        """Return whether the stripe has averaged with a far heavier group's stale mass since the previous call."""
+        has_stale_average, self._accounts[index].has_stale_average = self._accounts[index].has_stale_average, False
+        return has_stale_average
+
     def take_from_sum(self, index: int, fractions: Sequence[float] = (1.0,)) -> list[Correction]:
         """Remove `fractions` of the sum of the stripe `index`, and return what each carries."""
         account, remainder = self._accounts[index], abs(1 - sum(fractions))
@@ -241,6 +248,8 @@ class LateMass(MixingComponent):
         """Note that the means `own` and `partner` have become equal. With `was_equal`, no share was needed."""
         account, weight = self._accounts[index], own.weight + partner.weight
         fraction, heaviest_weight = own.weight / weight, self.get_heaviest().weight
+        is_outweighed = not was_equal and fraction < tuning.MAX_UNSPREAD_FRACTION
+        account.has_stale_average |= is_outweighed and partner.unspread_weight > tuning.MAX_LATE_FRACTION * weight
         # Different groups' deviations from the swarm's average are independent, so they add in squares.
         deviation = 0.0 if was_equal else fraction
         unspread_weight = deviation * math.hypot(own.unspread_weight, partner.unspread_weight)

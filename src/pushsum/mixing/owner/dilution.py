@@ -5,6 +5,7 @@
 - The sum has a member's rebase, but not the returned part that cancels it.
 - A disconnected owner of another group holds mass of an unconfirmed exchange.
 - Most of a publish has yet to reach former members, and gossip spreads the rest over other groups.
+- Gossip has replaced the mean by a far heavier group's, whose stale mass enters in parts.
 
 Members report the updates that they had uploaded by such a publish only after a later, complete one.
 """
@@ -52,6 +53,7 @@ class DilutionDetector(MixingComponent):
         is_new = self._kept_weights.pop(index, math.inf) < configuration.weight
         is_new |= is_stranded and index not in self.dilution_rounds
         is_new |= bool(senders) and self._may_lack_counterpart(index, senders)
+        is_new |= self._late_mass.take_stale_average(index)
         if is_new:
             self.dilution_rounds[index] = max(0, self._clock.swarm_round)
         elif not is_stranded:
