@@ -57,3 +57,20 @@ def test_concurrent_provisional_steps_count_once_in_the_distance(monkeypatch):
             fleet.swarm.submit_update(name, {"w": FIRST_DELTA}, as_step=True)
         fleet.swarm.run_rounds(3)
     assert fleet.swarm.devices["phone0"].state.training.distance.provisional == pytest.approx(20)
+
+
+def test_the_training_of_a_copied_estimate_cancels_no_later_provisional_step(monkeypatch):
+    fleet = Fleet(monkeypatch, "groups")
+    for name in fleet.names:
+        if name == "phone2":
+            fleet.phones[name].take_steps(10, FIRST_DELTA)
+        complete_handover(fleet.swarm, name, is_permanent=False)
+    resume_without_weight(fleet, [], ["seed"])
+    for names, step_count in ((fleet.names[:2], 1), (fleet.names[2:], 10)):
+        start_phones(fleet, names)
+        fleet.start_phone("phone0").take_steps(step_count, np.eye(MODEL_SIZE)[step_count])
+        fleet.swarm.run_rounds(3)
+    newest = fleet.get_estimate("phone0")
+    fleet.swarm.devices["seed"].start()
+    fleet.swarm.run_rounds(40)
+    assert fleet.get_estimate()[[0, 10]] == pytest.approx(newest[[0, 10]], rel=0.01)
