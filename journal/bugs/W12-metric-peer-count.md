@@ -4,14 +4,16 @@
 
 **Symptom.** At 1,000 peers with 20 times Gemline's churn, the worst read was off by 22% in one run.
 
-**Cause.** The count is estimated from 8 markers, and the cause of that outlier is not known ([fleet
-metrics](../fleet-metrics.md)). `record_metric` had no id, so a retry and a second equal value were the same request.
+**Cause.** A peer whose neighbors returned only its own mass kept a half-mixed result, which looked settled because no share moved it.
+Its weight decayed meanwhile. In one simulated run of 1,000 peers, 852 results with a weight under 0.001 were up to 9% off the
+median, apart from one count of 2, and the other 3,317 up to 1.6%. `record_metric` had no id, so a retry and a second equal value were the same request.
 
-**Fix.** `record_metric` takes a `metric_id`, and the peer ignores a repeat. The trainer never retries a metric.
+**Fix.** A peer withholds a result with a weight under 0.001, and a read fetches that window from a neighbor.
+`record_metric` takes a `metric_id`, and the peer ignores a repeat. The trainer never retries a metric.
 
-**What remains.** Ids are in memory, like the metrics, so a retry after a clean restart counts twice. The peer count was not investigated.
+**What remains.** Ids are in memory, like the metrics, so a retry after a clean restart counts twice.
 
-**Test.** `test_a_retried_metric_counts_once` and `tests/peer/test_metric_retries.py`. The peer count
-needs `benchmarks/fleet_metrics.py --nat --churn-per-hour 2`.
+**Test.** `test_a_retried_metric_counts_once` and `tests/peer/test_metric_retries.py`.
+`test_mass_that_has_drained_is_not_reported`. The figures are from `benchmarks/fleet_metrics.py --nat --churn-per-hour 2 --seed 1`.
 
-**Cost.** Memory for up to 10,000 ids.
+**Cost.** Memory for up to 10,000 ids. Behind NAT, a fifth of the results are fetched instead of computed.

@@ -32,6 +32,8 @@ _MAX_MIXING_ERROR = 0.03
 # Mass that returns late, from a pause or a partition, may have no marker. It shows as a change of the peer count.
 _MAX_SETTLED_CHANGE = 0.02
 _MAX_PEER_COUNT = 1e9
+# Each peer adds a weight of 1. With far less, it has received only its own mass for many shares, and stopped mixing.
+_MIN_HELD_WEIGHT = 1e-3
 # Below the limit of float32.
 _MAX_FLOAT = 1e38
 # end_round_index, round_count, peer weight, current fraction, bytes a round, split fraction, marker count,
@@ -156,6 +158,8 @@ class WindowMass:
         `names` has the names by hash. A large fleet omits those with fewer than `MIN_CONTRIBUTOR_COUNT` contributors.
         """
         if not 0.5 < (peer_count := self._estimate_peer_count()) < _MAX_PEER_COUNT:
+            return None
+        if self.is_current.example_count < _MIN_HELD_WEIGHT:
             return None
         coefficient = statistics.median(self.markers.values())
         deviations = [abs(mass / coefficient - 1) for mass in self.markers.values()]
