@@ -11,3 +11,8 @@
 **Test.** `test_a_restored_snapshot_leaves_the_copy_of_an_idle_optimizer_alone`.
 
 **Cost.** One hash of the weights and their copies at those times, only if an optimizer has copies.
+
+An independent check found that MADGRAD's origin moved if the optimizer was restored before the model. It now stays.
+
+**Still wrong.** The digests end with the next load of an estimate. A later restore of the model alone moves Lookahead's slow weights by
+steps that they never had. An exact answer needs their values at each snapshot. Restore the optimizer too.

@@ -64,11 +64,13 @@ def test_mutated_messages_never_stop_a_peer(seed, monkeypatch):
         sent[type(message)] = message
         has_records = isinstance(message, Delivery) and any(isinstance(each, RecordsShare) for each in message.shares)
         # What the serializer refuses never reaches the core.
-        with contextlib.suppress(ValueError, TypeError, IndexError, OverflowError):
+        with contextlib.suppress(ValueError, TypeError, IndexError):
             if rng.random() < (0.8 if has_records else 0.04):
-                return MESSAGE_SERIALIZER.decode(
-                    bytearray().join(MESSAGE_SERIALIZER.encode(mutate_value(message, rng)))
-                )
+                parts = None
+                with contextlib.suppress(OverflowError):
+                    parts = MESSAGE_SERIALIZER.encode(mutate_value(message, rng))
+                if parts is not None:
+                    return MESSAGE_SERIALIZER.decode(bytearray().join(parts))
         return rng.choice(list(sent.values())) if rng.random() < 0.01 else message
 
     for name in "abcde":

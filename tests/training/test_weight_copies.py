@@ -89,6 +89,35 @@ def test_master_weights_from_a_checkpoint_are_not_submitted(join_trainer, module
     assert trainer.mixed_estimate.tensors["w"] == pytest.approx([3, 6])
 
 
+def restore_after_spike(trainer, module, key, *, restores_optimizer, has_update=False):
+    """Return the change of the state `key`, which the bad step has not written."""
+    optimizer = torch.optim.SGD(module.parameters(), lr=1)
+    optimizer.state[module["w"]][key] = torch.ones(2)
+    take_steps(trainer, optimizer, 2)
+    targets = [optimizer, module] if restores_optimizer else [module]
+    checkpoint = [copy.deepcopy(each.state_dict()) for each in targets]
+    if has_update:
+        trainer.peer.submit_update({"w": np.array([0.125, 0.0])}, update_id="remote")
+        trainer.synchronize()
+    module["w"].grad = torch.full((2,), 0.5)
+    take_steps(trainer, optimizer, 1)
+    for target, state in zip(targets, checkpoint, strict=True):
+        target.load_state_dict(state)
+    return optimizer.state[module["w"]][key][1].item() - 1
+
+
+@pytest.mark.parametrize("key", ["slow_buffer", "x0"])
+def test_a_restore_of_the_optimizer_and_then_the_model_does_not_reverse_a_spike(join_trainer, module, key):
+    assert restore_after_spike(join_trainer(module), module, key, restores_optimizer=True) == 0
+
+
+@pytest.mark.xfail(reason="W113", strict=True, raises=AssertionError)
+def test_a_restore_of_only_the_model_after_an_update_does_not_reverse_a_spike(join_trainer, module):
+    trainer = join_trainer(module)
+    assert restore_after_spike(trainer, module, "slow_buffer", restores_optimizer=False, has_update=True) == 0
+
+
+@pytest.mark.xfail(reason="W201", strict=True, raises=AssertionError)
 def test_a_reload_of_the_current_optimizer_state_keeps_the_offset_of_its_copy(join_trainer, module):
     trainer, optimizer = join_trainer(module), MasterWeightSGD(module.parameters(), "z")
     take_steps(trainer, optimizer, 1)

@@ -11,7 +11,7 @@ from torch.optim import Optimizer
 
 from pushsum.base.arrays import Array
 from pushsum.training.roles import is_moment
-from pushsum.training.torch_tensors import compute_digest, describe_unsupported, read_sample, read_values, write_values
+from pushsum.training.torch_tensors import describe_unsupported, read_sample, read_values, write_values
 from pushsum.training.weight_copies import is_copy_key, is_weight_copy
 
 # State of the optimizers in `torch.optim` that is neither a moment nor a copy, whatever its values are.
@@ -86,21 +86,6 @@ class OptimizerState:
                 del self._candidates[key]
             candidate.sample = sample
             candidate.deferred_moves.clear()
-
-    def has_same_copies(self, state_object: object) -> bool:
-        """Return whether `state_object` is the known one, or a reload of its current copies, as to change devices."""
-        if state_object is self.state_object:
-            return True
-        digests = self._compute_copy_digests(state_object)
-        return bool(digests) and digests == self._compute_copy_digests(self.state_object)
-
-    def _compute_copy_digests(self, state_object: object) -> dict[tuple[int, str], str]:
-        return {
-            (id(parameter), key): compute_digest(entries[key])
-            for parameter, entries in (state_object.items() if isinstance(state_object, dict) else ())
-            if isinstance(entries, dict)
-            for key in self._list_keys().intersection(entries)
-        }
 
     def has_copies(self) -> bool:
         return bool(self._list_keys())

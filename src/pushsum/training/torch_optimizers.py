@@ -20,7 +20,7 @@ from pushsum.base.arrays import Array
 from pushsum.training.instances import find_instances
 from pushsum.training.torch_optimizer_state import OptimizerState, collect_state, list_mode_flags, list_parameters
 from pushsum.training.torch_tensors import compute_digest, read_values, write_values
-from pushsum.training.weight_copies import check_state_keys, move_weight_copy
+from pushsum.training.weight_copies import check_state_keys, is_origin_key, move_weight_copy
 
 # Unlike `find_instances`, it also has those that `gc.freeze()` has hidden.
 _stepped_optimizers: weakref.WeakSet[Optimizer] = weakref.WeakSet()
@@ -131,6 +131,10 @@ class ModuleOptimizers:
     def finish_replacement(self) -> None:
         # Otherwise an optimizer has made the change, as in a schedule-free `eval()`, and needs its state to reverse it.
         if self._mode_flags == list(map(list_mode_flags, self._states)):
+            for copy in self._copies.values():
+                if copy.is_reset and is_origin_key(copy.key):
+                    # An origin that was loaded just before the weights is from the same checkpoint.
+                    copy.weights = np.array(read_values(copy.parameter))
             self._move_copies()
 
     def is_optimizer(self, optimizer: Optimizer) -> bool:
@@ -205,8 +209,7 @@ class ModuleOptimizers:
         state_object = vars(optimizer).get("state")
         if optimizer not in self._states:
             self._states[optimizer] = OptimizerState(optimizer, self._parameters)
-        elif self._states[optimizer].has_same_copies(state_object):
-            self._states[optimizer].state_object = state_object
+        elif self._states[optimizer].state_object is state_object:
             return False
         self._states[optimizer].state_object, self._has_new_optimizer = state_object, True
         return True

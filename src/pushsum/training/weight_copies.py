@@ -57,6 +57,10 @@ def is_copy_key(key: str) -> bool:
     return bool(is_match) and not is_moment(key)
 
 
+def is_origin_key(key: str) -> bool:
+    return not _ORIGIN_KEYS.isdisjoint(split_name(key))
+
+
 def is_weight_copy(key: str, pairs: Iterable[tuple[Array, Array]]) -> bool:
     """Return whether the optimizer state `key` is a copy. `pairs` has its values and the weights, by parameter."""
     if is_moment(key) or is_copy_key(key):
@@ -78,7 +82,7 @@ def check_state_keys(keys: Collection[str], optimizer_name: str) -> None:
 
 def move_weight_copy(key: str, copy: Array, old_weights: Array, new_weights: Array, *, is_new: bool) -> Array:
     """Return the new values of `copy`. `is_new` means that it may come from other weights, as from a checkpoint."""
-    if (is_new and _ORIGIN_KEYS.isdisjoint(split_name(key))) or not np.isfinite(copy - old_weights).all():
+    if (is_new and not is_origin_key(key)) or not np.isfinite(copy - old_weights).all():
         return new_weights
     return np.asarray(new_weights + (copy - old_weights))
 
