@@ -7,7 +7,10 @@
 **Cause.** The difference that their rebase left was the update's only copy. An owner change put only unpublished updates in doubt.
 
 **Fix.** The upload of that difference saves a doubt about all earlier updates, which its publish ends. After an owner change or a restart, it is a doubt with
-that owner like any other. Likewise, a refunded compensation puts them in doubt with the last owner, if that is in another group.
+that owner like any other. Likewise, a refunded compensation puts them in doubt with the last owner, if the peer has lost its group.
+
+An independent check found two permanent doubts in the first version, which are fixed: pairs took the saved doubt's holder for an absent peer, and a refund
+named an idle owner that had been uninstalled from the peer's own group.
 
 **Test.** `test_an_update_is_in_doubt_while_a_stopped_owner_holds_the_rebase_that_has_it`, and seed 0 of `test_every_update_of_a_rollout_reaches_the_average_and_the_split_ends`.
 

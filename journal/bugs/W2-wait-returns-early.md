@@ -29,5 +29,5 @@ An owner of another group that stopped with its gossiped sum diluted the update,
 - 4200110: a new owner had no partner yet, and took its group for the whole swarm. Any other group that a shuffle shows now makes its publish incomplete.
 - Dominant 13 and 24: the update was in another group's installments, or with its stopped owner. Gossip now spreads that weight, and an eighth of the swarm's makes every publish incomplete.
 - Most of a publish was still addressed to a cut-off member when gossip spread the rest. That is now a dilution.
-- 4200082 (open): the first open case above. A weightless peer was grouped with a stale one that lacked its update.
+- 4200082 (open): the first open case above. A weightless peer was grouped with a stale one that lacked its update. Seed 5300125 later showed it with a new peer.
 - 4200137 and dominant 48 (open): a group gave its update to one that was over 100 times heavier, and then took the mean of a third, with 2% of the final coefficient.

@@ -17,6 +17,8 @@ or if it is pending together with a rebase, or goes up in a full masked batch, o
 step in 7 of 8 runs, but the peers then lacked a saved contribution until the departure timeout. If the absent peers were uninstalled,
 Convergence requires that step at its receipt's scale within 60 rounds, and nobody can tell that from a partition. The threshold was undone.
 
+A withheld step never enters if its weight was destroyed. Seed 5300127 fails `settlement` with a step that is still withheld.
+
 **Test.** `tests/protocol/test_heavy_steps.py`. The loss of half of the group with a restart is expected to fail.
 
 **Cost.** Such a step is in doubt meanwhile. The peer saves and sends a copy of it for each lost member, which can read it.

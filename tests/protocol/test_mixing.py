@@ -19,11 +19,11 @@ def test_peers_that_agree_send_no_payload_until_an_update(mixing):
     assert sum_counter(swarm, "payload_bytes_sent") > byte_count
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_groups_converge_on_fewer_bytes_than_pairs(seed):
+@pytest.mark.parametrize(("names", "seed"), [("abcdefgh", 0), ("abcdefghijklmnop", 0), ("abcdefghijklmnop", 1)])
+def test_groups_converge_on_fewer_bytes_than_pairs(names, seed):
     byte_counts = {}
     for mixing in ("groups", "pairs"):
-        swarm = create_swarm("abcdefghijklmnop", size=5000, mixing=mixing, seed=seed)
+        swarm = create_swarm(names, size=5000, mixing=mixing, seed=seed)
         for name in swarm.devices:
             swarm.submit_update(name)
         wait_for_convergence(swarm)

@@ -211,6 +211,36 @@ def test_an_update_is_in_doubt_while_a_stopped_owner_holds_the_rebase_that_has_i
     assert device.get_estimate().tensors["w"].min() > 1.99
 
 
+def test_the_doubt_about_a_rebase_ends_after_a_switch_to_pairs():
+    swarm = create_swarm("abc", stripe_count=1)
+    name, (owner,) = find_non_owner(swarm), list_owners(swarm)
+    device, receipt = swarm.devices[name], submit_update(swarm, name, 3.0)
+    wait_for_convergence(swarm)
+    device.stop()
+    swarm.run_rounds(3)
+    submit_update(swarm, owner, 3.0)
+    swarm.run_rounds(3)
+    device.start()
+    wait_until(swarm, lambda: device.state.list_updates_in_doubt())
+    settings = replace(swarm.config.settings, mixing="pairs")
+    for each in swarm.devices.values():
+        each.call(lambda core, now: core.apply_settings(settings, 1, now))
+    swarm.run_rounds(20)
+    assert is_published(device, receipt)
+
+
+def test_a_reversal_puts_nothing_in_doubt_with_an_idle_owner_that_the_group_has_lost():
+    swarm = create_swarm("abcde", stripe_count=1)
+    name, (owner,) = find_non_owner(swarm), list_owners(swarm)
+    device, receipt = swarm.devices[name], submit_update(swarm, name, 5.0)
+    swarm.run_rounds(8)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(8)
+    device.call(lambda core, now: get_protocol(swarm, name).mixer.publication.record_reversal(0))
+    swarm.run_rounds(3)
+    assert is_published(device, receipt)
+
+
 def test_the_only_peer_keeps_its_update_published_across_a_restart():
     swarm = create_swarm("a")
     receipt = submit_update(swarm, "a", 1.0)

@@ -9,7 +9,7 @@ from dataclasses import replace
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.records import PublicationNoted
 from pushsum.ledger.shares import EMPTY_SHARE, Contact
-from pushsum.mixing.member.publication import RELEASED_ID
+from pushsum.mixing.member.publication import REBASED_ID, RELEASED_ID
 from pushsum.mixing.recovery.recovered_doubts import MEMBERS_ID
 from pushsum.overlay.writer import StateWriter
 from pushsum.transfer.transfers import Transfers
@@ -26,7 +26,7 @@ class PairDoubts:
         holder_ids = sorted({doubt.holder_id for saved in publications.values() for doubt in saved.doubts})
         for holder_id in holder_ids:
             channel = self._channels.get(holder_id)
-            is_released = holder_id in (self._state.ledger.peer_id, RELEASED_ID, MEMBERS_ID)
+            is_released = holder_id in (self._state.ledger.peer_id, RELEASED_ID, REBASED_ID, MEMBERS_ID)
             if is_released or (channel is not None and self._is_acknowledged(channel)):
                 self._remove_doubts(holder_id)
             elif channel is None:

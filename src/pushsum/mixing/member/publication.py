@@ -37,7 +37,7 @@ UNSUMMED = math.inf
 # them. It is saved, since that holder may not be there to answer again.
 RELEASED_ID = 0
 # The `Doubt.holder_id` of updates that may be in a rebase's difference, which the present owner has yet to publish.
-_REBASED_ID = 2
+REBASED_ID = 2
 _NOTHING_SENT = StripePublication()
 
 
@@ -101,7 +101,7 @@ class PublicationTracker(MixingComponent):
         """Return the doubts that their holders have not released, by the holder's id and the stripe index."""
         doubts: dict[int, dict[int, list[Doubt]]] = {}
         for index, saved in self._state.publications.items():
-            for doubt in (each for each in saved.doubts if each.holder_id not in (RELEASED_ID, _REBASED_ID)):
+            for doubt in (each for each in saved.doubts if each.holder_id not in (RELEASED_ID, REBASED_ID)):
                 doubts.setdefault(doubt.holder_id, {}).setdefault(index, []).append(doubt)
         return doubts
 
@@ -139,18 +139,19 @@ class PublicationTracker(MixingComponent):
         saved = self._get_saved(index)
         if saved.published_count and self._state.holding.mixing_weight > 0:
             saved = self._assign_owner(saved, owner_id)
-            self._save(index, add_doubt(saved, Doubt(_REBASED_ID, 0, saved.published_count, saved.sent_at, True)))
+            self._save(index, add_doubt(saved, Doubt(REBASED_ID, 0, saved.published_count, saved.sent_at, True)))
 
     def record_rebase_publish(self, index: int) -> None:
         """Note that the stripe has no unpublished difference of a rebase."""
         if (saved := self._get_saved(index)).doubts:
-            self._save(index, _remove_doubts(saved, {_REBASED_ID}))
+            self._save(index, _remove_doubts(saved, {REBASED_ID}))
 
     def record_reversal(self, index: int) -> None:
         """Note that a refund has reverted a recovery. The recovered mass, which cancels it, may be in another group."""
         saved = self._get_saved(index)
         self.record_rebase(index)
-        if saved.owner_id and saved.owner_id not in self._group.configuration.by_peer_id:
+        # A peer that has stayed in its group is still with that mass, whichever owners have gone since.
+        if saved.owner_id and len(self._group.configuration.members) == 1:
             self._save(index, add_doubt(saved, Doubt(saved.owner_id, 0, saved.sent_count, saved.sent_at, True)))
 
     def record_dilution(self, index: int, dilution_round: int | None) -> None:
@@ -258,7 +259,7 @@ class PublicationTracker(MixingComponent):
         """Note that all pending mass has entered the estimate of the swarm's only peer."""
         update_count = self._state.receipts.count
         for index in range(len(self._stripes)):
-            saved = _remove_doubts(self._get_saved(index), {RELEASED_ID, _REBASED_ID})
+            saved = _remove_doubts(self._get_saved(index), {RELEASED_ID, REBASED_ID})
             self._stripes[index], self._unconfirmed_counts[index] = _StripeProgress(update_count, update_count), 0
             self._save(index, replace(saved, published_count=update_count, sent_count=update_count))
 
@@ -277,13 +278,13 @@ class PublicationTracker(MixingComponent):
             uploaded_count = min(progress.settled_count, saved.published_count)
             self._stripes[index] = _StripeProgress(uploaded_count, progress.settled_count)
             # Returned mass may have gone up again before this peer has released its own doubts.
-            released_ids = {self._state.ledger.peer_id, RELEASED_ID, _REBASED_ID}
+            released_ids = {self._state.ledger.peer_id, RELEASED_ID, REBASED_ID}
             released = [(each.start, each.end) for each in saved.doubts if each.holder_id in released_ids]
             owner_id = saved.owner_id or self._state.ledger.peer_id
             for start, end in ((saved.published_count, saved.sent_count), *released):
                 doubt = Doubt(owner_id, start, end, saved.sent_at, self._has_counted_weight)
                 saved = add_doubt(saved, doubt)
-            self._save(index, _remove_doubts(saved, {RELEASED_ID, _REBASED_ID}))
+            self._save(index, _remove_doubts(saved, {RELEASED_ID, REBASED_ID}))
 
     @property
     def _earliest_swarm_time(self) -> float:
@@ -337,7 +338,7 @@ def add_doubt(saved: StripePublication, doubt: Doubt) -> StripePublication:
 
 def has_uploaded_rebase(saved: StripePublication | None) -> bool:
     """Return whether the stripe's owner holds the unpublished difference of a rebase, which may have updates."""
-    return saved is not None and any(each.holder_id == _REBASED_ID for each in saved.doubts)
+    return saved is not None and any(each.holder_id == REBASED_ID for each in saved.doubts)
 
 
 def _remove_doubts(saved: StripePublication, holder_ids: Container[int]) -> StripePublication:
