@@ -8,6 +8,6 @@
 
 **Fix.** After 60 rounds a peer only stops dialing. It keeps its last 16 recoveries while it runs, and goes on with any neighbor that connects.
 
-**Test.** `test_a_member_that_misses_the_recovery_takes_part_when_it_returns`.
+**Test.** `test_a_member_that_misses_the_recovery_takes_part_when_it_returns` and `test_members_without_flows_vote_for_a_member_that_was_paused`.
 
 **Cost.** A collector keeps the sums of up to 16 recoveries in memory.

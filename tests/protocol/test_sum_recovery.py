@@ -196,6 +196,16 @@ def test_an_uninstall_loses_no_update_that_its_owner_has_reported_as_published(n
     assert_converges_to(swarm, 2.0)
 
 
+def test_members_without_flows_vote_for_a_member_that_was_paused():
+    swarm, member, receipt, owner = stop_owner_before_publish("plain")
+    swarm.destroy_disk(owner.name)
+    member.node.is_paused = True
+    swarm.run_rounds(150)
+    member.node.resume()
+    wait_until(swarm, lambda: is_published(member, receipt), DELAYED_RECOVERY_ROUNDS)
+    assert_converges_to(swarm, 2.0)
+
+
 def test_one_lagging_member_does_not_erase_the_published_update_of_the_owner():
     swarm = create_swarm("abcdef", stripe_count=1)
     (owner,) = list_owners(swarm)

@@ -380,16 +380,20 @@ class SumRecovery(MixingComponent):
             self._has_open_outage = False
             for owner in list(self._owners.values()):
                 events += self._advance_owner(owner)
-            passive = [
-                (each.outage.started_at, key)
-                for key, each in self._owners.items()
-                if each.outage and each.outage.is_passive
-            ]
-            for _, incarnation in sorted(passive)[:-_MAX_PASSIVE_COUNT]:
-                del self._owners[incarnation]
+            self._evict_passive_owners()
         if self._has_open_outage:
             clock.schedule(self._check_at)
         return [*events, *self._doubts.release_doubts()]
+
+    def _evict_passive_owners(self) -> None:
+        """Keep the last `_MAX_PASSIVE_COUNT` passive outages with a request or a flow, and as many with neither."""
+        queues: dict[bool, list[tuple[float, int]]] = {False: [], True: []}
+        for incarnation, owner in self._owners.items():
+            if (outage := owner.outage) is not None and outage.is_passive:
+                queues[outage.is_requested or bool(owner.log.flows)].append((outage.started_at, incarnation))
+        for queue in queues.values():
+            for _, incarnation in sorted(queue)[:-_MAX_PASSIVE_COUNT]:
+                del self._owners[incarnation]
 
     def find_stranded_weight(self, index: int) -> float:
         """Return the largest weight of an unconfirmed exchange of the stripe `index` with a disconnected owner."""
@@ -497,7 +501,9 @@ class SumRecovery(MixingComponent):
         if is_undecided:
             self._has_open_outage |= not outage.is_passive
             self._poll_witnesses(owner, outage)
-        elif outage.is_passive and outage.result is not RecoveryStatus.DECIDED:
+        elif outage.is_passive and (
+            outage.result is RecoveryStatus.CANCELED or not (owner.is_in_group or owner.has_due_compensation)
+        ):
             del self._owners[owner.contact.incarnation]
         if outage.result is RecoveryStatus.CANCELED:
             owner.log.flows, outage.sums, outage.contributor, outage.collector = [], [], None, None
