@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
+from pushsum.wire.messages import MaskedUpload
 from tests.protocol.support import get_protocol, list_owners, restart_peer, sum_counter
 from tests.protocol.test_sum_recovery import DELAYED_RECOVERY_ROUNDS, start_updates
 
@@ -81,3 +82,18 @@ def test_a_gossip_partner_that_is_uninstalled_before_the_return_changes_no_coeff
     swarm.destroy_disk(partner)
     end_fault()
     assert_stays_at_average(swarm, names, survivors, set(survivors) - {partner})
+
+
+@for_each_swarm
+def test_uploads_that_the_owner_never_read_do_not_count_twice_during_its_return(names, group_size):
+    swarm, owner, survivors = start_updates(names, group_size=group_size)
+    swarm.network.intercept = lambda _, receiver, message: (
+        None if receiver == owner and isinstance(message, MaskedUpload) else message
+    )
+    swarm.run_rounds(0.35)
+    swarm.devices[owner].stop()
+    swarm.network.intercept = None
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS + 2)
+    assert any(swarm.devices[name].get_status().counters.get("shares_compensated") for name in survivors)
+    swarm.devices[owner].start()
+    assert_stays_at_average(swarm, names, survivors, survivors)

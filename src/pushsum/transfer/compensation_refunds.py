@@ -99,7 +99,10 @@ class CompensationRefunds(Component):
         for number, share in list(enumerate(outbox.shares, outbox.first_number)):
             settlement = self._uploads.settle_upload(Acknowledgment(channel, number, (), 0), channel.receiver)
             if settlement is not None and settlement.refund is not None:
-                settlements.append(replace(settlement, is_deferred=not is_private(share)))
-                if not is_private(share):
+                # With no part, it cancels refunded uploads, and must enter the same batch as they do.
+                awaits_batch = self._state.holding.private_stripe_bits >> settlement.stripe_index & 1
+                is_deferred = not is_private(share) and (self._has_deferred_part(channel) or not awaits_batch)
+                settlements.append(replace(settlement, is_deferred=is_deferred))
+                if is_deferred:
                     self._defer_share(settlement.refund)
         return settlements
