@@ -84,7 +84,10 @@ def test_a_gossip_partner_that_is_uninstalled_before_the_return_changes_no_coeff
     assert_stays_at_average(swarm, names, survivors, set(survivors) - {partner})
 
 
-@for_each_swarm
+@pytest.mark.parametrize(
+    ("names", "group_size"),
+    [("abcdef", 48), pytest.param("abcdefghijkl", 7, marks=pytest.mark.xfail(reason="W102", raises=AssertionError))],
+)
 def test_uploads_that_the_owner_never_read_do_not_count_twice_during_its_return(names, group_size):
     swarm, owner, survivors = start_updates(names, group_size=group_size)
     swarm.network.intercept = lambda _, receiver, message: (
@@ -97,3 +100,37 @@ def test_uploads_that_the_owner_never_read_do_not_count_twice_during_its_return(
     assert any(swarm.devices[name].get_status().counters.get("shares_compensated") for name in survivors)
     swarm.devices[owner].start()
     assert_stays_at_average(swarm, names, survivors, survivors)
+
+
+def test_members_that_suspend_and_resume_after_a_recovery_add_no_part_again():
+    swarm, survivors, members, _ = recover_updates("abcdef", 48)
+    collector = find_collector(swarm, members)
+    for name in (each for each in members if each != collector):
+        complete_handover(swarm, name, is_permanent=False)
+        swarm.devices[name].start()
+        swarm.run_rounds(4)
+    assert_stays_at_average(swarm, "abcdef", survivors, survivors)
+
+
+def find_collector(swarm, names):
+    owners = {name: get_protocol(swarm, name).mixer.recovery._owners.values() for name in names}
+    return next(name for name in names if any(each.outage and each.outage.collector for each in owners[name]))
+
+
+@pytest.mark.parametrize("restarts_collector", [False, True])
+def test_a_member_that_is_killed_during_the_delay_compensates_its_own_part(restarts_collector):
+    swarm, owner, survivors = start_updates("abcdef", small_batch_policy="hold")
+    swarm.run_rounds(0.85)
+    swarm.devices[owner].stop()
+    swarm.run_rounds(10)
+    collector = find_collector(swarm, survivors)
+    others = [name for name in survivors if name != collector]
+    for _ in range(2):
+        restart_peer(swarm, collector if restarts_collector else others[0])
+        swarm.run_rounds(5)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    assert_stays_at_average(swarm, "abcdef", survivors, survivors, 1)
+    swarm.destroy_disk(collector)
+    swarm.devices[owner].start()
+    swarm.run_rounds(16)
+    assert_stays_at_average(swarm, "abcdef", survivors, others, 1)

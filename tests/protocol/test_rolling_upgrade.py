@@ -60,8 +60,6 @@ def read_latest_window(swarm, name):
 
 def create_fleet(public_names, phone_names, *, phone_seeds=None, **options):
     swarm = create_swarm(public_names, **options)
-    # W5: a share that a fault delays can make a coefficient negative.
-    swarm.oracle.allows_negative_updates = True
     for name in phone_names:
         add_peer(swarm, name, nat_kind="home", seeds=phone_seeds)
     assert_converges_to(swarm, 1.0)

@@ -206,6 +206,35 @@ def test_members_without_flows_vote_for_a_member_that_was_paused():
     assert_converges_to(swarm, 2.0)
 
 
+def test_a_successor_gets_neither_an_acknowledged_upload_nor_its_key():
+    swarm, owner, survivors = start_updates()
+    state = swarm.devices[survivors[-1]].state
+    wait_until(swarm, lambda: any(key.is_upload for key in state.outboxes))
+    (outbox,) = (each for key, each in state.outboxes.items() if key.is_upload)
+    secrets = bytes(outbox.shares[0].block.data), outbox.sealing_key
+    swarm.run_rounds(0.1)
+    swarm.devices[owner].stop()
+    swarm.run_rounds(_RECOVERY_ROUNDS)
+    assert any(key.is_compensation for key in state.outboxes)
+    complete_handover(swarm, survivors[-1], is_permanent=True)
+    for name in survivors[:-1]:
+        assert not any(each in data for data in swarm.devices[name].disk.get_contents().values() for each in secrets)
+
+
+def test_a_recovered_rebase_ends_the_doubt_about_the_updates_of_an_earlier_run():
+    swarm, owner, (other, *_, name) = start_updates(upload_mode="plain")
+    swarm.run_rounds(3)
+    member = swarm.devices[name]
+    member.stop()
+    swarm.run_rounds(3)
+    submit_update(swarm, other, 5.0)
+    swarm.run_rounds(3)
+    member.start()
+    wait_until(swarm, lambda: swarm.devices[owner].get_status().staged_share_count)
+    swarm.destroy_disk(owner)
+    wait_until(swarm, lambda: member.get_status().mixed_update_index == 1, DELAYED_RECOVERY_ROUNDS)
+
+
 def test_one_lagging_member_does_not_erase_the_published_update_of_the_owner():
     swarm = create_swarm("abcdef", stripe_count=1)
     (owner,) = list_owners(swarm)

@@ -10,7 +10,7 @@ that comes late gets another batch.
 """
 
 import math
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass, field, replace
 
 from pushsum.base.arrays import Array, Buffer
@@ -47,7 +47,7 @@ class _Batch:
 
 
 class FlowCollector(MixingComponent):
-    """`members` are the owner's other members. `find_due_time` returns `RecoveredSum.due_at`.
+    """`members` has the weights of the owner's other members. `find_due_time` returns `RecoveredSum.due_at`.
 
     The owner counted `total_weight`, and the total is divided by `divisor_weight`.
     """
@@ -57,7 +57,7 @@ class FlowCollector(MixingComponent):
         context: MixingContext,
         sender: FlowSender,
         first_offer: FlowOffer,
-        members: Sequence[Contact],
+        members: Mapping[Contact, float],
         total_weight: float,
         divisor_weight: float,
         find_due_time: Callable[[], float],
@@ -67,6 +67,9 @@ class FlowCollector(MixingComponent):
         self._owner_incarnation = first_offer.owner_incarnation
         self._sender = sender
         self._members = {each.incarnation: each for each in members}
+        self._weights = {each.incarnation: weight for each, weight in members.items()}
+        # The keys of all entries that have been in `_acknowledged`. Only their member knows whether it has its part.
+        self._delivered: set[tuple[int, int]] = set()
         self._total_weight, self._divisor_weight = total_weight, divisor_weight
         self._find_due_time = find_due_time
         self._offers: _Offers = {}
@@ -123,6 +126,7 @@ class FlowCollector(MixingComponent):
             self._unclaimed.append(entry)
         elif entry[0].incarnation == connection.contact.incarnation:
             self._acknowledged[key] = entry
+            self._delivered.add(key)
 
     def take_unclaimed_sums(self, departed_ids: Container[int]) -> list[tuple[Contact, RecoveredSum]]:
         """Return each sum with a member that cannot compensate its part, although its weight is in the swarm.
@@ -132,7 +136,7 @@ class FlowCollector(MixingComponent):
         for key, (contact, _) in list(self._unacknowledged.items()):
             connection = self._connections.get_by_peer_id(contact.peer_id)
             is_unable = connection is not None and connection.can_mix and self._find_connection(contact) is None
-            if is_unable or contact.peer_id in departed_ids:
+            if key not in self._delivered and (is_unable or contact.peer_id in departed_ids):
                 self._unclaimed.append(self._unacknowledged.pop(key))
         unclaimed, self._unclaimed = self._unclaimed, []
         return unclaimed
@@ -231,7 +235,8 @@ class FlowCollector(MixingComponent):
 
     def _queue_sum(self, receiver: Contact, total: RecoveredSum) -> None:
         data = total.data if receiver.incarnation in self._members else {}
-        total = replace(total, data=data, receiver_incarnation=receiver.incarnation)
+        weight = self._weights.get(receiver.incarnation, 0.0)
+        total = replace(total, data=data, receiver_incarnation=receiver.incarnation, receiver_weight=weight)
         self._unacknowledged[receiver.peer_id, total.batch_id] = receiver, total
 
     def _list_incarnations(self, offers: _Offers) -> tuple[int, ...]:

@@ -26,8 +26,12 @@ MEMBERS_ID = 3
 class RecoveredDoubts(MixingComponent):
     def __init__(self, context: MixingContext) -> None:
         super().__init__(context)
-        # By stripe index. The flows of these updates were lost with an earlier run.
-        self._earlier_counts = {index: saved.sent_count for index, saved in self._state.publications.items()}
+        # By stripe index, if any was unpublished. The flows of these updates were lost with an earlier run.
+        self._earlier_counts = {
+            index: saved.sent_count
+            for index, saved in self._state.publications.items()
+            if saved.doubts or saved.published_count < saved.sent_count
+        }
         # Both by the owner's incarnation and the stripe index. The first has its peer id and the swarm time of release.
         self._due: dict[tuple[int, int], tuple[int, float]] = {}
         self._released = BoundedDict[tuple[int, int], list[Doubt]](tuning.VIEW_SIZE * self._state.stripe_count)

@@ -24,6 +24,8 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 
 from pushsum.base import tuning
+from pushsum.base.limits import BoundedDict
+from pushsum.codec.key_agreement import KEY_SIZE_BYTES
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.lineage import SHARE_INCREMENT
 from pushsum.ledger.masked_uploads import get_cursor
@@ -48,6 +50,7 @@ from pushsum.transfer.share_receiver import Origin
 from pushsum.transfer.upload_settlement import Settlement
 from pushsum.wire.configuration import GroupConfiguration
 from pushsum.wire.messages.recovery import (
+    MAX_WITNESS_COUNT,
     CheckpointReport,
     FlowInvitation,
     FlowMessage,
@@ -72,6 +75,8 @@ _ACTIVE_ROUNDS = 60
 # After that, it keeps this many recoveries for the neighbors that were paused or cut off.
 _MAX_PASSIVE_COUNT = 16
 _CHECK_INTERVAL_ROUNDS = 0.25
+# For a channel whose key the owner has never sent. Its outbox has only parts of sums, which are not sealed.
+_UNUSED_SEALING_KEY = bytes(KEY_SIZE_BYTES)
 _SUM_KINDS = (ShareKind.GOSSIP, ShareKind.SUM)
 
 
@@ -96,6 +101,8 @@ class _Outage:
     # The sums that have arrived, without their data, each with the parts that are yet to be compensated.
     sums: list[tuple[RecoveredSum, list[CodedBlock]]] = field(default_factory=list)
     is_compensated: bool = False
+    # By the collector's peer id and the batch id, for the case that it restarts.
+    collector_sums: dict[tuple[int, int], RecoveredSum] = field(default_factory=dict)
     # This peer's parts of the publishes that it has missed, or None until another member has sent them.
     missed_parts: list[CodedBlock] | None = None
 
@@ -130,6 +137,10 @@ class _Owner:
             return False
         return any([self.log.flows, outage.contributor, outage.missed_parts, *(parts for _, parts in outage.sums)])
 
+    def get_weight(self, member: Contact) -> float:
+        entry = self.configuration.by_peer_id.get(member.peer_id) if self.configuration else None
+        return to_float(entry.weight) if entry else 0.0
+
     def cancel_recovery(self, now: float) -> None:
         self.outage, self.log.flows = _Outage(now, result=RecoveryStatus.CANCELED), []
 
@@ -153,6 +164,8 @@ class SumRecovery(MixingComponent):
         self._configuration = self._group.configuration
         # By incarnation.
         self._owners: dict[int, _Owner] = {}
+        # By the owner's incarnation, the contributors of the sums that `_compensate_after_restart` has taken.
+        self._late_contributors = BoundedDict[int, set[int]](tuning.VIEW_SIZE)
         self._check_at = self._clock.now
         self._has_open_outage = False
         # How long this peer waits for a `RecoveredSum`. It is finite once the peer is about to stop.
@@ -312,23 +325,69 @@ class SumRecovery(MixingComponent):
                 # This peer may not have noticed the outage yet. Without an acknowledgment, the sum is repeated.
                 pass
             case RecoveredSum():
-                if owner is not None and message.receiver_incarnation == self._incarnation:
+                if message.receiver_incarnation != self._incarnation:
+                    self._compensate_after_restart(message)
+                elif owner is not None:
                     self._store_sum(owner, outage, message)
+                    if connection is not None:
+                        self._keep_for_collector(owner, outage, connection.contact, message)
                 is_claimed = self._claims_part(message)
                 acknowledgment = RecoveredSumAcknowledgment(message.owner_incarnation, message.batch_id, is_claimed)
                 self._sender.send_message(connection, acknowledgment)
             case RecoveredSumAcknowledgment() if connection is not None:
                 self._connections.complete_request(connection, (message.owner_incarnation, message.batch_id))
+                outage.collector_sums.pop((connection.contact.peer_id, message.batch_id), None)
                 if outage.collector is not None:
                     outage.collector.handle_acknowledgment(connection, message)
 
     def _claims_part(self, total: RecoveredSum) -> bool:
-        """Return whether this peer can compensate its part of `total`, or may have done so before it stopped."""
-        member, owner, state = total.receiver_incarnation, total.owner_incarnation, self._state
-        is_saved = Channel.for_compensation(member, owner) in state.outboxes
-        if member == self._incarnation:
-            return is_saved or owner in self._owners
-        return is_saved or member not in state.ledger.inboxes
+        """Return whether this peer compensates its part of `total` itself, or may have done so."""
+        member, owner = total.receiver_incarnation, total.owner_incarnation
+        is_saved = Channel.for_compensation(member, owner) in self._state.outboxes
+        return member != self._incarnation or is_saved or owner in self._owners
+
+    def _compensate_after_restart(self, total: RecoveredSum) -> None:
+        """Compensate the part of `total` for an earlier incarnation, unless one may have done so or seen the owner."""
+        state, owner_incarnation = self._state, total.owner_incarnation
+        chain = [each.incarnation for each in state.ledger.chain[:-1]]
+        contacts = (each.contact for each in state.ledger.observations.values() if not each.has_left)
+        owner = next((each for each in contacts if each.incarnation == owner_incarnation), None)
+        if owner is None or total.receiver_incarnation not in chain or self._connections.get_by_contact(owner):
+            return
+        earlier, known = (
+            chain[chain.index(total.receiver_incarnation) :],
+            self._late_contributors.get(owner_incarnation),
+        )
+        if any(
+            each not in state.ledger.inboxes or Channel.for_compensation(each, owner_incarnation) in state.outboxes
+            for each in (earlier if known else [*earlier, self._incarnation])
+        ):
+            return
+        if total.receiver_weight and (known or set()).isdisjoint(total.contributors):
+            self._late_contributors.put(owner_incarnation, {*(known or ()), *total.contributors})
+            for index, data in total.data.items():
+                self._compensate_part(owner, CodedBlock(index, total.receiver_weight, data), _UNUSED_SEALING_KEY)
+
+    def _keep_for_collector(self, owner: _Owner, outage: _Outage, collector: Contact, total: RecoveredSum) -> None:
+        """Keep `total` for a restart of `collector`, if this peer is one of the first witnesses."""
+        witness_ids = [each.peer_id for each in owner.list_witnesses()[: MAX_WITNESS_COUNT + 1]]
+        if total.data and self._state.ledger.peer_id in witness_ids:
+            copy = replace(
+                total, receiver_incarnation=collector.incarnation, receiver_weight=owner.get_weight(collector)
+            )
+            outage.collector_sums[collector.peer_id, total.batch_id] = copy
+
+    def _resend_to_collectors(self, outage: _Outage) -> None:
+        for (peer_id, batch_id), total in outage.collector_sums.items():
+            connection, request_key = self._connections.get_by_peer_id(peer_id), (total.owner_incarnation, batch_id)
+            if connection is None or connection.contact.incarnation == total.receiver_incarnation:
+                continue
+            if (
+                connection.can_mix
+                and Feature.SUM_RECOVERY in connection.features
+                and request_key not in connection.requests
+            ):
+                self._connections.send_request(connection, total, request_key)
 
     def _drain_loopback(self) -> None:
         while self._sender.loopback:
@@ -350,8 +409,9 @@ class SumRecovery(MixingComponent):
             if owner.is_in_only_group or report.total_weight > MAX_MAGNIFICATION * divisor_weight:
                 divisor_weight = report.total_weight
             weights = report.total_weight, divisor_weight
+            witnesses = {each: owner.get_weight(each) for each in owner.list_witnesses()}
             outage.collector = FlowCollector(
-                self._mixing_context, self._sender, offer, owner.list_witnesses(), *weights, find_due_time
+                self._mixing_context, self._sender, offer, witnesses, *weights, find_due_time
             )
         collector = outage.collector
         return collector if collector and collector.checkpoint_sequence == offer.checkpoint_sequence else None
@@ -507,8 +567,9 @@ class SumRecovery(MixingComponent):
             del self._owners[owner.contact.incarnation]
         if outage.result is RecoveryStatus.CANCELED:
             owner.log.flows, outage.sums, outage.contributor, outage.collector = [], [], None, None
-            outage.missed_parts = []
+            outage.missed_parts, outage.collector_sums = [], {}
             return []
+        self._resend_to_collectors(outage)
         if outage.collector is not None:
             outage.collector.advance(may_dial=not outage.is_passive)
             self._drain_loopback()
@@ -750,10 +811,9 @@ class SumRecovery(MixingComponent):
 
 def _store_unclaimed_parts(owner: _Owner, outage: _Outage, member: Contact, total: RecoveredSum) -> None:
     """Add the parts of `total` for `member` to those of this peer, unless this peer has ignored `total`."""
-    entry = owner.configuration.by_peer_id.get(member.peer_id) if owner.configuration else None
     for known, parts in outage.sums:
-        if known.batch_id == total.batch_id and entry is not None and entry.weight:
-            parts += [CodedBlock(index, to_float(entry.weight), data) for index, data in total.data.items()]
+        if known.batch_id == total.batch_id and (weight := owner.get_weight(member)):
+            parts += [CodedBlock(index, weight, data) for index, data in total.data.items()]
 
 
 def _get_kind(share: MassShare | PublishShare) -> ShareKind:

@@ -170,8 +170,9 @@ class RecoveredSum:
     total_weight: Weight
     # When all neighbors compensate, unless the owner has returned.
     due_at: SwarmTime
-    # The receiver's incarnation that was the owner's neighbor.
+    # The receiver's incarnation that was the owner's neighbor, and the weight with which it was counted.
     receiver_incarnation: int = 0
+    receiver_weight: Annotated[float, Range(-_MAX_WEIGHT, _MAX_WEIGHT)] = 0.0
 
 
 @dataclass(frozen=True, slots=True)
