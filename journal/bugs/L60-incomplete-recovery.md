@@ -6,13 +6,13 @@
 
 **Cause.** Neighbors keep their shares with an owner in memory only.
 
-**Fix.** In part. The neighbors now add up their shares right after the vote, so they are needed for about 3 rounds instead of 34. The collector
-compensates the part of a member that restarts after that. These cases remain:
+**Fix.** In part. The neighbors now add up their shares right after the vote, so they are needed for about 3 rounds instead of 34. A member
+that restarts after that gets the sum again, and compensates its own part. These cases remain:
 
 | Case | Result if the owner never returns |
 |---|---|
 | A neighbor stops or gets new settings before the vote | A member's upload is lost. A gossip partner's exchange counts on one side only. |
-| The collector is killed before it has compensated | Its own part is lost. |
+| A member is killed before it has compensated, and the collector stops before it returns | Its part is lost. |
 | Half of the owner's other members are absent | No decision, since the absent ones may have a later checkpoint. |
 | A neighbor runs 0.3 | It keeps no shares. Its upload is lost, and any other share with it cancels the recovery. |
 

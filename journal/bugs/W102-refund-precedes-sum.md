@@ -1,4 +1,4 @@
-# W102: a recovered update can count negatively while its owner returns
+# W102: a recovered update can count negatively while its owner returns (partly open)
 
 **Found by.** The tests of the fix for [L1](L1-lost-owner.md), which caused it, and a language model's independent check.
 
@@ -10,6 +10,8 @@ It was exact afterwards. After a switch to pairs, it counts -0.75 times on its o
 **Fix.** A member compensates the part that the owner will send it ([W100](W100-compensation-absent.md)). The refund waits for that part, and
 both enter in one step (`transfer/compensation_refunds.py`). A longer delay before the compensation had only made the bug rarer.
 A share that the owner had never read still cancels only after it has mixed, like any delayed share ([W5](W5-negative-updates.md)).
+In 18 simulated returns, it counted 0.3 to 2.1 times for up to 4 rounds. Refunding without a delay reduced that, but made one coefficient negative.
+One case of `test_uploads_that_the_owner_never_read_do_not_count_twice_during_its_return` is expected to fail.
 
 **Test.** `test_a_recovered_update_never_counts_negatively_when_its_owner_returns`, `test_new_settings_during_the_delay_lose_no_update`,
 and `test_each_update_counts_once_throughout_the_return_of_its_owner`.

@@ -38,5 +38,5 @@ def test_an_idle_peer_on_a_slow_link_gives_up_its_stripes(upload_mode):
     fast_ids = {swarm.devices[name].state.ledger.peer_id for name in fast_names}
     assert all(set(get_protocol(swarm, name).mixer.configuration.owner_ids) <= fast_ids for name in fast_names)
     # A peer that has left its group to catch up owns the stripes of its group of one.
-    status = swarm.devices["slow"].get_status()
-    assert status.owned_stripe_count == 0 or status.group_size == 1
+    group = get_protocol(swarm, find_coordinator(swarm, "slow")).mixer.configuration
+    assert swarm.devices["slow"].state.ledger.peer_id not in group.owner_ids or len(group.members) == 1

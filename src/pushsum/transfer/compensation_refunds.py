@@ -59,22 +59,27 @@ class CompensationRefunds(Component):
         # A restored copy of the owner's disk returns older sums, and then cancels them itself.
         if origin.channel.sender in self._state.ledger.losing_incarnations:
             return None
-        channel = Channel.for_compensation(origin.channel.receiver, owner_incarnation)
-        if (outbox := self._state.outboxes.get(channel)) is not None and outbox.count_open_shares():
-            return channel
-        if not self._has_deferred_part(channel):
+        members = [origin.channel.receiver]
+        # A member that was killed compensates its part as a later incarnation.
+        if members[0] != self._state.ledger.head.incarnation:
+            chain = [each.incarnation for each in self._state.ledger.chain]
+            members = chain[chain.index(members[0]) :] if members[0] in chain else members
+        channels = [Channel.for_compensation(each, owner_incarnation) for each in members]
+        for candidate in channels:
+            if (outbox := self._state.outboxes.get(candidate)) is not None and outbox.count_open_shares():
+                return candidate
+        if (channel := next(filter(self._has_deferred_part, channels), None)) is None:
             return None
         is_member = any(each.contact.incarnation == owner_incarnation for each in self._state.counted)
         return None if is_member and isinstance(share, PublishShare) else channel
 
     def credit_part(self, channel: Channel, origin: Origin, share: Share) -> list[Settlement]:
         """Credit and defer `share`, for which `find_channel` has returned `channel`. Return the refunds."""
-        (block,), now = self._state.list_share_blocks(share), self._clock.now
+        (block,) = self._state.list_share_blocks(share)
         self._receiver.credit_share(origin.channel, share, Location.PENDING)
         self._counters["stale_shares_limited"] += origin.is_stale
         self._defer_share(MassShare(ShareKind.RETURN, block, Correction(late_weight=abs(block.scale))))
-        self._deferred_until = {key: each for key, each in self._deferred_until.items() if each > now}
-        self._deferred_until[channel] = now + self._clock.period_s
+        self._extend_deferral(channel)
         return self._refund_outbox(channel)
 
     def handle_refusal(self, outcome: Acknowledgment) -> list[Settlement]:
@@ -85,7 +90,15 @@ class CompensationRefunds(Component):
         restore_outbox(self._writer, channel)
         self._uploads.unseal_outbox(outcome)
         is_due = outcome.number >= outbox.first_number or self._has_deferred_part(channel)
-        return self._refund_outbox(channel) if is_due else []
+        settlements = self._refund_outbox(channel) if is_due else []
+        if any(each.is_deferred for each in settlements):
+            self._extend_deferral(channel)
+        return settlements
+
+    def _extend_deferral(self, channel: Channel) -> None:
+        now = self._clock.now
+        self._deferred_until = {key: each for key, each in self._deferred_until.items() if each > now}
+        self._deferred_until[channel] = now + self._clock.period_s
 
     def _has_deferred_part(self, channel: Channel) -> bool:
         return channel in self._deferred_until and self._clock.now < self._deferred_until[channel]
