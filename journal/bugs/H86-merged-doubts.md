@@ -7,6 +7,8 @@ in doubt with that owner stayed so, although the estimate had it.
 
 **Cause.** One `ReleaseRequest` covers all doubts with one holder, from the earliest upload on.
 
-**Fix.** Open, and not attempted. It needs a request, and a release, for each doubt.
+**Fix.** Successive requests leave out more of the earlier doubts, and a reply releases only those that its request covered. The messages are unchanged. Doubts about consecutive updates are still one doubt.
 
-**Test.** `tests/protocol/test_merged_doubts.py`, expected to fail.
+**Test.** `tests/protocol/test_merged_doubts.py`.
+
+**Cost.** With several doubts at one holder, a release can take half a round longer for each.

@@ -7,10 +7,7 @@ from tests.protocol.support import create_swarm, restart_peer, set_owner, submit
 from tests.protocol.test_publication import is_published
 
 
-@pytest.mark.parametrize(
-    "has_earlier_doubt",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="H86", strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("has_earlier_doubt", [False, True])
 def test_a_later_doubt_of_a_weightless_member_ends_when_its_owner_returns(has_earlier_doubt):
     def restart_owner(*, has_update):
         set_owner(swarm, "b")

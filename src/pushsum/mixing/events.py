@@ -36,6 +36,8 @@ class Released:
 
     stripe_index: int
     former_owner_id: int
+    # The lowest `Doubt.start` that this concerns.
+    min_start: int = 0
 
 
 @dataclass(frozen=True, slots=True)

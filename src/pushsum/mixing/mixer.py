@@ -618,9 +618,9 @@ class GroupMixer(Component):
                     self.masking.record_rebase(index)
                     self.publication.record_rebase(index)
                     self.uploader.record_rebase(index, was_stale)
-                case Released(index, former_owner_id):
+                case Released(index, former_owner_id, min_start):
                     owner_id, number = self.configuration.owner_ids[index], self.uploader.find_last_number(index)
-                    self.publication.record_release(index, former_owner_id, owner_id, number)
+                    self.publication.record_release(index, former_owner_id, owner_id, number, min_start)
                 case Recovered(index, published_count):
                     if published_count is not None:
                         self.pending_weight.withhold_heavy_steps(published_count)

@@ -178,10 +178,12 @@ class PublicationTracker(MixingComponent):
     def save_forwards(self, index: int, forwards: Sequence[SumForward]) -> None:
         self._save(index, replace(self._get_saved(index), forwards=tuple(forwards[-tuning.MAX_SUM_FORWARD_COUNT :])))
 
-    def move_doubts(self, index: int, holder_id: int, forwards: Sequence[SumForward]) -> list[Contact]:
+    def move_doubts(
+        self, index: int, holder_id: int, forwards: Sequence[SumForward], min_start: int = 0
+    ) -> list[Contact]:
         """Move the stripe's doubts from `holder_id` to the receivers of its `forwards`, and return those receivers."""
         saved, receivers = self._get_saved(index), []
-        for doubt, forward in itertools.product(saved.doubts, forwards):
+        for doubt, forward in itertools.product((each for each in saved.doubts if each.start >= min_start), forwards):
             # An owner returns an upload that arrives later than the staleness limit.
             is_unpublished = forward.published_at <= doubt.sent_at + self._clock.staleness_limit_s
             if doubt.holder_id == holder_id and doubt.sent_at < forward.sent_at and is_unpublished:
@@ -246,12 +248,15 @@ class PublicationTracker(MixingComponent):
                 progress.release, saved = None, _remove_doubts(saved, {RELEASED_ID})
         self._save(index, saved)
 
-    def record_release(self, index: int, former_owner_id: int, owner_id: int, number: float | None) -> None:
+    def record_release(
+        self, index: int, former_owner_id: int, owner_id: int, number: float | None, min_start: int = 0
+    ) -> None:
         """Note that `former_owner_id` has passed on the stripe's sum, which `owner_id` is now to publish.
 
         `number` is that of the stripe's last upload, or None if it has pending mass that needs another.
+        Doubts that start below `min_start` stay with `former_owner_id`.
         """
-        saved = self._replace_holder(self._get_saved(index), former_owner_id, RELEASED_ID)
+        saved = self._replace_holder(self._get_saved(index), former_owner_id, RELEASED_ID, min_start)
         self._stripes[index].release = _Release(self._clock.swarm_round, number)
         self._save(index, self._assign_owner(saved, owner_id))
 
@@ -307,10 +312,13 @@ class PublicationTracker(MixingComponent):
             saved = add_doubt(saved, Doubt(own_id, start, end, self._clock.swarm_time, has_weight=True))
         self._save(index, saved)
 
-    def _replace_holder(self, saved: StripePublication, old_id: int, new_id: int) -> StripePublication:
-        for doubt in [each for each in saved.doubts if each.holder_id == old_id]:
+    def _replace_holder(
+        self, saved: StripePublication, old_id: int, new_id: int, min_start: int = 0
+    ) -> StripePublication:
+        moved = [each for each in saved.doubts if each.holder_id == old_id and each.start >= min_start]
+        for doubt in moved:
             saved = add_doubt(saved, replace(doubt, holder_id=new_id))
-        return _remove_doubts(saved, {old_id})
+        return replace(saved, doubts=tuple(each for each in saved.doubts if each not in moved))
 
     def _get_saved(self, index: int) -> StripePublication:
         return self._state.publications.get(index, _NOTHING_SENT)

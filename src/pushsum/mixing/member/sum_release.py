@@ -12,7 +12,7 @@ its partners, which then name that peer's receivers in place of it.
 
 import itertools
 from collections.abc import Set
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from pushsum.base import tuning
 from pushsum.base.limits import compute_backoff_s
@@ -33,8 +33,9 @@ _UNSOLICITED_ID = 2**62
 class _Attempts:
     """This peer's attempts to get an answer from one former owner."""
 
-    # None if a reply to an earlier request may not cover the latest doubts.
-    request_id: int | None = None
+    # By the lowest `Doubt.start` that each covers. Empty if a reply to an earlier request may miss the latest doubts.
+    request_ids: dict[int, int] = field(default_factory=dict)
+    request_count: int = 0
     contact_count: int = 0
     contact_at: float = 0.0
 
@@ -54,7 +55,7 @@ class SumRelease(MixingComponent):
         """Repeat all requests, since a reply to an earlier one may not cover the latest uploads."""
         self._request_at = self._clock.now
         for attempts in self._attempts.values():
-            attempts.request_id = None
+            attempts.request_ids, attempts.request_count = {}, 0
 
     def handle_request(self, connection: Connection, request: ReleaseRequest) -> None:
         """Keep `request` until `advance` can answer it, if this peer answers for its former owner."""
@@ -68,17 +69,20 @@ class SumRelease(MixingComponent):
         """Move doubts to the receivers that `reply` names, and return the releases of the others."""
         if reply.request_id == _UNSOLICITED_ID and not self._has_open_forward(reply.owner_id):
             self._redirect_forwards(reply)
-        if self._attempts.get(reply.owner_id, _Attempts()).request_id != reply.request_id:
+        request_ids = self._attempts.get(reply.owner_id, _Attempts()).request_ids
+        min_start = next((start for start, each in request_ids.items() if each == reply.request_id), None)
+        if min_start is None:
             return []
         del self._attempts[reply.owner_id]
         for index in self._publication.list_open_doubts().get(reply.owner_id, ()):
-            for receiver in self._publication.move_doubts(index, reply.owner_id, reply.forwards.get(index, ())):
+            forwards = reply.forwards.get(index, ())
+            for receiver in self._publication.move_doubts(index, reply.owner_id, forwards, min_start):
                 self._attempts.pop(receiver.peer_id, None)
                 self._contact_peer(receiver)
                 self._request_at = self._clock.now
                 self._clock.schedule(self._request_at)
-        indexes = self._publication.list_open_doubts().get(reply.owner_id, ())
-        return [Released(index, reply.owner_id) for index in indexes]
+        indexes = _select_doubts(self._publication.list_open_doubts().get(reply.owner_id, {}), min_start)
+        return [Released(index, reply.owner_id, min_start) for index in indexes]
 
     def advance(self) -> list[Released]:
         """Send the requests and replies that are due. Return the releases of sums that this peer itself had."""
@@ -132,11 +136,16 @@ class SumRelease(MixingComponent):
         """Ask whoever answers for `owner_id` about `doubts`, by stripe index. Return any reply of this peer itself."""
         ledger, clock, attempts = self._state.ledger, self._clock, self._attempts[owner_id]
         holder_id, inherited_incarnation = self._find_holder(owner_id)
-        if attempts.request_id is None:
-            attempts.request_id = next(self._request_ids)
+        # An earlier doubt may never end, so successive requests leave out more of those.
+        starts = sorted({0}.union(*(sorted(doubt.start for doubt in each)[1:] for each in doubts.values())))
+        min_start = starts[attempts.request_count % len(starts)]
+        attempts.request_count += 1
+        if min_start not in attempts.request_ids:
+            attempts.request_ids[min_start] = next(self._request_ids)
+        doubts = _select_doubts(doubts, min_start)
         request = ReleaseRequest(
             owner_id,
-            attempts.request_id,
+            attempts.request_ids[min_start],
             sent_times={index: min(doubt.sent_at for doubt in each) for index, each in doubts.items()},
             moved_stripes=tuple(index for index in doubts if self._group.configuration.owner_ids[index] != holder_id),
             has_weight=all(doubt.has_weight for each in doubts.values() for doubt in each),
@@ -252,6 +261,12 @@ class SumRelease(MixingComponent):
             visited_ids.add(peer_id)
             peer_id = known.successor.peer_id
         return peer_id
+
+
+def _select_doubts(doubts: dict[int, list[Doubt]], min_start: int) -> dict[int, list[Doubt]]:
+    """Return those of `doubts`, by stripe index, that start at `min_start` or later."""
+    selected = {index: [doubt for doubt in each if doubt.start >= min_start] for index, each in doubts.items()}
+    return {index: each for index, each in selected.items() if each}
 
 
 def _list_mass_shares(outbox: Outbox) -> list[MassShare]:
