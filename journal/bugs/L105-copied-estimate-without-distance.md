@@ -6,7 +6,7 @@
 
 **Cause.** The copy kept the training distance of the estimate that it had replaced.
 
-**Fix.** A weightless peer takes the distance with the estimate.
+**Fix.** A weightless peer takes the distance with the estimate, whether it copies that or fetches it as a member. A first version missed the latter, and the reproduction still failed.
 
 **Test.** `test_a_copied_estimate_is_not_replaced_by_one_with_less_training`.
 

@@ -175,6 +175,7 @@ def test_a_withheld_share_that_outweighs_its_holder_is_divided_among_other_group
     share = MassShare(ShareKind.WITHHELD, RawBlock(0, 7.0, np.full(state.stripes[0].size, 1e-3)))
     swarm.devices["a"].call(lambda core, now: transfers.commit(state.own_contact, share))
     wait_for_convergence(swarm)
+    assert not swarm.devices["a"].get_status().is_withholding_mass
     wait_until(swarm, lambda: swarm.devices["a"].get_status().unacknowledged_share_count == 0, max_rounds=1)
     assert not any(device.get_status().is_withholding_mass for device in swarm.devices.values())
 

@@ -6,6 +6,7 @@ import pytest
 
 from pushsum.ledger.weights import to_float
 from pushsum.testing.simulator.swarm_checks import complete_handover
+from pushsum.wire.messages import Shuffle
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
 
 for_each_mixing = pytest.mark.parametrize("mixing", ["groups", "pairs"])
@@ -294,8 +295,13 @@ def create_staggered_swarm(mixing, seed=0):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_copied_estimate_is_not_replaced_by_one_with_less_training(seed):
+@pytest.mark.parametrize("is_fetched_as_member", [False, True])
+def test_a_copied_estimate_is_not_replaced_by_one_with_less_training(is_fetched_as_member, seed):
     swarm = create_staggered_swarm("groups", seed)
+    if is_fetched_as_member:
+        swarm.network.intercept = lambda _sender, _receiver, message: (
+            replace(message, mixed_round=0.0) if isinstance(message, Shuffle) else message
+        )
     for name in "bce":
         swarm.devices[name].start()
     wait_until(swarm, lambda: min(read_value(swarm, name) for name in "bc") > 9.9)

@@ -203,13 +203,11 @@ class Freshness(Component):
             stripes = self._add_provisional_change(reply)
         if has_more_training or not has_provisional_updates(state):
             drop_provisional_weight(self._writer)
-        if report and (has_more_training or state.holding.weight <= 0):
+        if report and has_more_training:
             distance = state.training.distance.merge(report.distance)
-            if has_more_training:
-                distance = replace(distance, copied=max(distance.copied, report.distance.published))
-            # A plain copy must not seem to have more training than its source.
-            if has_more_training or _sum_distance(distance) <= _sum_distance(report.distance):
-                self._writer.write(replace(state.training, distance=distance))
+            distance = replace(distance, copied=max(distance.copied, report.distance.published))
+            self._writer.write(replace(state.training, distance=distance))
+        self.record_equal_estimate(connection)
         for index, data in enumerate(stripes):
             self._writer.write(StripeRebased(index, data))
         self._counters["stale_shares_limited"] += clock.is_stale and state.holding.weight > 0
@@ -218,6 +216,16 @@ class Freshness(Component):
         self._offered_at = -math.inf
         self._estimate_distance += max(0.0, self.compute_published_lead(connection))
         return True
+
+    def record_equal_estimate(self, connection: Connection) -> None:
+        """Take the distance of the peer on `connection`, whose estimate this weightless peer has fetched."""
+        state, report = self._state, connection.distance_report
+        if report is None or state.holding.weight > 0:
+            return
+        distance = state.training.distance.merge(report.distance)
+        # A copy must not seem to have more training than its source.
+        if _sum_distance(state.training.distance) < _sum_distance(distance) <= _sum_distance(report.distance):
+            self._writer.write(replace(state.training, distance=distance))
 
     def _add_provisional_change(self, reply: NewerEstimateReply) -> tuple[Buffer, ...]:
         """Return the estimate in `reply` with this peer's provisional updates, unless they repeat its training."""

@@ -526,6 +526,11 @@ class GroupMixer(Component):
         self._has_stale_mass = (self._clock.is_stale or is_entering) and self._state.holding.weight > 0
         if self._merge_stage is _MergeStage.SYNCING and self.replica.is_synced:
             self._merge_stage = _MergeStage.UPLOADING
+        group = self.configuration
+        if group.weight <= 0 and self.replica.is_synced:
+            # No publish makes this group current, which the exchange of distances requires.
+            for connection in filter(None, map(self._connections.get_by_peer_id, group.stripes_by_owner)):
+                self._freshness.record_equal_estimate(connection)
         if self._merge_stage is _MergeStage.UPLOADING and (
             self.uploader.is_rebase_uploaded or self.gate.is_waiting_for_weight
         ):
