@@ -359,3 +359,19 @@ def test_a_phone_that_copies_provisional_updates_does_not_repeat_them(mixing, se
         swarm.devices[name].start()
     swarm.run_rounds(20)
     assert 10 < read_value(swarm, "b") < 31.1
+
+
+@for_each_mixing
+def test_a_light_seed_keeps_inherited_training_when_a_phone_with_one_published_update_returns(mixing):
+    swarm = create_staggered_swarm(mixing)
+    for name in "bc":
+        swarm.devices[name].start()
+    submit_update(swarm, "b", 60.0)
+    swarm.run_rounds(25)
+    add_peer(swarm, "x", seeds=["b", "d"], adopt=True, weight=1e-3)
+    swarm.run_rounds(10)
+    for name in "bc":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.devices["d"].start()
+    swarm.run_rounds(35)
+    assert [read_value(swarm, name) for name in "dx"] == pytest.approx([31.0] * 2, rel=0.01)

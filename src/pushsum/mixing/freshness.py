@@ -107,9 +107,16 @@ class Freshness(Component):
         return joiner if is_negligible_weight(group_weight, joiner.joined_weight) else None
 
     def compute_published_lead(self, connection: Connection) -> float:
-        """Return how much more published training the peer on `connection` reports than this estimate has."""
-        report = connection.distance_report
-        return report.distance.published - self._estimate_distance if report else 0.0
+        """Return how much more published training the peer on `connection` reports than this estimate has.
+
+        Provisional training that it lacks counts against it. A current peer may report that without having it.
+        """
+        report, state = connection.distance_report, self._state
+        if report is None:
+            return 0.0
+        is_unreliable = report.is_current and not report.weight and state.holding.provisional_mass
+        lacked_distance = state.training.distance.provisional - (0.0 if is_unreliable else report.distance.provisional)
+        return report.distance.published - self._estimate_distance - max(0.0, lacked_distance)
 
     def is_searching(self, *, needs_current_partner: bool = True) -> bool:
         """Return whether this peer is stale, and a mix with stale peers must not make it current yet.
@@ -214,7 +221,7 @@ class Freshness(Component):
         clock.record_mix(clock.local_time - reply.age_s, reply.mixed_round)
         self._writer.write(clock.build_record())
         self._offered_at = -math.inf
-        self._estimate_distance += max(0.0, self.compute_published_lead(connection))
+        self._estimate_distance = max(self._estimate_distance, report.distance.published if report else 0.0)
         return True
 
     def record_equal_estimate(self, connection: Connection) -> None:

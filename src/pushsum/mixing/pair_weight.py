@@ -25,6 +25,11 @@ _INSTALLMENT_COUNT = 12
 WEIGHT_TOLERANCE = 1 / 1024
 
 
+def _has_more_training(first: TrainingDistance, second: TrainingDistance) -> bool:
+    """Return whether the lead of `first` exceeds the provisional training that only `second` has."""
+    return first.compute_lead(second) > max(0.0, second.provisional - first.provisional)
+
+
 class WeightSearch(Component):
     def __init__(self, context: PeerContext, settings: SwarmSettings, freshness: Freshness) -> None:
         super().__init__(context)
@@ -108,8 +113,9 @@ class WeightSearch(Component):
         report, holding = connection.distance_report, self._state.holding
         own, other = self._state.training.distance, report.distance if report else TrainingDistance()
         if holding.weight == 0 == holding.provisional_weight:
-            return partner.weight > 0 and own.compute_lead(other) > 0
-        return holding.weight > 0 and partner.weight == 0 == partner.provisional_weight and other.compute_lead(own) > 0
+            return partner.weight > 0 and _has_more_training(own, other)
+        is_partner_weightless = partner.weight == 0 == partner.provisional_weight
+        return holding.weight > 0 and is_partner_weightless and _has_more_training(other, own)
 
     def observe_reply(self, connection: Connection, reply: PairReply) -> None:
         self.observe_partner(connection, reply.summary)
