@@ -6,8 +6,11 @@
 
 **Cause.** Such peers were no sources, since their mass would repeat the rebase of a peer that holds their weight.
 
-**Fix.** They are sources. Until their mass is released, a peer rebases only the weight that it joined with.
+**Fix.** They are sources. By the length of the provisional training, a peer rebases only the weight that it joined with.
+
+A language model's check broke a first version. That scaled ordinary training too (26 fell to 6.5), and gossiped whether the mass had been released,
+which no one peer knows (20 became 32).
 
 **Test.** `tests/training/test_rebase_provisional.py`.
 
-**Cost.** A defaulted field in each distance report. If that peer also holds other peers' weight and has missed ordinary training, that weight's pull is not cancelled.
+**Cost.** If that peer holds other peers' weight for which nobody keeps provisional mass, that weight pulls the provisional training back.

@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from pushsum.ledger.rebase_state import TrainingDistance
+from pushsum.node.stale_holding import StaleHolding
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from tests.training.night_search import MODEL_SIZE, Fleet
 from tests.training.test_rebase import start_phones, train_without
@@ -74,3 +76,9 @@ def test_the_training_of_a_copied_estimate_cancels_no_later_provisional_step(mon
     fleet.swarm.devices["seed"].start()
     fleet.swarm.run_rounds(40)
     assert fleet.get_estimate()[[0, 10]] == pytest.approx(newest[[0, 10]], rel=0.01)
+
+
+def test_a_provisional_step_shortens_the_rebase_of_surplus_weight_by_only_its_length():
+    zeros = np.zeros(1)
+    holding = StaleHolding(4, TrainingDistance(), zeros, zeros, zeros, False, own_weight_fraction=0.25)
+    assert holding.compute_delta(np.array([26.0]), TrainingDistance(25, 25, provisional=1)) == pytest.approx([25.25])

@@ -31,8 +31,6 @@ class TrainingDistance:
     publishers: Annotated[tuple[tuple[int, int], ...], MaxLength(_MAX_PUBLISHER_COUNT)] = ()
     # By updates that were published with provisional weight, which `published` omits.
     provisional: Distance = 0.0
-    # The value of `provisional` when a peer last released all of its provisional mass.
-    released: Distance = 0.0
     # The value of `published` of the last estimate that has replaced a provisional one.
     copied: Distance = 0.0
     # By updates that `published` omits after a restart or K rounds, and the last swarm round in which one was saved.
@@ -49,7 +47,6 @@ class TrainingDistance:
             max(self.uncounted_round, other.uncounted_round),
             tuple(publishers.items())[-_MAX_PUBLISHER_COUNT:],
             max(self.provisional, other.provisional),
-            max(self.released, other.released),
             max(self.copied, other.copied),
             max(self.late, other.late),
             max(self.late_round, other.late_round),

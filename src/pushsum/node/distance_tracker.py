@@ -57,7 +57,6 @@ class DistanceTracker(Component):
         self._late_norm, self._late_round = self._state.training.pending_norm, self._state.training.pending_round
         self._return = _Return(self._state.holding.weight) if self._clock.mixed_at is None else None
         self._is_current = False
-        self._was_provisional = self._is_provisional
         self._jumps = JumpDetector()
         self._relay_count = 0
         # Whether a peer that counts no distance has been connected in this round.
@@ -180,10 +179,6 @@ class DistanceTracker(Component):
                 self._save_pending_norm()
         if self._late_norm and mixer is not None and is_current:
             self._count_late_updates(mixer.settled_update_index)
-        # A peer without weight has only handed its provisional mass over.
-        if self._was_provisional and not self._is_provisional and self._state.holding.weight > 0:
-            self._merge_distance(TrainingDistance(released=self.distance.provisional))
-        self._was_provisional = self._is_provisional
         if is_current and (self.distance != previous or not was_current):
             self._announce_distance()
 

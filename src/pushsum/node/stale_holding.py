@@ -60,8 +60,9 @@ class StaleHolding:
         ]
         if distance.uncounted_round > self.mixed_round:
             deltas.append(limit_norm(self._omit_dilution(delta, math.inf), self._estimate_uncounted_lead(delta)))
-        has_provisional_mass = distance.provisional > max(distance.released, own.provisional)
-        return max(deltas, key=_compute_norm) * (self.own_weight_fraction if has_provisional_mass else 1.0)
+        delta = max(deltas, key=_compute_norm)
+        provisional_norm = min(norm := _compute_norm(delta), max(0.0, distance.provisional - own.provisional))
+        return limit_norm(delta, norm - (1 - self.own_weight_fraction) * provisional_norm)
 
     def _omit_dilution(self, delta: Float64Array, max_norm: float) -> Float64Array:
         """Return `delta` without the part, of up to `max_norm`, that averaging with less trained estimates explains.
