@@ -25,6 +25,7 @@ from tests.protocol.support import (
     FixedWorkload,
     assert_converges_to,
     create_swarm,
+    find_coordinator,
     find_name,
     get_contact,
     get_protocol,
@@ -483,4 +484,25 @@ def test_a_suspend_leaves_no_share_that_its_sender_has_passed_to_a_successor(fau
     complete_handover(swarm, member, is_permanent=False)
     swarm.destroy_disk(member)
     end_second_fault()
+    assert_converges_to(swarm, 2.0)
+
+
+def test_a_suspend_expects_shares_from_a_trainer_that_is_cut_off():
+    swarm = create_swarm("abcdef", stripe_count=1)
+    other, *_, phone, trainer = sorted(swarm.devices.keys() - {find_coordinator(swarm, "a"), *list_owners(swarm)})
+    for _ in range(6):
+        submit_update(swarm, trainer, 0.0, as_step=True)
+        swarm.run_rounds(2)
+    # As in a large group, whose members have exchanged no message while it formed.
+    senders = get_protocol(swarm, phone).senders
+    senders.clear()
+    swarm.network.set_partition([trainer, other])
+    receipt = submit_update(swarm, trainer, 1.0, as_step=True)
+    assert receipt.scale == 6
+    swarm.run_rounds(10)
+    assert swarm.devices[trainer].state.ledger.peer_id in senders
+    complete_handover(swarm, phone, is_permanent=False)
+    swarm.destroy_disk(phone)
+    swarm.run_rounds(15)
+    swarm.network.heal()
     assert_converges_to(swarm, 2.0)

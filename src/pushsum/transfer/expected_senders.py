@@ -18,6 +18,7 @@ from pushsum.ledger.records import ConnectedSinceSet
 from pushsum.ledger.shares import Contact
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
+from pushsum.wire.configuration import GroupConfiguration, Member
 from pushsum.wire.messages import DepartureNotice, IdleReply, IdleRequest
 
 # A sender is asked after this long without a message, which is before its connection is closed as idle.
@@ -41,6 +42,7 @@ class ExpectedSenders(Component):
         self._activities: dict[int, _Activity] = {}
         # Receiver's peer id -> the own incarnation that had an open share for it when it passed outboxes on.
         self._delegated_receivers: dict[int, int] = {}
+        self._members: tuple[Member, ...] = ()
         self._request_ids = itertools.count()
         self._counted = self._state.counted
         # `expected_since` of the senders that cannot be asked: those of earlier runs, and those that are long silent.
@@ -116,6 +118,13 @@ class ExpectedSenders(Component):
         for contact in (each.contact for each in self._counted if each.is_sender):
             if contact.incarnation not in known and contact.peer_id != self._state.ledger.peer_id:
                 self.add_sender(contact)
+
+    def add_lost_trainers(self, group: GroupConfiguration) -> None:
+        """Add the members with steps that `group` has lost since the last call. They return parts of a pending step."""
+        previous, self._members = self._members, group.members
+        for member in () if previous is group.members else previous:
+            if member.has_saved_step and member.joined_weight and member.contact.peer_id not in group.by_peer_id:
+                self.add_sender(member.contact)
 
     def start_round(self, departure_timeout_s: float) -> None:
         """Ask the inactive senders that are connected, and merge those that are silent for `departure_timeout_s`."""
