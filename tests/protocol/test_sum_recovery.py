@@ -542,3 +542,14 @@ def test_a_recovered_update_never_counts_negatively_when_its_owner_returns():
     for device in swarm.devices.values():
         device.call(lambda core, now: core.apply_settings(settings, 1, now))
     assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.xfail(reason="L102", strict=True, raises=AssertionError)
+def test_the_return_of_an_owner_keeps_the_unread_upload_of_an_uninstalled_member():
+    swarm, sender, owner = create_lost_upload()
+    swarm.devices[owner].stop()
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    swarm.destroy_disk(sender)
+    swarm.devices[owner].start()
+    swarm.run_rounds(16)
+    assert_converges_to(swarm, 3.0)
