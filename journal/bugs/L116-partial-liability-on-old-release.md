@@ -9,6 +9,9 @@
 **Fix.** Only a peer with the feature `PARTIAL_LIABILITY` gets one, and a suspend prefers such a successor. With any other, a suspend keeps the inboxes
 that need one, as 0.3 does. A leave passes them without it, so a share for them can count twice if that suspended peer was a copy.
 
+The same kind of check found two mistakes in the first fix. It used a new bit, which earlier builds of 0.4 lack, and it forgot that the kept inboxes were open.
+See `test_an_inbox_that_no_successor_could_take_passes_at_the_next_suspend`.
+
 **Test.** `test_a_successor_without_the_feature_gets_no_partial_liability`. The next test, of the inbox that stays, is expected to fail.
 
-**Cost.** One feature bit.
+**Cost.** Until such an inbox has passed on, each suspend needs a peer in reach.

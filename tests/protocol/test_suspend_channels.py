@@ -506,3 +506,22 @@ def test_a_suspend_expects_shares_from_a_trainer_that_is_cut_off():
     swarm.run_rounds(15)
     swarm.network.heal()
     assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("mixing", MIXING_MODES)
+def test_an_inbox_that_no_successor_could_take_passes_at_the_next_suspend(mixing, monkeypatch):
+    monkeypatch.setattr(versions, "SUPPORTED_FEATURES", versions.Feature.FLEET_METRICS)
+    swarm = create_swarm("abc", mixing=mixing)
+    commit_weight_and_stop(swarm, "c", "a")
+    restart_peer(swarm, "a")
+    swarm.run_rounds(5)
+    complete_handover(swarm, "a", is_permanent=False)
+    # The first builds of 0.4 have only the bits up to 32.
+    monkeypatch.setattr(versions, "SUPPORTED_FEATURES", versions.Feature(63))
+    swarm.run_rounds(5)
+    swarm.devices["a"].start()
+    swarm.run_rounds(5)
+    complete_handover(swarm, "a", is_permanent=False)
+    swarm.destroy_disk("a")
+    swarm.devices["c"].start()
+    assert_weight_settles(swarm, 3)

@@ -211,7 +211,9 @@ class ChannelHandover(Component):
         for handover in handovers:
             self._transfers.commit(successor, encode_handover_records(handover))
         self._counters["channel_handovers"] += 1
-        self._senders.clear()
+        kept = list_movable_inboxes(state, self._senders.expected_since).values()
+        end_times = [each.ended_at for each in kept if each.ended_at is not None and not each.former_holders]
+        self._senders.clear(kept_since=min(end_times, default=None))
         self._clock.schedule(self._clock.now)
 
 

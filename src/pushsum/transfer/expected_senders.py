@@ -42,6 +42,7 @@ class ExpectedSenders(Component):
         self._activities: dict[int, _Activity] = {}
         # Receiver's peer id -> the own incarnation that had an open share for it when it passed outboxes on.
         self._delegated_receivers: dict[int, int] = {}
+        self._kept_since: float | None = None
         self._members: tuple[Member, ...] = ()
         self._request_ids = itertools.count()
         self._counted = self._state.counted
@@ -71,10 +72,10 @@ class ExpectedSenders(Component):
             self._writer.write(ConnectedSinceSet(min(self._unknown_since, self._state.clock.local_time)), sync=True)
 
     def record_handover(self) -> None:
-        """Save that no share is expected on the inboxes that this disk still has."""
-        self.clear()
-        if self._state.connected_since is not None:
-            self._writer.write(ConnectedSinceSet(None))
+        """Save that no share is expected on this disk's inboxes, except on those that `clear` has kept open."""
+        self.clear(kept_since=self._kept_since)
+        if self._state.connected_since != self._kept_since:
+            self._writer.write(ConnectedSinceSet(self._kept_since))
 
     def record_delegation(self) -> None:
         """Note the receivers of the open outboxes, which are about to pass to a successor."""
@@ -101,9 +102,10 @@ class ExpectedSenders(Component):
         else:
             del self._activities[contact.peer_id]
 
-    def clear(self) -> None:
+    def clear(self, kept_since: float | None = None) -> None:
+        """Forget all senders. The inboxes that ended at or after the local time `kept_since` stay open."""
         self._activities.clear()
-        self._unknown_since = math.inf
+        self._kept_since, self._unknown_since = kept_since, math.inf if kept_since is None else kept_since
 
     def take_request_id(self) -> int:
         """Return an id that is above those of all earlier requests, and below those of all later ones."""

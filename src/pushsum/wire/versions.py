@@ -27,7 +27,8 @@ class Feature(enum.IntFlag):
     # Recovery of a lost owner's sums, which counts mass twice unless every neighbor takes part.
     SUM_RECOVERY = 64
     # `Liability.is_partial`. A receiver without it would take the later restarts of that peer for a fork.
-    PARTIAL_LIABILITY = 1024
+    # It was added together with `PROVISIONAL_HANDOVER`, and shares its bit.
+    PARTIAL_LIABILITY = PROVISIONAL_HANDOVER
 
 
 SUPPORTED_FEATURES = Feature(sum(Feature))
