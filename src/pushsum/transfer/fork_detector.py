@@ -93,14 +93,15 @@ class ForkDetector(Component):
     def list_local_evidence(self) -> list[Lineage]:
         """Return the lineages on this disk that prove a fork of its own chain or of a leaver's."""
         lineages: dict[int, list[Lineage]] = {}
-        for _, chain in self._list_chains():
+        chains = self._list_chains()
+        for chain in _drop_prefixes([chain for _, chain in chains]):
             lineages.setdefault(chain[0].incarnation, []).append(build_lineage(chain, len(chain)))
         for peer_id in lineages.keys() & self._ledger.observations.keys():
             history = self._ledger.lineage_histories.get(peer_id, ())
             lineages[peer_id] += append_lineage(history, self._ledger.observations[peer_id].lineage)
         return [
             evidence
-            for key, chain in self._list_chains()
+            for key, chain in chains
             for evidence in lineages[chain[0].incarnation]
             if _loses_fork(key, chain, evidence)
         ]
@@ -341,6 +342,18 @@ class ForkDetector(Component):
             "The data directory" if liability_key is None else "The data directory of a peer that left",
             to_float(sum(mass.sign * mass.weight for mass in debts)),
         )
+
+
+def _drop_prefixes(chains: list[list[Incarnation]]) -> list[list[Incarnation]]:
+    """Return the `chains` that no other one continues, which would prove every fork that they prove."""
+    sequences: dict[tuple[int, int], int] = {}
+    for chain in chains:
+        for entry in chain[:-1]:
+            key = chain[0].incarnation, entry.incarnation
+            sequences[key] = max(entry.sequence, sequences.get(key, 0))
+    return [
+        each for each in chains if sequences.get((each[0].incarnation, each[-1].incarnation), -1) < each[-1].sequence
+    ]
 
 
 def _is_undecided(known: Lineage, claim: Lineage) -> bool:
