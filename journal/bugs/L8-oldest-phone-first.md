@@ -46,3 +46,6 @@ That costs one more blob write at most every 8 rounds. On a noisy quadratic prob
 
 **Open, after these attempts.** A dense step from the round or two before that loss is noticed, or from the 8 rounds after another snapshot, counts as common. Of one such step, 32% was kept.
 If the other side trains further in the same direction, a rebase takes its values. The pull of stale weight in flight, such as a deferred share in pairs, is not cancelled.
+
+**Light, stale seeds: open.** A language model's check found that the whole gap to their older estimate counts as a pull, so killed phones skip their rebase
+and 20 falls to 10. Weighting that gap on the returning peer did not help, and why was not traced. `test_light_stale_seeds_do_not_cancel_the_lead` is an expected failure.

@@ -77,6 +77,27 @@ def test_no_phone_rebases_on_an_estimate_that_old_mass_has_pulled_back(create_fl
     assert (fleet.compute_average() >= 0.99 * average).all()
 
 
+@pytest.mark.xfail(reason="L8", strict=True, raises=AssertionError)
+def test_light_stale_seeds_do_not_cancel_the_lead(create_fleet):
+    fleet = create_fleet()
+    seeds = fleet.swarm.devices["seed"], add_peer(fleet.swarm, "seed1", 0.0, weight=1)
+    fleet.swarm.run_rounds(5)
+    for device in seeds:
+        device.stop()
+    fleet.stop_phones("phone0", "phone1")
+    fleet.swarm.run_rounds(8)
+    fleet.start_phone("phone3").take_steps(10)
+    fleet.swarm.run_rounds(8)
+    newest = fleet.get_estimate("phone3")
+    fleet.stop_phones()
+    for device in seeds:
+        device.start()
+    fleet.wait_until_stale()
+    start_phones(fleet, fleet.names[2:])
+    start_phones(fleet, fleet.names[:2])
+    assert fleet.compute_average() == pytest.approx(newest, rel=0.01)
+
+
 def test_updates_that_were_unpublished_during_the_absence_count_once(create_fleet):
     fleet = create_fleet(phone_count=3)
     for name, delta in zip(fleet.names, (1.0, 0.5, -1.0), strict=True):
