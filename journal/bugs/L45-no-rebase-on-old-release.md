@@ -25,3 +25,6 @@ in every round.
 
 An application that opens its peer with a trained model, or with none, gives no direction in which to recognize an older estimate
 of a 0.3 peer. Release 0.3 counts no distance, so that estimate is the same as one that training has produced.
+
+A first version applied that direction to counted training too, which lost 40% of a loss gain if each phone had its own random model.
+Such phones can still rebase too little on the training of 0.3 peers.

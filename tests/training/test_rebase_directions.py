@@ -133,3 +133,9 @@ def test_a_peer_keeps_the_initial_model_of_its_application(monkeypatch, tmp_path
         with Peer(tmp_path / "phone", credentials=credentials) as phone:
             phone.get_rebase()
     assert holdings[0].adopted_progress == pytest.approx(1 - initial_model["w"], rel=0.01)
+
+
+def test_the_initial_model_of_an_adopter_does_not_limit_counted_training():
+    origin, distance = np.ones(4), TrainingDistance(2, 2)
+    holding = StaleHolding(1, TrainingDistance(), origin, origin, origin, False, adopted_progress=origin)
+    assert holding.compute_delta(np.zeros(4), distance) == pytest.approx(-origin)

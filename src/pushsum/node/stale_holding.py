@@ -73,8 +73,8 @@ class StaleHolding:
         backward = np.where(delta * progress < 0, delta, 0)
         noise_norm = _compute_norm(np.maximum(np.abs(backward) - np.abs(progress), 0)) / _MIN_CROSSING_FRACTION
         result = delta - limit_norm(backward, min(max_norm, _compute_norm(backward) - noise_norm))
-        for direction in chain([self.adopted_progress, progress], (self.mean - each for each in self.snapshots)):
-            if direction is not None and (norm := _compute_norm(direction)):
+        for direction in chain([progress], (self.mean - each for each in self.snapshots)):
+            if norm := _compute_norm(direction):
                 min_product = min(0.0, float(delta @ direction) + min(max_norm, norm) * norm)
                 result = _set_dot_product(result, direction, max(min_product, float(result @ direction)), result)
         return result
