@@ -31,3 +31,5 @@ An owner of another group that stopped with its gossiped sum diluted the update,
 - Most of a publish was still addressed to a cut-off member when gossip spread the rest. That is now a dilution.
 - 4200082 (open): the first open case above. A weightless peer was grouped with a stale one that lacked its update. Seed 5300125 later showed it with a new peer.
 - 4200137 and dominant 48 (open): a group gave its update to one that was over 100 times heavier, and then took the mean of a third, with 2% of the final coefficient.
+- Dominant 22 and 54 at 9198395 (open; 2 of 43 runs, against 6 of about 42 before): the update was in a returning peer's deferred share, or the peer had
+  changed groups before its first one had gossiped.

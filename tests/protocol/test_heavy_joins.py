@@ -79,7 +79,8 @@ def test_a_report_that_crosses_a_split_does_not_add_its_member_again():
     assert not swarm.run_rounds(2, lambda: len(mixer.configuration.members) > 3)
 
 
-def test_a_late_gossip_share_makes_no_update_negative(monkeypatch):
+@pytest.mark.parametrize("isolated_rounds", [3, pytest.param(40, marks=pytest.mark.xfail(reason="W5", strict=True))])
+def test_a_late_gossip_share_makes_no_update_negative(isolated_rounds, monkeypatch):
     """The share of d lowers the mean of b by two thirds. It arrives after an exchange with f has done the same."""
     for name in "cdef":
         monkeypatch.setitem(WEIGHTS, name, WEIGHTS["a"])
@@ -90,5 +91,5 @@ def test_a_late_gossip_share_makes_no_update_negative(monkeypatch):
     replay.dropped = [("d", "b", Delivery), ("d", "bf", GossipOffer), ("bf", "d", GossipOffer)]
     replay.swarm.run_rounds(5)
     replay.dropped = [("bdf", "bdf", GossipOffer)]
-    replay.swarm.run_rounds(3)
+    replay.swarm.run_rounds(isolated_rounds)
     assert min(coefficients) >= -0.01
