@@ -366,8 +366,10 @@ def test_a_light_seed_keeps_inherited_training_when_a_phone_with_one_published_u
     swarm = create_staggered_swarm(mixing)
     for name in "bc":
         swarm.devices[name].start()
-    submit_update(swarm, "b", 60.0)
-    swarm.run_rounds(25)
+    swarm.run_rounds(15)
+    for _ in range(10):
+        submit_update(swarm, "b", 6.0)
+        swarm.run_rounds(3)
     add_peer(swarm, "x", seeds=["b", "d"], adopt=True, weight=1e-3)
     swarm.run_rounds(10)
     for name in "bc":
