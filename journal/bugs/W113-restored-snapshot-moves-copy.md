@@ -14,5 +14,7 @@
 
 An independent check found that MADGRAD's origin moved if the optimizer was restored before the model. It now stays.
 
-**Still wrong.** The digests end with the next load of an estimate. A later restore of the model alone moves Lookahead's slow weights by
-steps that they never had. An exact answer needs their values at each snapshot. Restore the optimizer too.
+**Across an update.** The digests ended with each load of an estimate. A later restore of the model alone kept the copy's offset, which
+had the undone steps: Lookahead reversed a spike, and a schedule-free optimizer or MADGRAD repeated it. The last 64 pairs now stay.
+If a replacement takes back steps, or restores a snapshot whose copy differed, the copy restarts from the weights at the next step.
+That costs its lead, like a reset of momentum. `tests/training/test_optimizer_restores.py` shows it.

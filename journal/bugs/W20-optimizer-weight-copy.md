@@ -35,3 +35,10 @@ uneven data ([H50](H50-training-refused-as-overwrite.md)). `tests/training/test_
 
 Which state is a copy is still inferred from keys and values. Probing an optimizer would need a second instance of it, and
 judging its steps refused honest training (H50).
+
+A trial of each Optax optimizer that takes only a learning rate, and of two wrappers, found four more. Outside the pytree, COCOB, MADGRAD and SAM
+undid a load of 0.5, and Mechanic magnified it to 424. They are now refused like schedule-free state. Inside it, SAM's `cache` could get a load twice.
+A schedule-free `train()` after a swap in evaluation mode moved the iterate; it now stays.
+
+**Why an unreachable copy has no fix.** A loop that writes `master` to the model and a solver that converges to the local optimum `master`
+give the trainer the same values in the same calls. The second must be submitted, so no rule can withhold the first.

@@ -1,14 +1,21 @@
-# reloading an optimizer's current state reset its copies of the weights (open)
+# W201: reloading an optimizer's state reset or shifted its copies of the weights (partly fixed)
 
-**Found by.** A language model's independent check of the fix for W20.
+**Found by.** A language model's independent check of the fix for W20, and a comparison with loops that have no trainer.
 
 **Symptom.** After `optimizer.load_state_dict(optimizer.state_dict())`, a schedule-free iterate lost its offset from the weights.
+With MADGRAD, a reload during a swap submitted the swap, and a restore of the optimizer alone undid or repeated other peers' updates.
 
-**Cause.** Any load of optimizer state was taken for a checkpoint from other weights.
+**Cause.** Any load of optimizer state was taken for a checkpoint from other weights. An origin kept its offset even then.
 
-**Fix.** Ignoring a load whose copies equal those that it replaces was tried and undone. Lookahead's slow weights are often equal in an older
-checkpoint, and the load of the model then moved them, which submitted half of a reversed spike. The reset loses only the copy's own lead.
+**Fix.** Each `state_dict` call of the model or an optimizer records digests of the copies and the weights. Loaded state that matches
+such a pair stays. Other state restarts from the weights; for MADGRAD, `x0` is set so that a zero gradient moves nothing.
 
-**Test.** `test_a_reload_of_the_current_optimizer_state_keeps_the_offset_of_its_copy`, an expected failure.
+**Rejected.** Ignoring a load whose copies equal those that it replaces. Lookahead's slow weights are often equal in an older checkpoint.
 
-**Cost.** None.
+**Test.** `tests/training/test_optimizer_restores.py`.
+
+**Cost.** One hash of the weights and their copies for each `optimizer.state_dict()`, if it has copies. MADGRAD's state from an earlier run loses its momentum.
+
+**What remains.** State from another run does not say which weights it belongs to. Its offset is the sum of a lead and of the swarm's
+progress since, and keeping it would undo that progress. So the lead, which no `step_count` has included, is dropped.
+`test_state_from_an_earlier_trainer_keeps_its_lead` is an expected failure.

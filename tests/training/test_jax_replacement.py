@@ -87,3 +87,35 @@ def test_schedule_free_state_outside_the_tree_is_refused(join_trainer, method):
         with pytest.raises(pushsum.InvalidInputError, match=r"join with the pair \(params, opt_state\)"):
             getattr(trainer, method)()
     assert trainer.peer.get_estimate().tensors["params"].tolist() == [1, 1]
+
+
+def create_contrib_optimizer(name):
+    if not hasattr(optax.contrib, name):
+        pytest.skip(f"this version of Optax has no {name}")
+    arguments = {"mechanize": [optax.sgd(1.0)], "sam": [optax.sgd(0.01)] * 2}.get(name, [0.01])
+    return getattr(optax.contrib, name)(*arguments)
+
+
+@pytest.mark.parametrize("name", ["cocob", "madgrad", "mechanize", "sam"])
+def test_other_state_with_a_copy_outside_the_tree_is_refused(join_trainer, name):
+    optimizer = create_contrib_optimizer(name)
+    state = optimizer.init(jnp.ones(2))
+    trainer = join_trainer(jnp.ones(2), trainer_class=pushsum.JaxTrainer)
+    updates, state = optimizer.update(jnp.ones(2), state, trainer.params)
+    trainer.params += updates
+    with pytest.raises(pushsum.InvalidInputError, match="join with the pair"):
+        trainer.step()
+
+
+@pytest.mark.parametrize("name", ["cocob", "madgrad", "mechanize", "sam"])
+def test_other_state_with_a_copy_in_the_tree_follows_each_load_once(join_trainer, name):
+    optimizer, params = create_contrib_optimizer(name), {"w": jnp.ones(2)}
+    trainer = join_trainer((params, optimizer.init(params)), trainer_class=pushsum.JaxTrainer)
+    trainer.peer.submit_update({"0.w": np.array([0, 0.5])}, update_id="remote")
+    for _ in range(5):
+        assert trainer.synchronize()
+        params, state = trainer.params
+        updates, state = optimizer.update({"w": jnp.array([1.0, 0.0])}, state, params)
+        trainer.params = optax.apply_updates(params, updates), state
+        trainer.step()
+    assert trainer.mixed_estimate.tensors["0.w"][1] == pytest.approx(1.5)

@@ -63,6 +63,9 @@ class ModelAdapter(abc.ABC):
             state = {name: self.read_tensor(name) for name in names}
             old_weights = {name: self.read_tensor(each) for name, each in names.items()}
             new_weights = {name: weights[each] for name, each in names.items()}
+            # Elsewhere than in Optax's SAM, `cache` is usually a sum of squared gradients.
+            if key.endswith(".cache") and f"{key.removesuffix('cache')}steps_since_sync" in self.get_roles():
+                key = f"{key.removesuffix('cache')}cached_params"
             copies |= self._state_copies.move_subtree(key, state, old_weights, new_weights, is_reset)
         return copies
 
@@ -78,6 +81,9 @@ class ModelAdapter(abc.ABC):
 
     def finish_replacement(self) -> None:  # noqa: B027
         """Call after the application has replaced the weights."""
+
+    def record_undone_steps(self, names: Collection[str]) -> None:  # noqa: B027
+        """Call when a replacement has taken back steps of the tensors `names`."""
 
     def check_optimizers(self, names: Collection[str]) -> None:
         """Raise InvalidInputError if an optimizer of the parameters `names` cannot follow a load."""

@@ -76,8 +76,9 @@ class JaxTrainer(BaseTrainer[Any]):
             self._previous_tree = self._previous_progress = None
             self._replacements.discard_steps()
             raise InvalidInputError(
-                "a schedule-free optimizer keeps its own copy of the weights outside params, which would undo other "
-                "peers' updates, so its steps are not submitted; join with the pair (params, opt_state)"
+                "a schedule-free, MADGRAD, Mechanic, COCOB or SAM optimizer keeps its own copy of the weights outside "
+                "params, which would undo other peers' updates, "
+                "so its steps are not submitted; join with the pair (params, opt_state)"
             )
 
     def _detect_replacement(self, *, is_step: bool) -> None:

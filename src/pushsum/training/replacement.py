@@ -38,6 +38,8 @@ _COLLINEAR_TOLERANCE = 1e-7
 _MIN_COSINE = 0.5
 # A return to less than this fraction of them is one to their start.
 _MIN_KEPT_FRACTION = 0.1
+# Taking back less than this fraction of the progress is rounding, as after a swap that is reversed by arithmetic.
+_ROUNDING_FRACTION = 1e-4
 
 
 @dataclass(slots=True)
@@ -130,6 +132,12 @@ class ReplacementTracker:
         if replacement and self._history.has_returned_to(replacement.start.written, allows_step=allows_step):
             self._history.set_start(replacement.start)
             self._replacement = None
+
+    def report_undone_steps(self) -> None:
+        """Tell the adapter which steps the last replacement takes back. Call it before an optimizer step."""
+        replacement = None if self._open_blocks else self._replacement
+        if replacement and not self._history.has_returned_to(replacement.start.written, allows_step=False):
+            self._report_kept_progress(replacement, self._compute_kept_progress(replacement, Counter()))
 
     def undo_initialization(self) -> None:
         """Restore the trained tensors that a layer has initialized again. Not for use between forward and backward."""
@@ -260,7 +268,7 @@ class ReplacementTracker:
         local_model = self._local_model
         if self._loop_kind is _LoopKind.UNKNOWN:
             self._loop_kind = _LoopKind.LOADED_ONCE
-            kept = self._compute_kept_progress(replacement)
+            kept = self._compute_kept_progress(replacement, self._counters)
             local_model.hold_change({name: replacement.replaced[name] - values for name, values in kept.items()})
             self._finish_replacement(kept)
         else:
@@ -282,7 +290,8 @@ class ReplacementTracker:
             self.cancel_reversed_replacement(allows_step=True)
         if (replacement := self._replacement) is None:
             return
-        if kept := self._compute_kept_progress(replacement):
+        if kept := self._compute_kept_progress(replacement, self._counters):
+            self._report_kept_progress(replacement, kept)
             self._count_replacement()
             progress = self._local_model.compute_progress()
             names = _list_changed_names({name: replacement.replaced[name] for name in kept}, progress)
@@ -306,7 +315,12 @@ class ReplacementTracker:
 
         run_to_completion(set_progress)
 
-    def _compute_kept_progress(self, replacement: _Replacement) -> Tensors:
+    def _report_kept_progress(self, replacement: _Replacement, kept: Tensors) -> None:
+        undone = {name: np.asarray(replacement.trained[name] - kept[name]) for name in kept}
+        if not compute_total_norm(undone) <= _ROUNDING_FRACTION * compute_total_norm(kept):
+            self._adapter.record_undone_steps(kept)
+
+    def _compute_kept_progress(self, replacement: _Replacement, counters: Counter[str]) -> Tensors:
         """Return the progress that remains of `replacement.trained`, for the tensors that `replacement` has changed."""
         local_model = self._local_model
         names = set(_list_changed_names(replacement.trained, replacement.replaced))
@@ -329,7 +343,7 @@ class ReplacementTracker:
         if is_finite and is_along and (is_undone or is_collinear):
             return {name: np.asarray(trained[name] - (1 - product / norm**2) * unsaved[name]) for name in names}
         if is_undone or not is_finite:
-            self._counters["reverted_updates"] += 1
+            counters["reverted_updates"] += 1
             return {name: values for name, values in local_model.get_saved_progress().items() if name in names}
         return trained
 

@@ -125,6 +125,9 @@ class TorchAdapter(ModelAdapter):
     def finish_replacement(self) -> None:
         self.optimizers.finish_replacement()
 
+    def record_undone_steps(self, names: Collection[str]) -> None:
+        self.optimizers.discard_offsets(set(map(self._get_tensor, names)))
+
     def check_optimizers(self, names: Collection[str]) -> None:
         self.optimizers.check_state()
 

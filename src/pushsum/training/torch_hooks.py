@@ -58,12 +58,14 @@ class LoadHooks:
             forward_hooks.enter_context(register_module_forward_pre_hook(_begin_forward))
             forward_hooks.enter_context(register_module_forward_hook(_end_forward, always_call=True))
         self._remove_forward_hooks = weakref.finalize(self, forward_hooks.close)
+        adapter.optimizers.set_export_hook(partial(_record_optimizer_export, id(adapter.module)))
         _step_hook.add_listener(self)
 
     def remove_hooks(self) -> None:
         for handle in self._handles:
             handle.remove()
         self._remove_forward_hooks()
+        self._adapter.optimizers.set_export_hook(None)
         _step_hook.remove_listener(self)
 
     def begin_load(self, source: object) -> None:
@@ -100,6 +102,11 @@ class LoadHooks:
                 self._tracker.record_export()
                 self._adapter.optimizers.record_snapshot()
 
+    def record_optimizer_export(self) -> None:
+        if threading.get_ident() == self._thread_id:
+            with contextlib.suppress(InvalidInputError, RuntimeError):
+                self._adapter.optimizers.record_snapshot()
+
     def end_pending_calls(self) -> None:
         """Call before a step or a save, in the thread that trains."""
         self._thread_id = threading.get_ident()
@@ -116,6 +123,8 @@ class LoadHooks:
     def prepare_step(self, optimizer: torch.optim.Optimizer) -> None:
         optimizers = self._adapter.optimizers
         if self._is_latest() and optimizers.is_optimizer(optimizer):
+            if optimizers.has_pending_copies():
+                self._tracker.report_undone_steps()
             optimizers.prepare_step(optimizer, self._is_fresh_copy)
             self.end_pending_calls()
             self._tracker.cancel_reversed_replacement(allows_step=False)
@@ -223,3 +232,8 @@ def _end_load(module: torch.nn.Module, *_: object) -> None:
 def _record_export(module: torch.nn.Module, *_: object) -> None:
     if not torch.compiler.is_compiling() and (hooks := _hooks_by_module_id.get(id(module))):
         hooks.record_export()
+
+
+def _record_optimizer_export(module_id: int, _: torch.optim.Optimizer) -> None:
+    if not torch.compiler.is_compiling() and (hooks := _hooks_by_module_id.get(module_id)):
+        hooks.record_optimizer_export()

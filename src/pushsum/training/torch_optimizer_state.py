@@ -1,7 +1,7 @@
 """Lists and resets the state of one PyTorch optimizer."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -11,8 +11,8 @@ from torch.optim import Optimizer
 
 from pushsum.base.arrays import Array
 from pushsum.training.roles import is_moment
-from pushsum.training.torch_tensors import describe_unsupported, read_sample, read_values, write_values
-from pushsum.training.weight_copies import is_copy_key, is_weight_copy
+from pushsum.training.torch_tensors import compute_digest, describe_unsupported, read_sample, read_values, write_values
+from pushsum.training.weight_copies import is_copy_key, is_origin_key, is_weight_copy
 
 # State of the optimizers in `torch.optim` that is neither a moment nor a copy, whatever its values are.
 _BUILT_IN_KEYS = {
@@ -148,6 +148,27 @@ def list_mode_flags(optimizer: Optimizer) -> list[bool]:
     """Return the booleans of `optimizer` and its groups, such as the `train_mode` of a schedule-free one."""
     containers = [vars(optimizer), *getattr(optimizer, "param_groups", ())]
     return [value for each in containers for value in each.values() if isinstance(value, bool)]
+
+
+def compute_copy_digest(optimizer: Optimizer, key: str, parameter: torch.Tensor, tensor: torch.Tensor) -> str:
+    """Return a digest of the copy `tensor`. That of an origin includes the accumulated steps."""
+    entries = _get_own_state(optimizer).get(parameter)
+    return compute_digest([tensor, *entries.values()] if is_origin_key(key) and isinstance(entries, dict) else tensor)
+
+
+def create_offset_reader(optimizer: Optimizer, key: str, parameter: torch.Tensor) -> Callable[[], Array] | None:
+    """For MADGRAD's origin, return a function for its offset from the weights if the optimizer is at rest."""
+    entries = _get_own_state(optimizer).get(parameter)
+    if key != "x0" or not isinstance(entries, dict) or not entries.keys() >= {"s", "grad_sum_sq"}:
+        return None
+    groups = (group for group in optimizer.param_groups if any(each is parameter for each in group["params"]))
+    epsilon = float(next(groups, {}).get("eps", 0))
+
+    def read_offset() -> Array:
+        denominator = np.cbrt(read_values(entries["grad_sum_sq"])) + epsilon
+        return np.asarray(read_values(entries["s"]) / np.where(denominator, denominator, np.inf))
+
+    return read_offset
 
 
 def collect_state(

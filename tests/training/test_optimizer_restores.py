@@ -1,0 +1,159 @@
+"""Restoring a model, an optimizer with a copy of the weights, or both submits only training."""
+
+import copy
+
+import numpy as np
+import pytest
+
+import pushsum
+from tests.training.torch_support import nn, torch
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+# The elements of the parameter that the loop, another peer and a loss spike change.
+TRAINED, REMOTE, SPIKE = np.eye(3, dtype=np.float32)
+each_key = pytest.mark.parametrize("key", ["z", "x0"])
+
+
+class AveragingOptimizer(torch.optim.Optimizer):
+    """Moves the weights toward an iterate: `z`, or else the one that MADGRAD computes from `x0`."""
+
+    def __init__(self, parameters, key):
+        super().__init__(parameters, {"eps": 0.0, "key": key, "train_mode": True})
+
+    @torch.no_grad()
+    def step(self):
+        [parameter], key = self.param_groups[0]["params"], self.param_groups[0]["key"]
+        state = self.state[parameter]
+        iterate = state.setdefault(key, parameter.clone())
+        if key == "z":
+            iterate.sub_(parameter.grad)
+        else:
+            squares = state.setdefault("grad_sum_sq", torch.full((3,), 4.0)).add_(parameter.grad**2)
+            iterate = iterate - state.setdefault("s", torch.zeros(3)).add_(parameter.grad) / squares ** (1 / 3)
+        parameter.lerp_(iterate, 0.5)
+
+
+class Loop:
+    def __init__(self, key, create_trainer=None, optimizer_state=None):
+        self.module = nn.ParameterDict({"w": torch.ones(3)})
+        self.optimizer = AveragingOptimizer(self.module.parameters(), key)
+        if optimizer_state:
+            self.optimizer.load_state_dict(optimizer_state)
+        self.trainer = create_trainer and create_trainer(self.module)
+        if self.trainer:
+            # An interrupted trainer loads no estimate in `step`.
+            self.trainer.interrupt()
+
+    def take_steps(self, step_count, direction=TRAINED / 8, optimizer=None):
+        self.module["w"].grad = -torch.from_numpy(direction)
+        for _ in range(step_count):
+            (optimizer or self.optimizer).step()
+            if self.trainer:
+                self.trainer.step()
+
+    def load_remote_update(self):
+        if self.trainer:
+            self.trainer.peer.submit_update({"w": REMOTE / 2}, update_id="remote")
+            assert self.trainer.synchronize()
+
+    def finish_training(self):
+        self.take_steps(30, 0 * TRAINED)
+        if not self.trainer:
+            return self.module["w"].detach().numpy() + REMOTE / 2
+        assert self.trainer.synchronize()
+        return self.trainer.peer.get_estimate().tensors["w"]
+
+
+def copy_state(target):
+    return copy.deepcopy(target.state_dict())
+
+
+def reload_during_swap(loop):
+    loop.load_remote_update()
+    backup = copy_state(loop.module)
+    loop.module.load_state_dict({"w": torch.zeros(3)})
+    loop.optimizer.load_state_dict(copy_state(loop.optimizer))
+    loop.module.load_state_dict(backup)
+
+
+def swap_in_evaluation_mode(loop):
+    loop.load_remote_update()
+    loop.optimizer.param_groups[0]["train_mode"] = False
+    loop.module["w"].data.add_(0.25)
+    for state in ({"w": torch.zeros(3)}, copy_state(loop.module)):
+        loop.module.load_state_dict(state)
+    loop.optimizer.param_groups[0]["train_mode"] = True
+    loop.module["w"].data.sub_(0.25)
+
+
+def restore_both(loop, order=1):
+    states = {target: copy_state(target) for target in (loop.module, loop.optimizer)[::order]}
+    loop.load_remote_update()
+    loop.take_steps(1, 2 * SPIKE)
+    for target, state in states.items():
+        target.load_state_dict(state)
+
+
+def restore_optimizer_first(loop):
+    restore_both(loop, -1)
+
+
+@each_key
+@pytest.mark.parametrize("action", [reload_during_swap, swap_in_evaluation_mode, restore_both, restore_optimizer_first])
+def test_the_result_is_that_of_a_loop_without_a_trainer(join_trainer, key, action):
+    results = []
+    for loop in (Loop(key, join_trainer), Loop(key)):
+        loop.take_steps(3)
+        action(loop)
+        results.append(loop.finish_training())
+    np.testing.assert_allclose(*results, atol=1e-5)
+
+
+@each_key
+@pytest.mark.parametrize("is_exported", [False, True])
+def test_a_spike_that_a_load_takes_back_does_not_return_from_the_copy(join_trainer, key, is_exported):
+    loop = Loop(key, join_trainer)
+    loop.take_steps(3)
+    state = copy_state(loop.module) if is_exported else {"w": loop.module["w"].detach().clone()}
+    loop.load_remote_update()
+    loop.take_steps(1, 2 * SPIKE)
+    loop.module.load_state_dict(state)
+    assert loop.finish_training()[1:] == pytest.approx([1.5, 1])
+
+
+@each_key
+def test_an_idle_optimizer_does_not_reverse_saved_steps_after_a_restore(join_trainer, key):
+    loop = Loop(key, join_trainer)
+    loop.take_steps(3)
+    state = copy_state(loop.module)
+    loop.take_steps(1, SPIKE, torch.optim.SGD(loop.module.parameters(), lr=1))
+    loop.load_remote_update()
+    loop.module.load_state_dict(state)
+    assert loop.finish_training()[1:] == pytest.approx([1.5, 2])
+
+
+@each_key
+@pytest.mark.parametrize("case", ["running", "exported", "resumed"])
+def test_an_optimizer_that_is_restored_alone_changes_no_remote_update(join_trainer, key, case):
+    loop = Loop(key, join_trainer)
+    loop.take_steps(3)
+    state, peer = copy_state(loop.optimizer), loop.trainer.peer
+    loop.load_remote_update()
+    if case == "resumed":
+        loop = Loop(key, lambda module: pushsum.TorchTrainer(peer, module), copy_state(loop.optimizer))
+    else:
+        loop.optimizer.load_state_dict(state)
+    for target in (loop.module, loop.optimizer) if case == "exported" else ():
+        target.state_dict()
+    assert loop.finish_training()[1:] == pytest.approx([1.5, 1])
+
+
+@pytest.mark.xfail(reason="W201", strict=True, raises=AssertionError)
+def test_state_from_an_earlier_trainer_keeps_its_lead(join_trainer):
+    first, reference = Loop("z", join_trainer), Loop("z")
+    for loop in (first, reference):
+        loop.take_steps(3)
+        loop.load_remote_update()
+    resumed = Loop("z", lambda module: pushsum.TorchTrainer(first.trainer.peer, module), copy_state(first.optimizer))
+    np.testing.assert_allclose(resumed.finish_training(), reference.finish_training(), atol=1e-5)
