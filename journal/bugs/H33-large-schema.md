@@ -8,9 +8,8 @@
 headers escaped non-ASCII names.
 
 **Fix.** A generation and a requested export may decode to the largest schema. Safetensors headers are UTF-8, with up to
-24 MiB. A signed document still has 1 MiB, so `publish` refuses names that do not compress to that, such as 10,000
-random ones of 200 characters.
+24 MiB. A signed generation may have almost 16 MiB instead of 1 MiB, for names that do not compress.
 
-**Test.** `tests/peer/test_large_schema.py`.
+**Test.** `tests/peer/test_large_schema.py` and `test_generation_limits.py`.
 
 **Cost.** Peers of release 0.3 cannot decode such a generation.

@@ -12,4 +12,6 @@
 
 **Cost.** Only an optimizer's hook detects a later initialization.
 
-**Open.** The export still fails before the first `step()`. Hooks on the module itself would break `torch.jit.script`.
+**Open.** The export still fails before the first `step()`. Two ways without global hooks were tried, and both let it pass. Hooks on the
+module itself broke `torch.jit.script`, also with `torch.jit.ignore`. Setting `_compiled_call_impl` made a `DataParallel` replica silently run the original's
+weights, which is worse than this error.

@@ -13,7 +13,8 @@
 
 - With exactly 8 trainers, each can subtract its own update from the published sum, so no protocol hides the sum of the other 7.
 - The joined model of a peer without updates goes up unmasked, and is counted in `exposed_uploads`. A group is not mixed until that
-  difference is summed, so waiting for a batch would stall it at every join.
+  difference is summed, so waiting for a batch would stall it at every join. A mask could not hide a single join either: from its estimates
+  `before` and `after`, any member computes the model as `((W + w) * after - W * before) / w`.
 - An owner sees who is in each batch, and so can count a member's batches and compare sums. Only differential privacy bounds that.
 
 **Test.** The later tests of `tests/protocol/test_exposure.py`. `test_a_joined_model_goes_up_masked` is an expected failure.

@@ -4,7 +4,7 @@
 
 | Case | Cause | Fix | Test |
 |---|---|---|---|
-| An update with neither `base` nor `generation` was added to a new generation. | Nothing recorded which model the caller had. | `Peer` and `Client` use the generation of the last estimate that they returned. A caller that has read none, or uses plain HTTP, gives the peer nothing to check. | `tests/peer/test_implicit_generation.py` |
+| An update with neither `base` nor `generation` was added to a new generation. | Nothing recorded which model the caller had. | `Peer` and `Client` use the generation of the last estimate that they returned. The server does so for all plain HTTP callers together, until it restarts. A caller that has read none, like `pushsum submit`, gives the peer nothing to check. | `tests/peer/test_implicit_generation.py`, `test_local_api.py` |
 | `enroll` signed and spread a draft `swarm.toml`. | Every enrollment signed the file. | Only the first does. Later ones use the signed settings, and warn. | `tests/identity/test_enrollment.py` |
 | `adopt=True` without seeds joins with `model`, and the default of False moves the average. | A peer without seeds is a swarm's first. The average of the joined models is the product's promise. | None: both results are right for the first peer and for plain averaging, whose calls are identical. | |
 | `publish` omits an added layer (open). | In a checkpoint, a new layer and a frozen one look the same, and a swarm's schema lists neither. | None. Refusing would refuse every checkpoint with a frozen layer. The omitted tensors are listed. | `test_publish_refuses_an_added_layer` |
@@ -13,3 +13,7 @@
 
 That generation is kept for each thread, since a monitoring thread's read admitted another thread's old update. A program that reads
 and submits in a thread pool must therefore pass `base` or `generation`.
+
+**Why an added layer has no fix.** A swarm that averages `a` with `b` frozen or excluded, and one whose model has only `a`, have the same
+export. The checkpoint with `a` and `b` is the same file too. `publish` is promised to accept it for the first swarm, so it cannot
+refuse it for the second. An application with the added layer then gets an error that names it.

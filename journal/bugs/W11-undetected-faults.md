@@ -10,3 +10,7 @@
 | A harmful step of the model's size passes | Open | A healthy step after a warm-up has the same norm. A lower floor dropped 103 of 160 healthy steps ([diverged-steps.md](../diverged-steps.md)). Telling them apart needs the loss, which the trainer does not see. |
 | `submit_update` has no guard by default | Open | Its values need not be a model's, and any finite update is promised to count. A default limit would refuse correct ones. |
 | Constant integer buffers that differ go unnoticed | Open | A permutation cannot be told from a per-peer counter or seed, which must be allowed to differ. New digests would also make 0.3 peers refuse new ones. |
+
+No rule can fix these open cases, because each has a correct program with the same calls and values. The commonest unmarked copy is that
+of a moving average after the last `step()`. A loop that clips its update in place before `synchronize()` makes the same write, and that
+one must be submitted. Raising an error would refuse it too.

@@ -11,7 +11,10 @@ median, apart from one count of 2, and the other 3,317 up to 1.6%. `record_metri
 **Fix.** A peer withholds a result with a weight under 0.001, and a read fetches that window from a neighbor.
 `record_metric` takes a `metric_id`, and the peer ignores a repeat. The trainer never retries a metric.
 
-**What remains.** Ids are in memory, like the metrics, so a retry after a clean restart counts twice.
+A clean stop, which hands the values over, saves the ids in up to 80 kB (`test_a_retry_after_a_restart_is_ignored`).
+
+**What remains.** Without an id, a retry and a second equal value are the same request. A retry after a crash counts twice if the value
+had already been shared. Saving ids at each call would instead ignore the retry of every value that the crash has lost.
 
 **Test.** `test_a_retried_metric_counts_once` and `tests/peer/test_metric_retries.py`.
 `test_mass_that_has_drained_is_not_reported`. The figures are from `benchmarks/fleet_metrics.py --nat --churn-per-hour 2 --seed 1`.

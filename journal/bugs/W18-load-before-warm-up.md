@@ -15,3 +15,6 @@ load too, or at a synchronization if no optimizer can have taken the step.
 **Still wrong.** Two loops cannot be told from one that trains by loading ([L44](L44-single-load-dropped.md)): one that
 restores the checkpoint into the copy that it trains, and one without an optimizer or `.grad` that synchronizes after a single step
 of zero. Both are expected failures.
+
+No fix is possible for them. In both, the trainer sees only `load_state_dict(values)` and `step()`. A loop that has trained a copy
+to the same `values` makes the same calls, and is promised to be submitted.

@@ -16,3 +16,6 @@
 
 **Still wrong.** In NumPy and JAX, or outside a forward pass, no hook separates an initialization from training
 ([L42](L42-unrelated-initialization-flag.md)). `tests/training/test_undetected_faults.py` shows it.
+
+No fix is possible there. The trainer sees one step in which a flag and a tensor have changed, as it does if an honest first step
+sets the flag of a recurrent state. Dropping that step would lose all training of a loop with one `step()` a run.

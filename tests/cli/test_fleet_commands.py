@@ -7,8 +7,10 @@ import httpx
 import numpy as np
 import pytest
 import safetensors.numpy
+from click.testing import CliRunner
 
 from pushsum import Client, GenerationMismatchError, StaleUpdateError, Trainer
+from pushsum.cli.main import main
 from pushsum.fleet.signed_settings import decode_settings
 from pushsum.identity.credentials import load_credentials
 
@@ -121,3 +123,9 @@ def test_a_checkpoint_is_converted_offline_and_a_mismatch_is_not_signed(start_pe
     assert (result["number"], result["source_names"], result["omitted_names"]) == (1, {"w": "module.w"}, ["mask"])
     Client("data.sock").install_generation((tmp_path / result["path"]).read_bytes())
     np.testing.assert_equal(Client("data.sock").wait_for_estimate().tensors, {"w": [5, 5], "steps": 7})
+
+
+def test_publish_reports_a_peer_that_cannot_pass_the_generation_on_yet(start_peer, swarm):
+    start_peer()
+    result = CliRunner().invoke(main, ["publish", str(swarm.directory), "model", "--socket", "data.sock"])
+    assert result.exit_code == 0 and "has no connection" in result.output

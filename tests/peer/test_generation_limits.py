@@ -7,20 +7,21 @@ import string
 import numpy as np
 import pytest
 
-from pushsum import CredentialsError, fetch_estimate, sign_generation
+from pushsum import fetch_estimate, sign_generation
 from pushsum.fleet.document_gossip import DocumentGossip
 from pushsum.tensors.schema import MAX_TENSOR_COUNT
 from tests.peer.support import create_model, is_near, wait_until
 from tests.peer.test_restored_authority import wait_for_next_signing_time
 
 
-@pytest.mark.xfail(reason="H33", strict=True, raises=CredentialsError)
 def test_a_schema_with_incompressible_names_is_published(swarm, open_peer):
     rng = random.Random(0)
     names = ("".join(rng.choices(string.ascii_letters, k=200)) for _ in range(MAX_TENSOR_COUNT))
     model = dict.fromkeys(names, np.ones(1, np.float32))
     generation = sign_generation(swarm.directory, model)
-    assert open_peer(model=model).install_generation(generation) == 1
+    with open_peer("seed", model=model) as seed:
+        assert seed.install_generation(generation) == 1
+    assert open_peer("seed", model=model).get_estimate().generation == 1
 
 
 @pytest.mark.xfail(reason="W39", raises=AssertionError)

@@ -18,6 +18,7 @@ from pushsum import (
     PeerUnavailableError,
     StaleUpdateError,
     UpdateConflictError,
+    sign_generation,
 )
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.http_server import MAX_CONNECTION_COUNT
@@ -223,3 +224,21 @@ def test_form_encoded_retry_of_an_id_with_a_space_applies_once(client, http_clie
     assert (receipt["update_id"], client.get_status().update_count) == ("a b", 1)
     client.submit_update(DELTA, update_id="a+b")
     assert http_client.get("/v1/receipt?update_id=a+b").json()["update_index"] == 2
+
+
+@without_seeds
+def test_an_update_without_a_generation_is_checked_against_the_last_http_read(swarm, client, http_client):
+    def post_update(update_id):
+        return http_client.post(f"/v1/updates?update_id={update_id}", content=safetensors.numpy.save(DELTA)).json()
+
+    client.get_estimate()
+    client.install_generation(sign_generation(swarm.directory, MODEL))
+    assert post_update("unread")["generation"] == 1
+    http_client.get("/v1/estimate")
+    client.install_generation(sign_generation(swarm.directory, MODEL))
+    client.get_estimate()
+    assert post_update("unread")["generation"] == 1
+    assert post_update("old").get("error_type") == "StaleUpdateError"
+    assert Client(client.socket_path).submit_update(DELTA, update_id="other").generation == 2
+    http_client.get("/v1/estimate")
+    assert post_update("new")["generation"] == 2

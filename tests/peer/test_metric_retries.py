@@ -24,3 +24,22 @@ def test_an_invalid_or_reused_metric_id_is_refused(open_peer):
     for metric_id in ("first", "", "x" * 65, 1):
         with pytest.raises(InvalidInputError, match="metric_id"):
             peer.record_metric("loss", 2, metric_id=metric_id)
+
+
+@pytest.mark.parametrize(
+    "is_killed", [False, pytest.param(True, marks=pytest.mark.xfail(reason="W12", strict=True, raises=AssertionError))]
+)
+def test_a_retry_after_a_restart_is_ignored(open_peer, monkeypatch, is_killed):
+    added_means = []
+
+    def record_addition(total, added):
+        added_means.append(added.mean)
+        return total
+
+    monkeypatch.setattr("pushsum.fleet.metrics_recorder.combine_values", record_addition)
+    if is_killed:
+        monkeypatch.setattr(MetricRecorder, "encode_ids", lambda _: b"")
+    for value in (11, 11, 12, 11):
+        with open_peer("phone") as peer:
+            peer.record_metric("loss", value, metric_id="first")
+    assert added_means == [11, 12]

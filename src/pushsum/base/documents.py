@@ -18,6 +18,8 @@ from pushsum.errors import CredentialsError
 
 # About 14,000 revoked devices with one certificate each.
 MAX_DOCUMENT_SIZE_BYTES = 2**20
+# A generation has the compressed schema, and must fit in one frame.
+_MAX_GENERATION_SIZE_BYTES = 16 * 2**20 - 4096
 # The revocation lists with entries that the newest one lacks: full ones, and those of another swarm directory.
 OTHER_LIST_PATTERN = "revocations-*.crl"
 # Exact in JSON and as a Prometheus gauge.
@@ -39,6 +41,10 @@ class DocumentKind(enum.IntEnum):
     def file_name(self) -> str:
         """The name in a swarm directory and in a data directory."""
         return ("revocations.crl", "settings.signed", "generation.signed")[self]
+
+    @property
+    def max_size_bytes(self) -> int:
+        return _MAX_GENERATION_SIZE_BYTES if self is DocumentKind.GENERATION else MAX_DOCUMENT_SIZE_BYTES
 
     @property
     def label(self) -> str:
@@ -74,8 +80,8 @@ def compute_name_serial_number(device_name: str) -> int:
 
 def parse_document(kind: DocumentKind, data: bytes) -> SignedDocument:
     """Parse a CRL in the layout that the authority writes (RFC 5280, section 5.1)."""
-    if len(data) > MAX_DOCUMENT_SIZE_BYTES:
-        raise CredentialsError(f"the signed {kind.label} exceeds the limit of {MAX_DOCUMENT_SIZE_BYTES} bytes")
+    if len(data) > kind.max_size_bytes:
+        raise CredentialsError(f"the signed {kind.label} exceeds the limit of {kind.max_size_bytes} bytes")
     try:
         (signed_list,) = _split_elements(data)
         body, _algorithm, _signature = _split_elements(signed_list)

@@ -32,10 +32,14 @@ def deliver_document(
             "No peer has it yet. Repeat the command with --socket, or copy the file to any peer's machine and run:\n"
             f"  curl --unix-socket SOCKET -T {path and path.name} 'http://localhost/v1/{route}'"
         )
+    # New settings end all connections for a moment.
+    is_connected = Client(socket_path).get_status().connection_count > 0
     number, label = install(Client(socket_path)), document.kind.label
     if number is not None and number > document.number:
         raise InvalidInputError(
             f"the peer ignored {label} {document.number}, because it has {label} {number}; "
             f"the swarm directory is an old copy, so repeat the command with --number {number + 1}"
         )
+    if not is_connected:
+        return "The peer has installed it, but is dormant or has no connection. It passes it on once it connects."
     return "The peer has installed it and passes it on."

@@ -9,7 +9,7 @@ The core neither verifies nor stores a document. The driver takes each delivery,
 
 from collections.abc import Iterable
 
-from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES, DocumentKind, SignedDocument
+from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.errors import ProtocolError
 from pushsum.overlay.connection import Connection
 from pushsum.overlay.connections import Connections
@@ -77,8 +77,8 @@ class DocumentGossip:
 
     def handle_delivery(self, connection: Connection, delivery: DocumentDelivery) -> None:
         """Queue `delivery` for the driver, or raise ProtocolError if it is too large."""
-        if len(delivery.data) > MAX_DOCUMENT_SIZE_BYTES:
-            raise ProtocolError(f"a document has at most {MAX_DOCUMENT_SIZE_BYTES} bytes, got {len(delivery.data)}")
+        if len(delivery.data) > (max_size_bytes := delivery.kind.max_size_bytes):
+            raise ProtocolError(f"a document has at most {max_size_bytes} bytes, got {len(delivery.data)}")
         self._unverified.append((connection.connection_id, delivery))
 
     def _get_number(self, kind: DocumentKind) -> int:

@@ -1,6 +1,7 @@
 """Validates the application's metrics, and keeps their weighted means until they are taken."""
 
 import contextlib
+import hashlib
 import numbers
 from collections import OrderedDict
 from typing import Any, SupportsFloat
@@ -21,6 +22,8 @@ OMITTED_NAMES_WARNING = (
 )
 ZERO_VALUE = MetricValue(0.0, 0.0)
 _MAX_ID_COUNT = 10_000
+_DIGEST_SIZE_BYTES = 8
+MAX_ENCODED_IDS_SIZE_BYTES = _MAX_ID_COUNT * _DIGEST_SIZE_BYTES
 
 
 class MetricRecorder:
@@ -29,6 +32,8 @@ class MetricRecorder:
         self._values: dict[str, MetricValue] = {}
         # By name and `metric_id`, oldest first.
         self._recent_values: OrderedDict[tuple[str, str], MetricValue] = OrderedDict()
+        # The digests of earlier runs' calls with a `metric_id`, oldest first.
+        self._earlier_digests: dict[bytes, None] = {}
 
     def record_value(
         self, name: str, value: SupportsFloat, example_count: SupportsFloat, metric_id: str | None = None
@@ -46,10 +51,21 @@ class MetricRecorder:
                 raise InvalidInputError(
                     f"metric_id {metric_id!r} of metric {name!r} was used for {previous}, got {added}"
                 )
+            if _compute_call_digest(name, metric_id, added) in self._earlier_digests:
+                return
             self._recent_values[name, metric_id] = added
             if len(self._recent_values) > _MAX_ID_COUNT:
                 self._recent_values.popitem(last=False)
         self._values[name] = combine_values(self._values.get(name, ZERO_VALUE), added)
+
+    def encode_ids(self) -> bytes:
+        """Return what `restore_ids` needs to ignore retries in a later run, or nothing if this run has no new id."""
+        digests = [_compute_call_digest(*key, value) for key, value in self._recent_values.items()]
+        return b"".join([*self._earlier_digests, *digests][-_MAX_ID_COUNT:]) if digests else b""
+
+    def restore_ids(self, data: bytes) -> None:
+        offsets = range(0, len(data), _DIGEST_SIZE_BYTES)
+        self._earlier_digests = dict.fromkeys(data[offset : offset + _DIGEST_SIZE_BYTES] for offset in offsets)
 
     def take_values(self) -> dict[str, MetricValue]:
         """Return what was recorded since the last call."""
@@ -92,6 +108,11 @@ def convert_metric(name: str, value: SupportsFloat, example_count: SupportsFloat
             f"got {example_count!r:.100}"
         )
     return MetricValue(mean, count)
+
+
+def _compute_call_digest(name: str, metric_id: str, value: MetricValue) -> bytes:
+    text = f"{name}\n{metric_id}\n{value.mean!r}\n{value.example_count!r}"
+    return hashlib.shake_128(text.encode()).digest(_DIGEST_SIZE_BYTES)
 
 
 def _convert_scalar(value: Any) -> float | None:

@@ -304,7 +304,7 @@ class Authority:
 
     def _read_document(self, kind: DocumentKind, file_name: str | None = None) -> SignedDocument:
         path = self._directory / (file_name or kind.file_name)
-        return parse_document(kind, read_small_file(path, MAX_DOCUMENT_SIZE_BYTES))
+        return parse_document(kind, read_small_file(path, kind.max_size_bytes))
 
     def _find_document(self, kind: DocumentKind) -> SignedDocument | None:
         return self._read_document(kind) if os.path.lexists(self._directory / kind.file_name) else None

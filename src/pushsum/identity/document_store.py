@@ -9,7 +9,6 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from pushsum.base.documents import (
-    MAX_DOCUMENT_SIZE_BYTES,
     OTHER_LIST_PATTERN,
     DocumentKind,
     SignedDocument,
@@ -171,7 +170,7 @@ class DocumentStore:
 
     def load_document(self, kind: DocumentKind, path: Path) -> SignedDocument:
         try:
-            document = parse_document(kind, read_small_file(path, MAX_DOCUMENT_SIZE_BYTES))
+            document = parse_document(kind, read_small_file(path, kind.max_size_bytes))
             self.verify_document(document)
         except InvalidInputError as error:
             raise CredentialsError(

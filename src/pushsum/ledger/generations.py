@@ -15,7 +15,7 @@ from pushsum.serialization import DecodeError, Serializer
 from pushsum.tensors.schema import MAX_PARAMETER_COUNT, MAX_SCHEMA_SIZE_BYTES, TensorSchema
 from pushsum.tensors.stripes import choose_stripe_count, split_stripes
 
-MAX_GENERATION_FILE_SIZE_BYTES = 8 * MAX_PARAMETER_COUNT + 8 * MAX_DOCUMENT_SIZE_BYTES
+MAX_GENERATION_FILE_SIZE_BYTES = 8 * MAX_PARAMETER_COUNT + 2 * DocumentKind.GENERATION.max_size_bytes
 _FILE_MAGIC = b"pushsumG"
 _CONTENT_SERIALIZER: Serializer[tuple[TensorSchema, tuple[str, ...]]] = Serializer(
     tuple[TensorSchema, tuple[str, ...]], MAX_SCHEMA_SIZE_BYTES

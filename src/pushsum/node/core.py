@@ -13,6 +13,7 @@ from pushsum.base import tuning
 from pushsum.base.arrays import Array, Buffer, Tensors
 from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.errors import PeerStateError, UpdateConflictError
+from pushsum.fleet.metrics_recorder import MetricRecorder
 from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.fleet.signed_settings import decode_settings
 from pushsum.ledger import audit
@@ -309,6 +310,10 @@ class PeerCore:
     def record_bytes_sent(self, byte_count: int) -> None:
         """Report, for the fleet metrics, that this run has sent `byte_count` bytes."""
         self._protocol.metrics.record_bytes_sent(byte_count)
+
+    @property
+    def metric_recorder(self) -> MetricRecorder:
+        return self._protocol.metrics.recorder
 
     def record_metric(self, name: str, value: float, example_count: float, metric_id: str | None = None) -> None:
         self._protocol.metrics.recorder.record_value(name, value, example_count, metric_id)

@@ -10,7 +10,17 @@ from pushsum.errors import InvalidInputError
 from pushsum.peer.api_formats import RECEIPT
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes
-from pushsum.peer.operations import OPERATIONS, RECEIPT_HEADER, REQUIRED, SUBMIT_UPDATE, Encoding, Operation, Parameter
+from pushsum.peer.operations import (
+    CLIENT_HEADER,
+    OPERATIONS,
+    RECEIPT_HEADER,
+    REQUIRED,
+    SUBMIT_UPDATE,
+    Encoding,
+    Operation,
+    Parameter,
+)
+from pushsum.results import Estimate
 
 _JSON_TYPES: dict[Encoding, tuple[type, ...]] = {
     Encoding.BOOL: (bool,),
@@ -24,6 +34,8 @@ class ApiServer:
 
     def __init__(self, driver: PeerDriver) -> None:
         self._driver = driver
+        # Of the last estimate that a caller other than a `Client` has read. It is the default for their updates.
+        self._read_generation: int | None = None
         self.metrics_routes: Routes = {"GET /metrics": Route(self._get_metrics)}
         self.routes: Routes = {**{each.route: self._create_route(each) for each in OPERATIONS}, **self.metrics_routes}
 
@@ -45,9 +57,14 @@ class ApiServer:
         for parameter in operation.parameters:
             if parameter.encoding is not Encoding.BODY:
                 arguments[parameter.name] = await self._decode_argument(parameter, request)
+        is_client = CLIENT_HEADER in request.headers
         if operation is SUBMIT_UPDATE:
             arguments["form_id"] = request.form_parameters["update_id"]
+            if arguments["generation"] is None and not is_client:
+                arguments["generation"] = self._read_generation
         result = await self._driver.execute_operation(operation, operation.convert_arguments(arguments))
+        if isinstance(result, Estimate) and not is_client:
+            self._read_generation = result.generation
         if result is None:
             return Response(status=HTTPStatus.NO_CONTENT)
         return Response(operation.result_format.encode(result), operation.result_format.content_type)

@@ -19,7 +19,7 @@ from pushsum.errors import PeerUnavailableError
 from pushsum.peer.api_formats import RECEIPT, Arguments
 from pushsum.peer.config import check_path, check_timeout
 from pushsum.peer.front_end import FrontEnd
-from pushsum.peer.operations import RECEIPT_HEADER, Encoding, Operation
+from pushsum.peer.operations import CLIENT_HEADER, RECEIPT_HEADER, Encoding, Operation
 from pushsum.peer.unix_socket import connect_unix_socket
 
 T = TypeVar("T")
@@ -48,7 +48,7 @@ class Client(FrontEnd):
     def _execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:
         parts, sizes = operation.request_format.encode(arguments)
         parameters = {name: str(size) for name, size in sizes.items()}
-        headers = []
+        headers = [(CLIENT_HEADER, b"1")]
         for parameter in operation.parameters:
             if parameter.encoding is not Encoding.BODY and (value := arguments[parameter.name]) is not None:
                 parameters[parameter.name] = _encode_argument(value, parameter.encoding)

@@ -47,6 +47,7 @@ from pushsum.peer.interface import (
     DefaultTimeout,
     compute_timeout_extension_s,
 )
+from pushsum.peer.metric_ids import load_metric_ids, save_metric_ids
 from pushsum.peer.operations import Operation
 from pushsum.peer.system_clock import read_clock
 from pushsum.peer.worker import Worker
@@ -355,6 +356,8 @@ class PeerDriver:
         self._resources.callback(core.release_memory)
         # It runs after the last batch, and while the directory is still locked.
         self._resources.callback(self._discard_refused_join, core, data_directory)
+        load_metric_ids(core.metric_recorder, data_directory)
+        self._resources.callback(save_metric_ids, core.metric_recorder, store, data_directory.absolute())
         if config.rebase is not None:
             core.configure_rebase(now, is_enabled=config.rebase)
         await run(self._record_initial_model, core, config)

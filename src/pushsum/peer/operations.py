@@ -26,6 +26,8 @@ T_co = TypeVar("T_co", covariant=True)
 REQUIRED = object()
 # Holds a `Receipt` as JSON. Unlike a query parameter, it is ignored by a peer of an earlier release.
 RECEIPT_HEADER = b"pushsum-receipt"
+# Marks the requests of a `Client`, which tracks the generation of its own reads.
+CLIENT_HEADER = b"pushsum-client"
 # The log would read it back as one character.
 _SURROGATE_PAIR_PATTERN = re.compile(r"[\ud800-\udbff][\udc00-\udfff]")
 
