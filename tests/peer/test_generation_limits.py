@@ -7,9 +7,9 @@ import string
 import numpy as np
 import pytest
 
-from pushsum import fetch_estimate, sign_generation
+from pushsum import CredentialsError, fetch_estimate, sign_generation
 from pushsum.fleet.document_gossip import DocumentGossip
-from pushsum.tensors.schema import MAX_TENSOR_COUNT
+from pushsum.tensors.schema import MAX_NAME_LENGTH, MAX_TENSOR_COUNT
 from tests.peer.support import create_model, is_near, wait_until
 from tests.peer.test_restored_authority import wait_for_next_signing_time
 
@@ -22,6 +22,13 @@ def test_a_schema_with_incompressible_names_is_published(swarm, open_peer):
     with open_peer("seed", model=model) as seed:
         assert seed.install_generation(generation) == 1
     assert open_peer("seed", model=model).get_estimate().generation == 1
+
+
+@pytest.mark.xfail(reason="H33", strict=True, raises=CredentialsError)
+def test_the_largest_schema_with_incompressible_names_is_signed(swarm):
+    rng, characters = random.Random(0), list(filter(str.isprintable, map(chr, range(0x100, 0x32000))))
+    names = ("".join(rng.choices(characters, k=MAX_NAME_LENGTH)) for _ in range(MAX_TENSOR_COUNT))
+    assert sign_generation(swarm.directory, dict.fromkeys(names, np.ones(1, np.float32)))
 
 
 @pytest.mark.xfail(reason="W39", raises=AssertionError)
