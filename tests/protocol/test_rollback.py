@@ -53,6 +53,22 @@ def test_a_late_conflict_becomes_a_debt_that_is_paid():
     assert (audit.live_weight, audit.owed_weight) == (3, 0)
 
 
+def test_a_debt_is_paid_in_few_shares_if_no_member_has_a_surplus():
+    swarm = create_swarm_with_old_disk()
+    swarm.network.set_partition("bc")
+    swarm.devices["a"].start()
+    add_peer(swarm, "d")
+    swarm.run_rounds(8)
+    complete_handover(swarm, "a", is_permanent=False)
+    swarm.destroy_disk("d")
+    swarm.network.heal()
+    swarm.devices["a"].start()
+    wait_until(swarm, lambda: swarm.devices["a"].state.holding.weight < 0)
+    initial_count = swarm.oracle.record_counts["ShareCommitted"]
+    wait_until(swarm, lambda: swarm.devices["a"].state.holding.weight == 0)
+    assert swarm.oracle.record_counts["ShareCommitted"] - initial_count < 30
+
+
 def test_the_successor_of_a_restored_copy_pays_its_debt():
     swarm = create_swarm("abc")
     swarm.devices["a"].stop()

@@ -141,6 +141,8 @@ class Coordinator(Component):
             self._is_changed = False
             self._configuration = self._rebuild(own, is_current)
         has_surplus = own.member.weight > self._configuration.by_peer_id[own.member.contact.peer_id].target_weight
+        if may_send_weight and not self._is_changed:
+            self._pay_debts(self._configuration)
         if may_send_weight and has_surplus and not self._is_changed:
             self._give_weight(own.member, self._configuration)
         return self._configuration
@@ -283,16 +285,27 @@ class Coordinator(Component):
                 report = CoordinatorReport(update, *status, None, mixed_round)
             self._connections.send(connection, reports.setdefault(id(update), report))
 
+    def _pay_debts(self, configuration: GroupConfiguration) -> None:
+        """Pay the members' debts from all held weight. The surplus alone shrinks with the debt, and never covers it."""
+        for member in configuration.members[1:] if configuration.group_id == self._group_id else ():
+            if member.weight < 0 <= member.target_weight:
+                self._send_weight(member, min(self._state.holding.weight, -member.weight))
+
+    def _send_weight(self, member: Member, weight: int) -> bool:
+        """Commit `weight` units to `member` if that is possible now. Return whether it was."""
+        digest = self._entries[member.contact.peer_id].estimate_digest
+        is_sent = weight > 0 and digest is not None and self._weight_sender.send_weight(member, weight, digest)
+        self._is_changed |= is_sent
+        return is_sent
+
     def _give_weight(self, own: Member, configuration: GroupConfiguration) -> None:
         if configuration.group_id != self._group_id:
             return
         surplus = own.weight - configuration.members[0].target_weight
         for member in sorted(configuration.members[1:], key=lambda each: each.weight >= each.joined_weight):
             weight = min(surplus, member.target_weight - member.weight)
-            digest = self._entries[member.contact.peer_id].estimate_digest
-            if weight > 0 and digest is not None and self._weight_sender.send_weight(member, weight, digest):
+            if self._send_weight(member, weight):
                 surplus -= weight
-                self._is_changed = True
 
     def _add_outflow(self, member: Member, sign: int) -> Member:
         outflow = self._writer.state.ledger.compute_outflow(member.contact.incarnation)
