@@ -11,7 +11,7 @@ from tests.protocol.support import assert_converges_to, create_swarm, list_owner
         ("cdefghijkl", False),
         ("cdefghijkl", True),
         ("ghijkl", False),
-        pytest.param("ghijkl", True, marks=pytest.mark.xfail(reason="W62", raises=AssertionError)),
+        ("ghijkl", True),
         ("l", False),
     ],
 )
@@ -47,6 +47,24 @@ def test_a_step_counts_at_its_size_if_members_were_uninstalled_before_its_upload
     swarm.run_rounds(40)
     assert_converges_to(swarm, start_value + 1)
     assert swarm.devices["a"].get_status().mixed_update_index == 2
+
+
+@pytest.mark.xfail(reason="W62", strict=True, raises=AssertionError)
+def test_a_step_that_is_pending_with_a_rebase_counts_at_its_size():
+    swarm = create_swarm("abcdefghijkl")
+    start_value = 1 + submit_update(swarm, "f", 1.0, as_step=True).scale / 12
+    assert_converges_to(swarm, start_value)
+    swarm.network.set_offline("f", True)
+    swarm.run_rounds(0.2)
+    submit_update(swarm, "f", 1.0, as_step=True)
+    for name in "ijkl":
+        swarm.devices[name].stop()
+    swarm.run_rounds(6)
+    submit_update(swarm, "a", 0.001)
+    swarm.run_rounds(4)
+    swarm.network.heal()
+    swarm.run_rounds(20)
+    assert swarm.devices["a"].get_estimate().tensors["w"].max() <= start_value + 1.01
 
 
 @pytest.mark.xfail(reason="H62", strict=True)

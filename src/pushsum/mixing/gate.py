@@ -194,11 +194,12 @@ class MixingGate(MixingComponent):
         if is_withheld:
             # It may be a leaver's provisional mass, which the estimate already reflects.
             group_weight -= self._group.configuration.provisional_weight
-        if weight <= to_float(group_weight) * (1 if is_withheld and not is_overdue else MAX_MAGNIFICATION):
+        max_magnification = 1 if is_withheld and not is_overdue else MAX_MAGNIFICATION
+        if weight <= to_float(group_weight) * max_magnification:
             return {}
         # This peer's own updates stay here, and its group merges to get their weight. No group seeks a leaver's.
         is_own = is_withheld and weight <= to_float(self._state.joined_weight)
-        if not is_own and (parts := self._heavy_shares.divide_share(weight)):
+        if not is_own and (parts := self._heavy_shares.divide_share(weight, max_magnification)):
             return parts
         self._credit_refused_at = self._clock.now
         return Wait(WaitReason.HEAVY_SHARE)

@@ -49,14 +49,17 @@ class HeavyShares(MixingComponent):
         member_ids = self._group.configuration.by_peer_id
         return [each.summary for each in self._list_recent() if each.summary.coordinator.peer_id not in member_ids]
 
-    def divide_share(self, weight: float) -> dict[Contact, float]:
-        """Return the fractions of a share for `weight` that go to other coordinators, or {} if they lack weight."""
+    def divide_share(self, weight: float, max_magnification: float = MAX_MAGNIFICATION) -> dict[Contact, float]:
+        """Return the fractions of a share for `weight` that go to other coordinators.
+
+        Return {} if `weight` is over `max_magnification` times the weight of their groups and this peer's.
+        """
         total, weights = to_float(max(0, self._group.configuration.weight)), {}
         for summary in sorted(self.list_other_groups(), key=lambda each: -each.weight):
             if total < weight and self._connections.connect(summary.coordinator) is not None:
                 weights[summary.coordinator] = to_float(summary.weight)
                 total += to_float(summary.weight)
-        is_enough = weight <= MAX_MAGNIFICATION * total
+        is_enough = weight <= max_magnification * total
         return {contact: each / total for contact, each in weights.items()} if is_enough else {}
 
     def _list_recent(self) -> list[_ObservedGroup]:
