@@ -1,13 +1,17 @@
-# W181: a stale peer that suspends enters in one round (open)
+# W181: a stale peer that suspends enters in one round
 
 **Found by.** A language model's independent check under load.
 
 **Symptom.** A peer with half of the weight returned after 50 rounds, and suspended a round later. The others' estimate went 1, 0.94, 0.5. The last value is the target.
 
-**Cause.** A handover uploads all remaining installments at once.
+**Cause.** A handover uploaded all remaining installments at once.
 
-**Fix.** Not attempted. Installments take up to 8 rounds, and a handover must finish in 6. A successor would have to upload them, and would then read the peer's pending updates.
+**Fix.** The installments go on during a handover, for as long as its timeout leaves the time to finish.
 
-**Test.** `test_a_stale_peer_that_suspends_enters_at_the_limited_rate`, expected to fail.
+**Still open.** With a short timeout, such as the default of `suspend`, the rest enters at once. No fix is possible that lets the call succeed:
+a finished `suspend` promises that the others reach the average without that peer, so only they could pace its difference. But the difference
+is one sum with its updates, which `suspend` promises to have published. A timeout instead would leave the weight on a phone that is about to stop.
 
-**Cost.** None.
+**Test.** `test_a_stale_peer_in_a_handover_enters_at_the_limited_rate`. The timeout of 3 rounds is expected to fail.
+
+**Cost.** The handover of a heavy, stale peer takes up to 8 more rounds if its timeout allows that.

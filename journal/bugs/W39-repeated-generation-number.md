@@ -20,3 +20,4 @@ the two tests after it.
 and one that is over an hour ahead of a peer's clock is ignored.
 
 A peer of release 0.3 sends no digests, so it still mixes with another generation of its number.
+Only its upgrade can end that: two such peers decide by the number alone, whatever newer peers send them.

@@ -11,6 +11,9 @@ saved swarm times of doubts, forwarded sums and the heaviest peer kept the old u
 `Hello` of the peer with the new settings. The record `RoundPeriodChanged` converts the saved times. Peers that went on
 mixing with each other in the old period have really had those rounds, and still move the counter.
 
+**Still open.** The two sides have counted different numbers of rounds, so a common counter must jump on one or go back on the other.
+Going back is unsafe for peers that have mixed: their saved doubts and forwarded sums are ordered by swarm time, so a wait could return early.
+
 **Test.** `tests/protocol/test_round_period.py`.
 
 **Cost.** The sleeper's own `swarm_round_index` goes back. One more kind of record.

@@ -41,8 +41,9 @@ class _StripeAccount:
     unspread_weight: float
     # The weight for which the sum is kept.
     sum_weight: float
-    # Like `unspread_weight`, for late mass that is from another group, or that gossip has preceded in its round.
+    # Like `unspread_weight`, for late mass that is from another group, or that gossip has preceded.
     crossed_weight: float = 0.0
+    # Whether gossip may have moved the mean since the last publish at which no member had a correction pending.
     has_gossiped: bool = False
     # When mass of the sum last crossed the group's boundary.
     exchanged_at: float = -math.inf
@@ -121,6 +122,8 @@ class LateMass(MixingComponent):
             self._accounts[index].senders.clear()
         for index in self._group.owned_stripes:
             self._accounts[index].sum_weight = abs(to_float(new.weight))
+            # Installments last for several rounds, in which a previous owner may have gossiped.
+            self._accounts[index].has_gossiped |= new.has_installments
 
     def record_current_estimate(self) -> None:
         self.is_estimate_unverified = False
@@ -209,9 +212,7 @@ class LateMass(MixingComponent):
         account.late_weight = min(account.late_weight + late_weight, MAX_MAGNIFICATION * max_weight)
         account.unspread_weight = min(account.unspread_weight + correction.stale_weight, max_weight)
         if sender_incarnation not in self._counted_at or account.has_gossiped:
-            # A member's stale mass has its own limit, which installments keep to.
-            late_weight -= correction.stale_weight * (sender_incarnation in self._counted_at)
-            account.crossed_weight = min(account.crossed_weight + max(0.0, late_weight), max_weight)
+            account.crossed_weight = min(account.crossed_weight + late_weight, max_weight)
         self._save_flag(account.late_weight)
 
     def take_senders(self, index: int) -> set[int | None]:
@@ -244,8 +245,13 @@ class LateMass(MixingComponent):
     def start_exchange(self, index: int) -> None:
         self._accounts[index].record_exchange(self._clock.now)
 
-    def record_average(self, index: int, own: MeanSummary, partner: MeanSummary, *, was_equal: bool) -> None:
-        """Note that the means `own` and `partner` have become equal. With `was_equal`, no share was needed."""
+    def record_average(
+        self, index: int, own: MeanSummary, partner: MeanSummary, *, was_equal: bool, is_repeat: bool = False
+    ) -> None:
+        """Note that the means `own` and `partner` have become equal. With `was_equal`, no share was needed.
+
+        With `is_repeat`, the two groups last averaged with each other, so both may still differ from a third.
+        """
         account, weight = self._accounts[index], own.weight + partner.weight
         fraction, heaviest_weight = own.weight / weight, self.get_heaviest().weight
         is_outweighed = not was_equal and fraction < tuning.MAX_UNSPREAD_FRACTION
@@ -262,7 +268,10 @@ class LateMass(MixingComponent):
         account.late_weight = max(0.0, account.late_weight - own.late_weight) + late_weight
         account.unspread_weight = max(0.0, account.unspread_weight - own.unspread_weight) + unspread_weight
         account.has_gossiped |= not was_equal
-        crossed_weight = deviation * math.hypot(own.crossed_weight, partner.crossed_weight)
+        if is_repeat:
+            crossed_weight = fraction * (own.crossed_weight + partner.crossed_weight)
+        else:
+            crossed_weight = deviation * math.hypot(own.crossed_weight, partner.crossed_weight)
         account.crossed_weight = max(0.0, account.crossed_weight - own.crossed_weight) + crossed_weight
         self._save_flag(account.late_weight)
 
@@ -271,14 +280,14 @@ class LateMass(MixingComponent):
 
         It also forgets late mass that can no longer magnify. `MixingGate.request_stripe_publish` has the parameters.
         """
-        account, weight = self._accounts[index], to_float(self._group.configuration.weight)
-        heaviest_weight = self.get_heaviest().weight
+        account, group = self._accounts[index], self._group.configuration
+        weight, heaviest_weight = to_float(group.weight), self.get_heaviest().weight
         self._is_diluting = has_partners and swarm_weight >= tuning.DILUTION_FACTOR * heaviest_weight
         if account.withheld_count >= tuning.MAX_WITHHOLDING_ROUNDS:
             account.late_weight = account.unspread_weight = account.crossed_weight = 0.0
         account.unspread_weight *= has_partners
         account.crossed_weight *= has_partners
-        account.has_gossiped = False
+        account.has_gossiped &= group.has_installments or group.has_pending_correction
         account.late_weight *= weight < heaviest_weight
         max_late_fraction = tuning.MAX_UNSPREAD_FRACTION if self._is_diluting else tuning.MAX_LATE_FRACTION
         is_spread = account.unspread_weight <= tuning.MAX_UNSPREAD_FRACTION * weight

@@ -117,6 +117,10 @@ class MaskedSender(MixingComponent):
         spare_s = deadline - self._clock.now - _FULL_WAIT_TIMEOUT_ROUNDS * self._clock.period_s
         self._handover_deadline = deadline - spare_s / 2 if 0 < spare_s < math.inf else deadline
 
+    def compute_flush_time(self) -> float:
+        """Return the value of `Clock.now` from which a handover has no time to keep any pending mass back."""
+        return self._handover_deadline - (tuning.HANDOVER_ROUNDS + 1) * self._clock.period_s
+
     def is_private(self, index: int) -> bool:
         return self._is_enabled and bool(self._state.holding.private_stripe_bits >> index & 1)
 

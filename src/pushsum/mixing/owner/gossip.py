@@ -58,6 +58,8 @@ class _OwnedStripe:
     partners: dict[int, Contact] = field(default_factory=dict)
     # The last partner whose group had at least the heaviest peer's weight.
     heavy_partner_id: int = 0
+    # The partner of the last completed exchange.
+    last_partner_id: int = 0
     exchange: _Exchange | None = None
     swarm_round: int = -1
     start_at: float = 0.0
@@ -268,8 +270,18 @@ class Gossip(MixingComponent):
     def _end_exchange(self, index: int, exchange: _Exchange, partner: MeanSummary | None, *, was_equal: bool) -> bool:
         self._owned[index].exchange = None
         if exchange.summary is not None and partner is not None:
-            self._late_mass.record_average(index, exchange.summary, partner, was_equal=was_equal)
+            self._record_average(index, exchange.partner, exchange.summary, partner, was_equal=was_equal)
         return partner is not None
+
+    def _record_average(
+        self, index: int, partner: Contact, own: MeanSummary, other: MeanSummary, *, was_equal: bool
+    ) -> None:
+        owned = self._owned[index]
+        is_repeat = partner.peer_id == owned.last_partner_id and bool(owned.partners.keys() - {partner.peer_id})
+        owned.last_partner_id = partner.peer_id
+        self._late_mass.record_average(index, own, other, was_equal=was_equal, is_repeat=is_repeat)
+        if is_repeat and own.crossed_weight + other.crossed_weight:
+            owned.unconfirmed_count = max(1, owned.unconfirmed_count)
 
     def _advance_stripe(self, stripe: Stripe, owned: _OwnedStripe) -> None:
         clock = self._clock
@@ -388,7 +400,7 @@ class Gossip(MixingComponent):
                 )
                 data = lattice.encode_points(*exchange.rounded, distances[coded.indexes])
         else:
-            self._late_mass.record_average(stripe.index, *summaries, was_equal=True)
+            self._record_average(stripe.index, connection.contact, *summaries, was_equal=True)
         message = GossipMean(
             stripe.index,
             offer.exchange_id,
@@ -426,7 +438,7 @@ class Gossip(MixingComponent):
             share = MassShare(ShareKind.GOSSIP, CodedBlock(index, correction.weight, data), correction)
             self._transfers.commit(connection.contact, share, Location.SUM)
             self._late_mass.start_exchange(index)
-            self._late_mass.record_average(index, offered, other, was_equal=False)
+            self._record_average(index, connection.contact, offered, other, was_equal=False)
             self._spend_budget(len(data))
             self._counters["gossip_exchanges"] += 1
 
