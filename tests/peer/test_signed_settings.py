@@ -71,7 +71,7 @@ def test_processes_are_killed_while_the_settings_change(tmp_path):
         assert (audit.is_balanced, audit.live_weight) == (True, 4)
 
 
-def test_two_different_versions_with_one_number_are_reported_and_a_higher_one_heals(swarm, open_peer, tmp_path):
+def test_two_different_versions_with_one_number_are_reported_and_a_higher_one_heals(swarm, open_peer, tmp_path, caplog):
     first, second_path = open_peer(value=1), swarm.enroll_device()
     copy_directory = shutil.copytree(swarm.directory, tmp_path / "copy")
     (copy_directory / "swarm.toml").write_text("round_period_s = 0.1")
@@ -80,6 +80,8 @@ def test_two_different_versions_with_one_number_are_reported_and_a_higher_one_he
         second.install_settings(sign_settings(copy_directory))
     second = open_peer("second", credentials=second_path, seeds=[first.address])
     wait_until(lambda: "`pushsum configure` with --number 3" in (first.get_status().last_refusal or ""))
+    # That refusal replaces the handshake's in `last_refusal`.
+    wait_until(lambda: "version 2 has another round_period_s, 0.1;" in caplog.text)
     first.install_settings(sign_settings(swarm.directory, number=3))
     wait_for_average([first, second], 2)
 

@@ -252,8 +252,9 @@ def test_a_punch_replaces_a_tunnel_after_a_transient_failure():
     assert swarm.devices["late"].get_status().reachability == "punchable"
 
 
-def test_tunnels_move_to_a_public_peer_that_joins_later():
-    swarm = create_nat_swarm("home", 5, stripe_count=6)
+@pytest.mark.parametrize("seed", [0, 4])
+def test_tunnels_move_to_a_public_peer_that_joins_later(seed):
+    swarm = create_nat_swarm("home", 5, stripe_count=6, seed=seed)
     for index in range(6):
         add_peer(swarm, f"symmetric{index}", nat_kind="symmetric")
     swarm.run_rounds(5)
@@ -261,8 +262,9 @@ def test_tunnels_move_to_a_public_peer_that_joins_later():
     add_peer(swarm, "second")
     swarm.run_rounds(30)
     relay_counts = [swarm.devices[name].get_status().relay_count for name in ("public", "second")]
+    assert min(relay_counts) >= relay_count / 4 > 0
     # A quarter of the first tunnels were idle, and have been closed.
-    assert sum(relay_counts) >= 0.75 * relay_count > 0
+    assert sum(relay_counts) >= 0.75 * relay_count
     assert min(relay_counts) >= 0.31 * sum(relay_counts)
 
 

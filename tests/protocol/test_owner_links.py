@@ -40,3 +40,10 @@ def test_an_idle_peer_on_a_slow_link_gives_up_its_stripes(upload_mode):
     # A peer that has left its group to catch up owns the stripes of its group of one.
     group = get_protocol(swarm, find_coordinator(swarm, "slow")).mixer.configuration
     assert swarm.devices["slow"].state.ledger.peer_id not in group.owner_ids or len(group.members) == 1
+
+    def has_dropped_stripes():
+        status = swarm.devices["slow"].get_status()
+        return status.owned_stripe_count == 0 or status.group_size == 1
+
+    # On the slow link, that configuration is queued behind the payloads of the earlier ones.
+    wait_until(swarm, has_dropped_stripes, 60)

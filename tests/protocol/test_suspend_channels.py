@@ -32,6 +32,7 @@ from tests.protocol.support import (
     list_owners,
     restart_peer,
     send_message,
+    start_group,
     submit_update,
     wait_until,
 )
@@ -506,6 +507,38 @@ def test_a_suspend_expects_shares_from_a_trainer_that_is_cut_off():
     swarm.run_rounds(15)
     swarm.network.heal()
     assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("delay_rounds", [0, 10])
+def test_a_suspend_expects_shares_from_the_new_owner_of_a_partition(delay_rounds):
+    """With `delay_rounds=0`, the peer withdraws before its group has dropped the member that is cut off."""
+    swarm = create_swarm("abcdef", stripe_count=1, upload_mode="plain", round_period_s=0.4)
+    *_, phone, member = sorted(swarm.devices.keys() - {find_coordinator(swarm, "a"), *list_owners(swarm)})
+    # As in a large group, whose members have exchanged no message while it formed.
+    get_protocol(swarm, phone).senders.clear()
+    get_protocol(swarm, phone).membership.advance = lambda: None
+    swarm.network.set_partition([member])
+    # The member takes over before it has found the other members unreachable.
+    mixer = get_protocol(swarm, member).mixer
+    others = [each for each in mixer.configuration.members if find_name(swarm, each.contact.peer_id) != member]
+    swarm.devices[member].call(lambda core, now: start_group(mixer, others, [mixer._contact.peer_id]))
+    submit_update(swarm, member, 6.0)
+    swarm.run_rounds(delay_rounds)
+    complete_handover(swarm, phone, is_permanent=False)
+    swarm.run_rounds(15)
+    assert swarm.devices[phone].state.ledger.peer_id in get_protocol(swarm, member).senders.list_open_receivers()
+    swarm.destroy_disk(phone)
+    swarm.network.heal()
+    assert_converges_to(swarm, 2.0)
+
+
+def test_a_suspend_asks_the_members_to_which_it_is_not_connected():
+    swarm = create_swarm("abcdefghijklmnop", stripe_count=1)
+    swarm.run_rounds(20)
+    phone = max(swarm.devices.keys() - {find_coordinator(swarm, "a"), *list_owners(swarm)})
+    assert len(list(get_protocol(swarm, phone).connections)) < 15
+    complete_handover(swarm, phone, is_permanent=False)
+    assert not swarm.devices[phone].state.ledger.inbox_successors
 
 
 @pytest.mark.parametrize("mixing", MIXING_MODES)

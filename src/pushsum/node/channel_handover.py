@@ -64,9 +64,12 @@ class ChannelHandover(Component):
     def _has_senders(self) -> bool:
         return self._senders.expected_since < math.inf
 
-    def start(self, candidates: Sequence[Contact]) -> None:
-        """Begin after a withdrawal whose successors are `candidates`."""
+    def start(self, candidates: Sequence[Contact], *, is_permanent: bool) -> None:
+        """Begin after a withdrawal whose successors are `candidates`. With `is_permanent`, all inboxes pass anyway."""
         self._candidates, self._is_active, self._keeps_dependent_inboxes = candidates, {}, False
+        self._senders.add_former_members(())
+        if not is_permanent:
+            self._senders.connect_to_senders()
         self._request_ids = range(self._senders.take_request_id(), 0)
         self._request_at = self._clock.now
         self._reply_deadline = self._search_at = self._clock.now + self._connections.timeouts.unqueued_reply_s

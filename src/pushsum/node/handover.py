@@ -99,7 +99,7 @@ class Handover(Component):
         self.blocker = _UNACKNOWLEDGED_BLOCKER
         self._keeps_pending_mass = mixer.has_group and mixer.get_status().is_waiting_for_weight
         self._withdrawal = mixer.withdraw(is_permanent=is_permanent)
-        self.channels.start(self._withdrawal.successors)
+        self.channels.start(self._withdrawal.successors, is_permanent=is_permanent)
         return HandoverEvent.WITHDRAWN
 
     def save_departure(self, *, is_permanent: bool) -> DepartureNotice:

@@ -1,7 +1,8 @@
 """Which neighbor should relay a tunnel, and when to look for a better route.
 
 A tunnel is opened as soon as any relay is found, and in a new group only the coordinator and public peers are connected
-to both ends. So the end that opened it reviews its route, at intervals that grow with its age.
+to both ends. So the end that opened it reviews its route, at intervals that grow with its age, and when a public member
+has newly connected.
 """
 
 from pushsum.base import tuning
@@ -44,6 +45,9 @@ class RelaySelection(Component):
         tunnels = [each for each in self._connections if each.is_relayed and each.is_outbound]
         self._reviewed_at = {each: self._reviewed_at.get(each, each.opened_at) for each in tunnels}
         member_ids = self._list_member_ids()
+        public = (each for each in self._connections if each.contact.address and each.contact.peer_id in member_ids)
+        # By this time, the other end of a tunnel has connected to that relay too.
+        ready_times = {each: each.opened_at + timeouts.new_member_s for each in public if not each.is_relayed}
         for tunnel, reviewed_at in self._reviewed_at.items():
             carrier = self._connections.find_carrier(tunnel)
             is_full = carrier is not None and carrier.load >= tuning.FULL_LOAD
@@ -53,8 +57,12 @@ class RelaySelection(Component):
             interval_s = min(
                 max(min_interval_s, tuning.TUNNEL_REVIEW_AGE_FACTOR * (reviewed_at - tunnel.opened_at)), max_interval_s
             )
+            has_new_relay = carrier is not None and any(
+                reviewed_at < ready_at <= now and self.is_better(relay, carrier, tunnel.contact)
+                for relay, ready_at in ready_times.items()
+            )
             # What is in transit on a replaced tunnel must be sent again.
-            if now >= reviewed_at + interval_s and (is_full or not tunnel.requests):
+            if (has_new_relay or now >= reviewed_at + interval_s) and (is_full or not tunnel.requests):
                 due.append(tunnel)
         due = self._rng.sample(due, max(0, min(len(due), max_count)))
         self._reviewed_at |= dict.fromkeys(due, now)

@@ -1,7 +1,8 @@
 """The peers that may yet commit a share to this incarnation.
 
 A peer commits shares without asking: an owner to each member that it counts, and a partner in answer to a message that
-it may read only after a pause. So each peer that this one has mixed with is expected to, until it has said otherwise.
+it may read only after a pause. Any member can become an owner, with the last configuration that it got before a
+partition. So each peer that this one has mixed with, or shared a group with, is expected to, until it says otherwise.
 No length of silence ends that. The senders of a run that ended without a handover are unknown, so its inboxes stay open
 until a successor has them. They also do once an expected sender restarts, since it may have passed its outbox on.
 
@@ -18,7 +19,7 @@ from pushsum.ledger.records import ConnectedSinceSet
 from pushsum.ledger.shares import Contact
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
-from pushsum.wire.configuration import GroupConfiguration, Member
+from pushsum.wire.configuration import Member
 from pushsum.wire.messages import DepartureNotice, IdleReply, IdleRequest
 
 # A sender is asked after this long without a message, which is before its connection is closed as idle.
@@ -31,8 +32,7 @@ class _Activity(NamedTuple):
     request_id: int
     # The saved local time at which the sender was first expected.
     expected_since: float
-    # The sender's.
-    incarnation: int
+    contact: Contact
 
 
 class ExpectedSenders(Component):
@@ -90,9 +90,7 @@ class ExpectedSenders(Component):
     def add_sender(self, contact: Contact) -> None:
         known = self._find_activity(contact)
         since = known.expected_since if known else self._state.clock.local_time
-        self._activities[contact.peer_id] = _Activity(
-            self._clock.now, self.take_request_id(), since, contact.incarnation
-        )
+        self._activities[contact.peer_id] = _Activity(self._clock.now, self.take_request_id(), since, contact)
 
     def handle_departure(self, contact: Contact, notice: DepartureNotice) -> None:
         if self._find_activity(contact) is None:
@@ -121,12 +119,20 @@ class ExpectedSenders(Component):
             if contact.incarnation not in known and contact.peer_id != self._state.ledger.peer_id:
                 self.add_sender(contact)
 
-    def add_lost_trainers(self, group: GroupConfiguration) -> None:
-        """Add the members with steps that `group` has lost since the last call. They return parts of a pending step."""
-        previous, self._members = self._members, group.members
-        for member in () if previous is group.members else previous:
-            if member.has_saved_step and member.joined_weight and member.contact.peer_id not in group.by_peer_id:
-                self.add_sender(member.contact)
+    def add_former_members(self, members: tuple[Member, ...]) -> None:
+        """Add the members of the last call that are not in `members`, unless they had handed over their weight."""
+        previous, self._members = self._members, members
+        if previous is members:
+            return
+        kept = {each.contact.incarnation for each in members}
+        for contact in (each.contact for each in previous if each.joined_weight or each.weight):
+            if contact.incarnation not in kept and contact.peer_id != self._state.ledger.peer_id:
+                self.add_sender(contact)
+
+    def connect_to_senders(self) -> None:
+        """Connect to each expected sender, unless an unknown one makes their replies irrelevant."""
+        for activity in self._activities.values() if self._unknown_since == math.inf else ():
+            self._connections.connect(activity.contact)
 
     def start_round(self, departure_timeout_s: float) -> None:
         """Ask the inactive senders that are connected, and merge those that are silent for `departure_timeout_s`."""
@@ -164,7 +170,7 @@ class ExpectedSenders(Component):
     def _find_activity(self, contact: Contact) -> _Activity | None:
         """Return the entry of `contact`. One of another incarnation of that peer becomes an unknown sender."""
         known = self._activities.get(contact.peer_id)
-        if known is not None and known.incarnation != contact.incarnation:
+        if known is not None and known.contact.incarnation != contact.incarnation:
             self._mark_unknown(contact.peer_id)
         return self._activities.get(contact.peer_id)
 
