@@ -33,3 +33,6 @@ An owner of another group that stopped with its gossiped sum diluted the update,
 - 4200137 and dominant 48 (open): a group gave its update to one that was over 100 times heavier, and then took the mean of a third, with 2% of the final coefficient.
 - Dominant 22 and 54 at 9198395 (open; 2 of 43 runs, against 6 of about 42 before): the update was in a returning peer's deferred share, or the peer had
   changed groups before its first one had gossiped.
+- A language model's check showed the first open case with no join: two seeds were down in turn while the phone was suspended. It has an expected failure
+  in `test_absent_peers.py`. Of 1,475 seeds from 7000000 at c4a58ef, 7000713, 7001168 and 7001516 are a weightless peer's rebase, and 7000680 and 7001416 unequal groups.
+  A lower training distance shows that the new estimate lacks something, but nothing shows when it has come back, so a wait on that evidence could not end.

@@ -159,3 +159,19 @@ def test_fuzzed_requests_get_an_answer_or_a_client_error(server):
         format_head("POST /echo", "Transfer-Encoding: chunked") + b"3\r\nabc\r\n0\r\n\r\n",
     ]
     fuzz_parser(send_bytes, samples, LookupError, case_count=600)
+
+
+def test_a_connection_in_the_iteration_of_the_shutdown_logs_no_error():
+    loop_errors = []
+
+    async def connect_and_stop(listener, client):
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: loop_errors.append(context))
+        async with serve_http(listener, {}):
+            await asyncio.sleep(0)
+            client.connect(listener.getsockname())
+            await asyncio.sleep(0)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as client:
+        listener.setblocking(False)
+        asyncio.run(connect_and_stop(listener, client))
+    assert not loop_errors

@@ -120,3 +120,19 @@ def test_an_update_is_not_published_in_a_swarm_that_lacks_all_weight_that_has_it
     phone.start()
     swarm.run_rounds(20)
     assert not is_published(phone, receipt) or get_value(swarm, "phone") > 1.1
+
+
+@pytest.mark.xfail(reason="W2", strict=True, raises=AssertionError)
+def test_an_update_is_not_published_with_a_returned_seed_that_has_never_had_it():
+    swarm = create_swarm("ab")
+    phone = add_peer(swarm, "phone", is_dial_only=True)
+    swarm.run_rounds(5)
+    swarm.devices["b"].stop()
+    swarm.run_rounds(5)
+    receipt = submit_update(swarm, "phone", 2.0)
+    complete_handover(swarm, "phone", is_permanent=False)
+    swarm.devices["a"].stop()
+    swarm.devices["b"].start()
+    phone.start()
+    swarm.run_rounds(20)
+    assert not is_published(phone, receipt) or get_value(swarm, "phone") > 1.1

@@ -221,3 +221,15 @@ def test_disks_with_the_sums_and_open_shares_of_groups_of_one_converge():
         assert not peer.state.holding.sums
         peer.stop()
     assert audit_disks(disks.values()).is_balanced
+
+
+@pytest.mark.xfail(reason="W260", raises=AssertionError)
+def test_a_heavy_adopter_does_not_make_a_magnified_update_permanent():
+    for seed in range(8):
+        swarm = create_swarm("abcdefghi", mixing="pairs", seed=seed)
+        add_peer(swarm, "heavy", weight=100.0)
+        swarm.run_rounds(12)
+        submit_update(swarm, "heavy", 1.0)
+        add_peer(swarm, "new", weight=100.0, adopt=True, seeds=["heavy"])
+        swarm.run_rounds(30)
+        assert read_mean(swarm, "a") < 2.05

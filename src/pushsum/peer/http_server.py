@@ -86,6 +86,8 @@ async def serve_http(listener: socket.socket, routes: Routes) -> AsyncIterator[N
     try:
         yield
     finally:
+        # A queued callback of `sock_accept` would set the result of its cancelled future.
+        asyncio.get_running_loop().remove_reader(listener)
         accept_task.cancel()
         try:
             await asyncio.wait([accept_task, *tasks], timeout=_DRAIN_TIMEOUT_S)
