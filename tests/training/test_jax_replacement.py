@@ -1,5 +1,7 @@
 """Late assignments to `JaxTrainer.params`, and copies of the weights in Optax state."""
 
+import contextlib
+
 import numpy as np
 import pytest
 
@@ -119,3 +121,36 @@ def test_other_state_with_a_copy_in_the_tree_follows_each_load_once(join_trainer
         trainer.params = optax.apply_updates(params, updates), state
         trainer.step()
     assert trainer.mixed_estimate.tensors["0.w"][1] == pytest.approx(1.5)
+
+
+@pytest.mark.parametrize("case", ["state", "marked state", "marked params", "swap"])
+def test_a_restore_of_half_of_the_pair_undoes_no_update(join_trainer, case):
+    optimizer, params = optax.contrib.schedule_free_sgd(0.1), {"w": jnp.zeros(2)}
+    state = optimizer.init(params)
+    trainer = join_trainer((params, state), trainer_class=pushsum.JaxTrainer)
+    trainer.peer.submit_update({"0.w": np.array([0, 5.0])}, update_id="remote")
+    trainer.synchronize()
+    loaded = trainer.params
+    trees = {"marked params": [(params, loaded[1])], "swap": [(params, loaded[1]), loaded]}
+    for tree in trees.get(case, [(loaded[0], state)]):
+        with contextlib.nullcontext() if case == "state" else trainer.replace_weights():
+            trainer.params = tree
+    assert train_schedule_free(trainer, optimizer, [0.0, 0.0])[1] == pytest.approx(5)
+
+
+def test_the_first_step_of_dog_is_not_as_long_as_the_swarms_training(join_trainer):
+    optimizer, params = create_contrib_optimizer("dog"), {"w": jnp.zeros(2)}
+    trainer = join_trainer((params, optimizer.init(params)), trainer_class=pushsum.JaxTrainer)
+    trainer.peer.submit_update({"0.w": np.array([0, 5.0])}, update_id="remote")
+    trainer.synchronize()
+    assert train_schedule_free(trainer, optimizer, [1.0, 0.0])[0] == pytest.approx(0, abs=1e-3)
+
+
+@pytest.mark.xfail(reason="W236", strict=True, raises=AssertionError)
+def test_an_origin_that_is_restored_alone_undoes_no_update(join_trainer):
+    optimizer, params = create_contrib_optimizer("cocob"), {"w": jnp.zeros(2)}
+    trainer = join_trainer((params, optimizer.init(params)), trainer_class=pushsum.JaxTrainer)
+    trainer.peer.submit_update({"0.w": np.array([0, 5.0])}, update_id="remote")
+    trainer.synchronize()
+    trainer.params = trainer.params[0], optimizer.init(params)
+    assert train_schedule_free(trainer, optimizer, [0.0, 0.0])[1] == pytest.approx(5)

@@ -410,3 +410,20 @@ def test_optimizer_state_may_have_any_type(join_trainer, module):
     trainer = join_trainer(module)
     take_steps(trainer, optimizer, 1)
     assert trainer.synchronize()
+
+
+@pytest.mark.parametrize("is_torch", [False, True])
+def test_unknown_state_that_a_step_refreshes_gets_a_load_once(join_trainer, module, is_torch):
+    class RefreshingSGD(torch.optim.Optimizer):
+        def step(self):
+            model["optimizer.old.w"][...] = model["w"]
+
+    model = {"w": module["w"].detach().numpy(), "optimizer.old.w": np.ones(2, np.float32)}
+    optimizer = RefreshingSGD(module.parameters(), {})
+    optimizer.state[module["w"]]["old"] = torch.from_numpy(model["optimizer.old.w"])
+    trainer = join_trainer(module) if is_torch else join_trainer(model, trainer_class=pushsum.Trainer)
+    add_remote_update(trainer, "remote")
+    trainer.synchronize()
+    take_steps(trainer, optimizer, 1)
+    trainer.synchronize()
+    assert model["optimizer.old.w"].tolist() == [1, 6]

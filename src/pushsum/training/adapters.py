@@ -11,10 +11,22 @@ from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.roles import TensorRole, create_initial_state, infer_roles
 from pushsum.training.selection import TensorSelection
-from pushsum.training.weight_copies import ModelStateCopies, check_state_keys, match_state_names
+from pushsum.training.weight_copies import (
+    ModelStateCopies,
+    check_state_keys,
+    is_copy_key,
+    is_origin_key,
+    match_state_names,
+    move_weight_copy,
+)
 
 
 class ModelAdapter(abc.ABC):
+    # The optimizer's copies and their parameters, as of the last `prepare_replacement` or `finish_replacement`.
+    _replaced_values: Tensors | None = None
+    # The origins that the last replacement has loaded. The weights of the same checkpoint may follow them.
+    _loaded_origin_keys: frozenset[str] = frozenset()
+
     @abc.abstractmethod
     def get_roles(self) -> dict[str, TensorRole]:
         """Return the role of every tensor that the model has now, under each of its names."""
@@ -59,13 +71,11 @@ class ModelAdapter(abc.ABC):
         If `is_reset`, a copy does not keep its offset from the weights.
         """
         copies: Tensors = {}
+        self._loaded_origin_keys = frozenset()
         for key, names in self._match_optimizer_state(weights).items():
             state = {name: self.read_tensor(name) for name in names}
             old_weights = {name: self.read_tensor(each) for name, each in names.items()}
             new_weights = {name: weights[each] for name, each in names.items()}
-            # Elsewhere than in Optax's SAM, `cache` is usually a sum of squared gradients.
-            if key.endswith(".cache") and f"{key.removesuffix('cache')}steps_since_sync" in self.get_roles():
-                key = f"{key.removesuffix('cache')}cached_params"
             copies |= self._state_copies.move_subtree(key, state, old_weights, new_weights, is_reset)
         return copies
 
@@ -76,11 +86,32 @@ class ModelAdapter(abc.ABC):
     def finish_load(self) -> None:  # noqa: B027
         """Call after writing the weights of `prepare_load`."""
 
-    def prepare_replacement(self) -> None:  # noqa: B027
+    def prepare_replacement(self) -> None:
         """Call before the application replaces the weights."""
+        names = {name for each in self._match_copies().values() for name in (*each, *each.values())}
+        self._replaced_values = {name: np.array(self.read_tensor(name)) for name in names}
 
-    def finish_replacement(self) -> None:  # noqa: B027
-        """Call after the application has replaced the weights."""
+    def finish_replacement(self) -> None:
+        """Call after the application has replaced the weights. If it has replaced them or a copy, the copy follows."""
+        previous, loaded_keys = self._replaced_values or {}, self._loaded_origin_keys
+
+        def has_changed(names: Collection[str]) -> bool:
+            return not all(np.array_equal(previous[name], self.read_tensor(name)) for name in names)
+
+        for key, names in self._match_copies().items() if previous else ():
+            all_names = (*names, *names.values())
+            if any(name not in previous or previous[name].shape != self.get_shape(name) for name in all_names):
+                continue
+            if (is_new := has_changed(names)) == has_changed(names.values()):
+                continue
+            if key in loaded_keys or (is_new and is_origin_key(key)):
+                self._loaded_origin_keys = self._loaded_origin_keys - {key} | ({key} if is_new else set())
+                continue
+            for name, each in names.items():
+                values, weights = self.read_tensor(name), self.read_tensor(each)
+                self.write_tensor(name, move_weight_copy(key, values, previous[each], weights, is_new=is_new))
+        if previous:
+            self.prepare_replacement()
 
     def record_undone_steps(self, names: Collection[str]) -> None:  # noqa: B027
         """Call when a replacement has taken back steps of the tensors `names`."""
@@ -94,7 +125,15 @@ class ModelAdapter(abc.ABC):
         state_shapes = {name: self.get_shape(name) for name in roles if roles[name] is TensorRole.OPTIMIZER_STATE}
         parameter_shapes = {name: self.get_shape(name) for name in names if roles[name] is TensorRole.PARAMETER}
         local_names = [name for name in roles if roles[name] is TensorRole.LOCAL]
-        return match_state_names(state_shapes, parameter_shapes, local_names)
+        subtrees = match_state_names(state_shapes, parameter_shapes, local_names)
+        # Elsewhere than in Optax's SAM, `cache` is usually a sum of squared gradients.
+        for prefix in [key.removesuffix("cache") for key in subtrees if key.endswith(".cache")]:
+            if f"{prefix}steps_since_sync" in roles:
+                subtrees[f"{prefix}cached_params"] = subtrees.pop(f"{prefix}cache")
+        return subtrees
+
+    def _match_copies(self) -> dict[str, dict[str, str]]:
+        return {key: names for key, names in self._match_optimizer_state(self.get_roles()).items() if is_copy_key(key)}
 
     def set_peer_names(self, names: Collection[str]) -> None:  # noqa: B027
         """Record the tensors that the peer has. A buffer among them is averaged even if its values are not finite."""

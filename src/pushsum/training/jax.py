@@ -18,7 +18,7 @@ class JaxTrainer(BaseTrainer[Any]):
     """Trains a pytree with the swarm. In each step, read `params`, assign the updated tree to it, and call `step()`."""
 
     _adapter: JaxAdapter
-    _has_assigned_params = False
+    _has_assigned_params = _has_trained = False
     # The tree before the first assignment since the last `step`, `synchronize` or `replace_weights` block.
     _previous_tree: Any = None
     # The progress before that assignment, once a block has followed it.
@@ -41,7 +41,17 @@ class JaxTrainer(BaseTrainer[Any]):
                 "start each training step from trainer.params"
             )
         previous_tree = self._adapter.create_tree({})
-        self._adapter.set_tree(tree)
+        # Optimizer state that is assigned alone before any training is from a checkpoint.
+        is_restore = not (self._has_trained or self._adapter.has_deleted_leaf()) and self._adapter.has_same_parameters(
+            tree
+        )
+        if is_restore and not self._replacements.is_replacing:
+            self._adapter.prepare_replacement()
+            self._adapter.set_tree(tree)
+            self._adapter.finish_replacement()
+        else:
+            self._adapter.set_tree(tree)
+            self._has_trained |= not self._replacements.is_replacing
         if self._previous_tree is None and self.step_count and not self._replacements.is_replacing:
             self._previous_tree = previous_tree
         self._has_assigned_params = True

@@ -77,6 +77,22 @@ class JaxAdapter(ModelAdapter):
         self._leaves[name] = self._create_leaf(name, values)
         self.has_unread_write = True
 
+    def finish_replacement(self) -> None:
+        # The application may reverse a swap by assigning a tree that it has read before.
+        has_unread_write = self.has_unread_write
+        super().finish_replacement()
+        self.has_unread_write = has_unread_write
+
+    def has_same_parameters(self, tree: Any) -> bool:
+        leaves, structure = jax.tree_util.tree_flatten(tree)
+        return structure == self._structure and all(
+            leaf is self._leaves[name] or role is not TensorRole.PARAMETER
+            for leaf, (name, role) in zip(leaves, self._structural_roles.items(), strict=True)
+        )
+
+    def has_deleted_leaf(self) -> bool:
+        return any(isinstance(leaf, jax.Array) and leaf.is_deleted() for leaf in self._leaves.values())
+
     def reset_optimizer_state(self) -> None:
         for name in self._initial_state.keys() & self._leaves.keys():
             self.write_tensor(name, self._initial_state[name])

@@ -10,9 +10,10 @@ import torch
 from torch.optim import Optimizer
 
 from pushsum.base.arrays import Array
+from pushsum.training.adapters import sample_values
 from pushsum.training.roles import is_moment
 from pushsum.training.torch_tensors import compute_digest, describe_unsupported, read_sample, read_values, write_values
-from pushsum.training.weight_copies import is_copy_key, is_origin_key, is_weight_copy
+from pushsum.training.weight_copies import includes_moves, is_copy_key, is_origin_key, is_weight_copy
 
 # State of the optimizers in `torch.optim` that is neither a moment nor a copy, whatever its values are.
 _BUILT_IN_KEYS = {
@@ -28,7 +29,8 @@ _BUILT_IN_KEYS = {
     "ax",
 }
 _BUILT_IN_KEYS |= {"row_var", "col_var", "mu_product", "eta", "d", "t", "H_diag", "prev_flat_grad", "lr", "initial_lr"}
-_SAMPLE_SIZE = 256
+# The stride is a prime, so that the sample has every row and column alike.
+_SAMPLE_INDEXES = 1_000_003 * np.arange(256)
 
 
 @dataclass(slots=True)
@@ -38,6 +40,15 @@ class _Candidate:
     sample: list[bytes]
     # By parameter, the sum of the moves that it has missed. Applying them late has the same lasting effect.
     deferred_moves: dict[torch.Tensor, Array] = field(default_factory=dict)
+
+    def is_refreshed(self, tensors: dict[torch.Tensor, torch.Tensor]) -> bool:
+        pairs = []
+        for data, (parameter, tensor) in zip(self.sample, tensors.items(), strict=False):
+            values = read_sample(tensor, _SAMPLE_INDEXES)
+            if parameter in self.deferred_moves and len(data) == values.nbytes:
+                move = sample_values(np.asarray(self.deferred_moves[parameter]), _SAMPLE_INDEXES)
+                pairs.append((values - np.frombuffer(data, values.dtype), move))
+        return len(self.sample) == len(tensors) and includes_moves(pairs)
 
 
 class OptimizerState:
@@ -79,6 +90,8 @@ class OptimizerState:
             if (sample := _sample_tensors(tensors.get(key, {}))) == candidate.sample:
                 continue
             if has_stepped and candidate.sample:
+                if candidate.is_refreshed(tensors.get(key, {})):
+                    candidate.deferred_moves.clear()
                 for parameter, tensor in tensors.get(key, {}).items():
                     if (move := candidate.deferred_moves.pop(parameter, None)) is not None:
                         write_values(tensor, read_values(tensor) + move)
@@ -191,8 +204,7 @@ def _get_own_state(optimizer: Optimizer) -> dict[Any, Any]:
 
 
 def _sample_tensors(tensors: dict[torch.Tensor, torch.Tensor]) -> list[bytes]:
-    # The stride is a prime, so that the sample has every row and column alike.
-    return [read_sample(each, 1_000_003 * np.arange(_SAMPLE_SIZE)).tobytes() for each in tensors.values()]
+    return [read_sample(each, _SAMPLE_INDEXES).tobytes() for each in tensors.values()]
 
 
 def _iterate_state(optimizer: Optimizer) -> Iterator[tuple[object, torch.Tensor, Any]]:

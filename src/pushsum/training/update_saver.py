@@ -187,10 +187,12 @@ class UpdateSaver:
         if self._waiter.interrupt_event.is_set() and monitor.is_mixing_on_time:
             # Only the interrupt has kept this training from being submitted whole.
             new_count = 0
+        # A throttled peer is not cut off: its handover publishes the earlier updates.
+        is_cut_off = not (monitor.is_mixing or monitor.status.is_throttled)
         self._deferral = replace(
             deferral,
             interval_count=max(1, deferral.interval_count + new_count),
-            unpublished_norm=deferral.unpublished_norm or (0.0 if monitor.is_mixing else monitor.measure_unpublished()),
+            unpublished_norm=deferral.unpublished_norm or (monitor.measure_unpublished() if is_cut_off else 0.0),
         )
 
     def _follow_generation(self) -> bool:

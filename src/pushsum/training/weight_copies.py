@@ -13,7 +13,9 @@ from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
 from pushsum.training.roles import is_moment, split_name
 
-_COPY_KEY_PATTERN = re.compile(r"z|x0|p0|init_particles|trac|(.*_)?(master|slow|fp32|cached_params?)(_.*)?")
+_COPY_KEY_PATTERN = re.compile(
+    r"z|x0|p0|init_particles|init_params|params0|trac|(.*_)?(master|slow|fp32|cached_params?)(_.*)?"
+)
 _CONTAINER_KEY_PATTERN = re.compile(r"\d+|params|parameters|weights|model|value")
 _GRADIENT_KEY_PATTERN = re.compile(r"avg|moment|grad|ema|velocity")
 # The point from which an optimizer measures its accumulated steps, as in MADGRAD. It keeps its offset from the weights.
@@ -31,6 +33,7 @@ class ModelStateCopies:
     def __init__(self) -> None:
         self._first_checksums: dict[str, list[int]] = {}
         self._deferred_moves: Tensors = {}
+        self._frozen_values: Tensors = {}
 
     def move_subtree(self, key: str, state: Tensors, old_weights: Tensors, weights: Tensors, is_reset: bool) -> Tensors:
         """Return the values to write to the subtree `key`. All three arguments are by the names in `state`."""
@@ -41,11 +44,18 @@ class ModelStateCopies:
         pairs = ((each, old_weights[name]) for name, each in state.items())
         if self._deferred_moves.keys().isdisjoint(state) and not is_weight_copy(key, pairs):
             return {}
+        if not is_frozen and state.keys() <= self._deferred_moves.keys():
+            moves = [
+                (each - self._frozen_values.pop(name, each), self._deferred_moves[name]) for name, each in state.items()
+            ]
+            for name in state if includes_moves(moves) else ():
+                del self._deferred_moves[name]
         copies = {}
         for name, values in state.items():
             old_values = values + self._deferred_moves.pop(name, 0)
             copies[name] = move_weight_copy(key, old_values, old_weights[name], weights[name], is_new=is_reset)
         if is_frozen:
+            self._frozen_values |= {name: np.array(values) for name, values in state.items()}
             self._deferred_moves |= {name: copies.pop(name) - values for name, values in state.items()}
         return copies
 
@@ -68,6 +78,14 @@ def is_weight_copy(key: str, pairs: Iterable[tuple[Array, Array]]) -> bool:
     # A scalar, such as a decay rate, can be near a parameter by chance.
     squares = [(_sum_squares(copy - weights), _sum_squares(weights)) for copy, weights in pairs if copy.ndim]
     return sum(each[0] for each in squares) < _MAX_DISTANCE_RATIO**2 * sum(each[1] for each in squares)
+
+
+def includes_moves(pairs: Collection[tuple[Array, Array]]) -> bool:
+    """Return whether an optimizer has refreshed its state from the weights, which already had the deferred moves.
+
+    `pairs` has the state's change and its deferred move, by parameter.
+    """
+    return sum(_sum_squares(change - move) - _sum_squares(change) for change, move in pairs) < 0
 
 
 def check_state_keys(keys: Collection[str], optimizer_name: str) -> None:
