@@ -8,8 +8,9 @@ import pytest
 
 from pushsum.errors import ProtocolError
 from pushsum.mixing.owner.step_census import StepCensus
+from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.wire.configuration import GROUP_ID_BIT_COUNT
-from tests.protocol.support import assert_converges_to, create_swarm, submit_update
+from tests.protocol.support import assert_converges_to, create_swarm, restart_peer, submit_update
 
 NAMES = "abcdefghijkl"
 
@@ -76,6 +77,68 @@ def test_idle_peers_do_not_divide_a_step_after_a_pause(group_size):
     for _ in range(2):
         swarm.run_rounds(16)
         assert submit_step(swarm, "a") == pytest.approx(1)
+
+
+@pytest.mark.parametrize("has_group", [True, False])
+def test_grown_step_weights_count_after_all_peers_have_restarted(has_group):
+    swarm = create_swarm("abcdef")
+    for _ in range(2):
+        for name in swarm.devices:
+            submit_step(swarm, name, 100.0)
+        swarm.run_rounds(3)
+    for name in swarm.devices:
+        restart_peer(swarm, name)
+    if has_group:
+        wait_for_convergence(swarm)
+    assert [submit_step(swarm, name, 100.0) for name in swarm.devices] == pytest.approx([1 / 6] * 6)
+
+
+@pytest.mark.parametrize("start_phase", [0.1, 0.6])
+def test_last_steps_before_suspends_move_the_estimate_by_their_mean(start_phase):
+    swarm, names, factors = create_swarm("abcdefgh"), "cdefgh", []
+    for name in names:
+        submit_step(swarm, name)
+    swarm.run_rounds(3 + start_phase)
+    for name in names:
+        factors.append(submit_step(swarm, name))
+        swarm.devices[name].hand_over(3 * swarm.period_s, is_permanent=False)
+        swarm.run_rounds(0.15)
+    assert factors == pytest.approx([1 / 6] * 6)
+
+
+@pytest.mark.parametrize("has_last_step", [False, True])
+def test_peers_that_have_suspended_do_not_divide_the_next_step(has_last_step):
+    swarm = create_swarm("abcd")
+    swarm.run_rounds(0.2)
+    for name in swarm.devices:
+        submit_step(swarm, name)
+    swarm.run_rounds(0 if has_last_step else 3)
+    for name in "cd":
+        swarm.devices[name].hand_over(3 * swarm.period_s, is_permanent=False)
+    assert swarm.run_rounds(3, lambda: swarm.devices["a"].get_status().group_size == 2)
+    assert submit_step(swarm, "a") == pytest.approx(1 / 2)
+
+
+@pytest.mark.parametrize("group_size", [4, 8])
+def test_the_weight_of_a_dissolved_group_counts_once_for_a_step(group_size):
+    swarm, factors = create_groups(group_size), []
+    submit_step(swarm, "a")
+    swarm.run_rounds(8)
+    group_ids = {name: device.get_status().group_id for name, device in swarm.devices.items()}
+    dissolved_id = next(each for each in group_ids.values() if each != group_ids["a"])
+    for name in (each for each in NAMES if group_ids[each] == dissolved_id):
+        swarm.devices[name].hand_over(6 * swarm.period_s, is_permanent=False)
+    for _ in range(32):
+        factors.append(submit_step(swarm, "a"))
+        swarm.run_rounds(0.5)
+    assert max(factors) == pytest.approx(1)
+    assert factors[-1] == pytest.approx(1)
+
+
+@pytest.mark.xfail(reason="W216", strict=True, raises=AssertionError)
+def test_step_weights_that_grow_together_without_an_announcement_give_the_mean():
+    swarm = create_swarm("abcdef")
+    assert sum(submit_step(swarm, name, 100.0) for name in swarm.devices) == pytest.approx(1)
 
 
 @pytest.mark.xfail(reason="W27", strict=True)

@@ -2,12 +2,14 @@
 
 import signal
 import threading
+import uuid
 
 import numpy as np
 import pytest
 
 from pushsum import InvalidInputError, Peer, PeerTimeoutError, Trainer, TrainerSettings
 from pushsum.cluster import Cluster
+from tests.peer.support import wait_until
 
 LISTEN = "127.0.0.1:0"
 NO_TIMEOUT = TrainerSettings(steps_per_update=1, mix_timeout_rounds=1e6)
@@ -112,6 +114,18 @@ def test_an_invalid_amount_of_data_is_refused(join_trainer, weight):
         trainer.weight = weight
     with pytest.raises(InvalidInputError, match="step_weight"):
         trainer.peer.submit_update(create_model(), update_id="step", as_step=True, step_weight=weight)
+
+
+def test_the_group_counts_a_new_amount_of_data_before_its_first_step(join_phone):
+    with join_phone(create_model()) as trainer:
+        trainer.step()
+        trainer.weight = 3
+
+        def submit_step():
+            return join_phone.partner.submit_update(create_model(), update_id=uuid.uuid4().hex, as_step=True)
+
+        # A quarter of the group's mean, from a peer with half of its weight.
+        wait_until(lambda: submit_step().scale == 0.5)
 
 
 def test_the_amount_of_data_reaches_the_peer_through_a_client(tmp_path):

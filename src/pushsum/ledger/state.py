@@ -31,6 +31,7 @@ from pushsum.ledger.shares import (
     read_block,
 )
 from pushsum.ledger.staged_shares import StagedMasses
+from pushsum.ledger.step_weights import StepWeights
 from pushsum.ledger.weights import Weight, to_float, to_units
 from pushsum.serialization import Serializer
 from pushsum.tensors.arithmetic import add_scaled, compute_max_magnitude
@@ -173,6 +174,7 @@ class PeerState:
     negative_zero_bits: bytes | None = None
     # The saved local time of the first connection since the last handover. See `transfer/expected_senders.py`.
     connected_since: float | None = None
+    step_weights: StepWeights = field(default_factory=StepWeights)
 
     @property
     def own_contact(self) -> Contact:

@@ -568,7 +568,7 @@ class GroupMixer(Component):
             self._merge_stage is not _MergeStage.SYNCING,
             self._merge_stage is _MergeStage.MERGED,
             is_training=self._steps.is_training,
-            step_weight=0 if self._drain.is_leaving else self._steps.step_weight,
+            step_weight=self._steps.get_announced_weight(is_leaving=self._drain.is_leaving),
             pending_weight=pending_weight,
             connectivity=self._connectivity,
             is_stale=self._has_stale_mass,
@@ -594,6 +594,7 @@ class GroupMixer(Component):
             is_needed = not self._is_outdated and is_negligible_weight(new.summary.weight, self._state.joined_weight)
             if is_replaced or not (is_needed or has_provisional_updates(self._state)):
                 drop_provisional_weight(self._writer)
+        self._steps.reconfigure(change)
         self.pending_weight.reconfigure(change)
         self.publication.reconfigure(change)
         if moved_stripes:

@@ -252,6 +252,9 @@ class PeerCore:
             protocol, delta, update_id, base_round_index, as_step, checkpoint, units, generation, form_id
         )
 
+    def announce_step_weight(self, step_weight: float, now: float) -> None:
+        self._set_time(now).steps.set_step_weight(to_units(step_weight))
+
     def get_receipt(self, update_id: str) -> Receipt | None:
         return updates.get_receipt(self.state.receipts, update_id)
 

@@ -58,7 +58,12 @@ def save_update(
     protocol.writer.write(clock.build_record())
     increment = _compute_sequence_increment(protocol.started_at, receipt.update_index)
     record = UpdateSaved(
-        receipt, encode_update(delta, state.stripes), checkpoint, as_step, sequence_increment=increment
+        receipt,
+        encode_update(delta, state.stripes),
+        checkpoint,
+        as_step,
+        sequence_increment=increment,
+        step_weights=protocol.steps.find_unsaved_weights() if as_step else None,
     )
     protocol.writer.write(record, sync=True)
     if form_id is not None and form_id != update_id:

@@ -194,6 +194,9 @@ class PeerDriver:
 
         await self._batches.submit_call(save)
 
+    async def announce_step_weight(self, step_weight: float) -> None:
+        await self._batches.submit_call(lambda core, now: core.announce_step_weight(step_weight, now))
+
     async def start_session(self) -> int:
         return await self._batches.submit_call(lambda core, _: core.start_session())
 

@@ -112,6 +112,10 @@ class Peer(FrontEnd):
         finally:
             self._loop_thread.stop(self._driver.close)
 
+    def announce_step_weight(self, step_weight: float) -> None:
+        """Tell the group the `step_weight` of this peer's next step, so that steps saved before it count that."""
+        self._loop_thread.run(lambda: self._driver.announce_step_weight(step_weight))
+
     def add_stop_callback(self, method: Callable[[], None]) -> None:
         """Call the bound `method` before each `close`, `suspend` and `leave`, for as long as its object exists."""
         self._stop_callbacks = [*(each for each in self._stop_callbacks if each()), weakref.WeakMethod(method)]

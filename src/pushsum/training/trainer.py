@@ -155,6 +155,10 @@ class BaseTrainer(abc.ABC, Generic[Model]):
     def weight(self, weight: float) -> None:
         to_units(weight)
         self._weight = float(weight)
+        if isinstance(self.peer, Peer):
+            # The next update reports a peer that has stopped.
+            with contextlib.suppress(PeerStateError, PeerUnavailableError):
+                self.peer.announce_step_weight(self._weight)
 
     @property
     def is_interrupted(self) -> bool:
