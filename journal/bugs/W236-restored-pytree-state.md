@@ -13,5 +13,9 @@ In JAX, an assignment of only the state before any training needs no block.
 
 **Cost.** Each block copies such state and its weights.
 
-**What remains.** An origin in a pytree, as in MADGRAD, keeps its offset, since the trainer does not know that optimizer's formula.
-It must be restored with its own weights. `test_an_origin_that_is_restored_alone_undoes_no_update` is an expected failure.
+**Origins.** Joining with the untrained model and MADGRAD's saved state submitted all earlier training again, and a new generation reversed it.
+The origin had kept an offset from the wrong weights. For Optax's MADGRAD, COCOB and Mechanic it now becomes the weights, and the sum
+of steps zero (`test_an_origin_restarts_from_other_weights`). That costs their momentum at each join.
+
+**What remains.** In PyTorch, the sums of COCOB and TRAC have no common names, so their origin keeps its offset.
+`test_an_unknown_origin_that_is_restored_alone_follows_the_weights` is an expected failure.

@@ -146,11 +146,22 @@ def test_the_first_step_of_dog_is_not_as_long_as_the_swarms_training(join_traine
     assert train_schedule_free(trainer, optimizer, [1.0, 0.0])[0] == pytest.approx(0, abs=1e-3)
 
 
-@pytest.mark.xfail(reason="W236", strict=True, raises=AssertionError)
-def test_an_origin_that_is_restored_alone_undoes_no_update(join_trainer):
-    optimizer, params = create_contrib_optimizer("cocob"), {"w": jnp.zeros(2)}
+@pytest.mark.parametrize("name", ["cocob", "madgrad", "mechanize"])
+@pytest.mark.parametrize("case", ["join", "assignment", "generation"])
+def test_an_origin_restarts_from_other_weights(swarm, join_trainer, name, case):
+    optimizer, params = create_contrib_optimizer(name), {"w": jnp.zeros(2)}
     trainer = join_trainer((params, optimizer.init(params)), trainer_class=pushsum.JaxTrainer)
-    trainer.peer.submit_update({"0.w": np.array([0, 5.0])}, update_id="remote")
+    train_schedule_free(trainer, optimizer, [1.0, 0.0])
+    state, values = trainer.params[1], {"0.w": np.array([0, 5], np.float32)}
+    if case == "generation":
+        trainer.peer.install_generation(pushsum.sign_generation(swarm.directory, values))
+    else:
+        trainer.peer.submit_update(values, update_id="remote")
     trainer.synchronize()
-    trainer.params = trainer.params[0], optimizer.init(params)
-    assert train_schedule_free(trainer, optimizer, [0.0, 0.0])[1] == pytest.approx(5)
+    expected = trainer.mixed_estimate.tensors["0.w"]
+    if case == "join":
+        trainer = pushsum.JaxTrainer(trainer.peer, (params, state))
+    elif case == "assignment":
+        trainer = pushsum.JaxTrainer(trainer.peer, (params, optimizer.init(params)))
+        trainer.params = trainer.params[0], state
+    assert train_schedule_free(trainer, optimizer, [0.0, 0.0]) == pytest.approx(expected, abs=1e-5)

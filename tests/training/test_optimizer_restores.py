@@ -157,3 +157,13 @@ def test_state_from_an_earlier_trainer_keeps_its_lead(join_trainer):
         loop.load_remote_update()
     resumed = Loop("z", lambda module: pushsum.TorchTrainer(first.trainer.peer, module), copy_state(first.optimizer))
     np.testing.assert_allclose(resumed.finish_training(), reference.finish_training(), atol=1e-5)
+
+
+@pytest.mark.xfail(reason="W236", strict=True, raises=AssertionError)
+def test_an_unknown_origin_that_is_restored_alone_follows_the_weights(join_trainer):
+    loop = Loop("z", join_trainer)
+    optimizer = torch.optim.SGD(loop.module.parameters(), lr=0)
+    loop.load_remote_update()
+    optimizer.state[loop.module["w"]]["init_particles"] = origin = torch.ones(3)
+    loop.take_steps(1, optimizer=optimizer)
+    assert origin[1] == 1.5

@@ -76,7 +76,8 @@ class ModelAdapter(abc.ABC):
             state = {name: self.read_tensor(name) for name in names}
             old_weights = {name: self.read_tensor(each) for name, each in names.items()}
             new_weights = {name: weights[each] for name, each in names.items()}
-            copies |= self._state_copies.move_subtree(key, state, old_weights, new_weights, is_reset)
+            restarted = self._restart_origin(key, new_weights) if is_reset else {}
+            copies |= restarted or self._state_copies.move_subtree(key, state, old_weights, new_weights, is_reset)
         return copies
 
     @cached_property
@@ -103,6 +104,12 @@ class ModelAdapter(abc.ABC):
             if any(name not in previous or previous[name].shape != self.get_shape(name) for name in all_names):
                 continue
             if (is_new := has_changed(names)) == has_changed(names.values()):
+                continue
+            if is_new and (
+                restarted := self._restart_origin(key, {name: self.read_tensor(each) for name, each in names.items()})
+            ):
+                for name, values in restarted.items():
+                    self.write_tensor(name, values)
                 continue
             if key in loaded_keys or (is_new and is_origin_key(key)):
                 self._loaded_origin_keys = self._loaded_origin_keys - {key} | ({key} if is_new else set())
@@ -131,6 +138,23 @@ class ModelAdapter(abc.ABC):
             if f"{prefix}steps_since_sync" in roles:
                 subtrees[f"{prefix}cached_params"] = subtrees.pop(f"{prefix}cache")
         return subtrees
+
+    def _restart_origin(self, key: str, weights: Tensors) -> Tensors:
+        """Return the writes that put Optax's MADGRAD, COCOB or Mechanic at rest, or none for another optimizer.
+
+        `weights` is by the names in the subtree `key`.
+        """
+        prefix, _, field = key.rpartition(".")
+        sum_field = {"x0": "s", "init_particles": "cumulative_gradients"}.get(field)
+        if sum_field is None:
+            return {}
+        roles = self.get_roles()
+        if f"{prefix}.r" in roles:
+            # Mechanic computes its sum from the origin.
+            return weights
+        sums = {f"{prefix}.{sum_field}{name[len(key) :]}": np.zeros_like(each) for name, each in weights.items()}
+        has_sums = all(name in roles and self.get_shape(name) == each.shape for name, each in sums.items())
+        return weights | sums if has_sums else {}
 
     def _match_copies(self) -> dict[str, dict[str, str]]:
         return {key: names for key, names in self._match_optimizer_state(self.get_roles()).items() if is_copy_key(key)}

@@ -15,7 +15,7 @@ from pushsum.peer.interface import PeerInterface
 from pushsum.peer.model_check import check_schema
 from pushsum.results import Estimate, Receipt
 from pushsum.tensors.schema import TensorSchema
-from pushsum.training.interruption import Waiter
+from pushsum.training.interruption import CallInterruptedError, Waiter
 from pushsum.training.metric_buffer import MetricBuffer
 from pushsum.training.rounding import compute_total_norm
 
@@ -26,6 +26,7 @@ _WEIGHT_WAIT_ROUNDS = 3
 _MAX_UNPUBLISHED_COUNT = 2
 # Publishes are a round apart, and their times are measured with the jitter of a call to the peer.
 _JITTER_ROUNDS = 0.5
+_MIN_RECONNECTION_TIMEOUT_S = 3.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -136,6 +137,18 @@ class PeerMonitor:
 
     def wait_until_published(self, timeout_rounds: float) -> None:
         self.wait_until(lambda: not self.unpublished, timeout_rounds)
+
+    def wait_for_reconnection(self, max_timeout_s: float) -> None:
+        """Let a peer that has only just lost its connections, as after a sleep, dial. An interrupt does not skip it."""
+        if self._has_timed_out or self.is_isolated:
+            return
+        status = self._waiter.run_call(self._peer.get_status)
+        if status.connection_count or not status.contact_count or status.is_throttled:
+            return
+        timeout_s = min(max_timeout_s, max(_MIN_RECONNECTION_TIMEOUT_S, status.round_period_s))
+        with contextlib.suppress(PeerTimeoutError, CallInterruptedError):
+            self._waiter.run_call(partial(self._peer.wait_for_estimate, timeout_s=timeout_s))
+        self.refresh_state()
 
     def wait_for_budget(self) -> None:
         """This ends with the budget's duration at the latest."""

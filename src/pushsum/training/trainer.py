@@ -109,6 +109,8 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             legacy_rebaser,
         )
         self._next_poll_time = self._next_update_time = 0.0
+        # The counter `weight_replacements` at each of the last two steps.
+        self._replacement_counts = (0, 0)
         self._start_interval()
         if not self._monitor.can_submit or self._saver.is_deferring or self._monitor.status.unacknowledged_rebase_count:
             # A resumed peer gets a few rounds to reach the swarm, so that the first steps start from a current model.
@@ -236,6 +238,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         self._local_model.lazy_buffers.record_step()
         self.step_count += 1
         self._is_suspended = False
+        self._overwrite_replacement()
         if self.step_count - self._interval_step_count >= self.settings.steps_per_update:
             self._finish_interval()
         elif self._waiter.read_clock() >= self._next_poll_time and not self.is_interrupted:
@@ -297,6 +300,7 @@ class BaseTrainer(abc.ABC, Generic[Model]):
         with waiter.limit_calls(deadline), cleanup, self._prepare_save():
             timeout_rounds = min(self.settings.mix_timeout_rounds, timeout_s / 2 / monitor.status.round_period_s)
             with contextlib.suppress(GenerationMismatchError):
+                monitor.wait_for_reconnection(timeout_s / 4)
                 self._saver.save_last_progress(timeout_rounds if monitor.status.connection_count else 0.0)
             is_offline = not (monitor.status.connection_count or monitor.is_alone or monitor.status.phase == "dormant")
             remaining_s = 0.0 if is_offline else max(0.0, deadline - waiter.read_clock())
@@ -326,6 +330,10 @@ class BaseTrainer(abc.ABC, Generic[Model]):
                 self.synchronize()
             elif self._owns_peer and not self._is_forked():
                 close_peer(self.peer, exception_type)
+        except GenerationMismatchError:
+            if self._owns_peer:
+                close_peer(self.peer, GenerationMismatchError)
+            raise
         finally:
             self.close()
 
@@ -344,6 +352,16 @@ class BaseTrainer(abc.ABC, Generic[Model]):
             self._tolerate_unavailable_peer(),
         ):
             yield
+
+    def _overwrite_replacement(self) -> None:
+        """Reload the estimate after a replacement. Steps from older weights would repeat the swarm's training.
+
+        Replacements before consecutive steps, such as a projection, are part of the loop and stay in the model.
+        """
+        (earlier_count, last_count), count = self._replacement_counts, self.counters["weight_replacements"]
+        self._replacement_counts = last_count, count
+        if earlier_count == last_count != count:
+            self._saver.reload_estimate()
 
     def _is_forked(self) -> bool:
         return os.getpid() != self._process_id

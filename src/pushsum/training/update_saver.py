@@ -133,6 +133,11 @@ class UpdateSaver:
         if monitor.estimate is not self._loaded_estimate:
             self._load_estimate(keep_progress=True)
 
+    def reload_estimate(self) -> None:
+        """Overwrite replaced weights with the estimate and the progress, without calling the peer."""
+        if self._monitor.estimate is self._loaded_estimate:
+            self._load_estimate(keep_progress=True)
+
     def save_progress(self, timeout_rounds: float, *, is_last: bool = False) -> bool:
         """End an interval. Return False if the progress was discarded as stale or diverged."""
         monitor = self._monitor
