@@ -46,7 +46,7 @@ MEMBER_NAMES = {
         PrivateBitCleared
         PublicationNoted ProvisionalWeightSet ProvisionalMassReleased LineageArchived PartnerAdded
         SavedDistance SavedRebases TrailingEstimateMoved CheckpointSaved RoundPeriodChanged FormIdSaved
-        PrivateBitSet ForkObserved SharesReversed GapFilled ConnectedSinceSet""",
+        PrivateBitSet ForkObserved SharesReversed GapFilled ConnectedSinceSet RecoveredParts""",
     Share: "MassShare PublishShare WeightShare RecordsShare StagedShare",
     Block: "CodedBlock RawBlock",
     LoggedUpdate: "SparseVector CodedUpdate",

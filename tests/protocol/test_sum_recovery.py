@@ -544,7 +544,6 @@ def test_a_recovered_update_never_counts_negatively_when_its_owner_returns():
     assert_converges_to(swarm, 2.0)
 
 
-@pytest.mark.xfail(reason="L102", strict=True, raises=AssertionError)
 def test_the_return_of_an_owner_keeps_the_unread_upload_of_an_uninstalled_member():
     swarm, sender, owner = create_lost_upload()
     swarm.devices[owner].stop()
@@ -552,4 +551,5 @@ def test_the_return_of_an_owner_keeps_the_unread_upload_of_an_uninstalled_member
     swarm.destroy_disk(sender)
     swarm.devices[owner].start()
     swarm.run_rounds(16)
-    assert_converges_to(swarm, 3.0)
+    # All of the update of 8 is with the three peers that remain.
+    assert_converges_to(swarm, 1 + 8 / 3)

@@ -32,7 +32,7 @@ def add_piece(state: PeerState, record: records.PieceSaved) -> None:
 
 def switch_generation(state: PeerState, record: records.GenerationSwitched) -> None:
     state.set_generation(_get_download(state).generation)
-    state.download, state.counted, state.publications = None, (), {}
+    state.download, state.counted, state.publications, state.recovered_parts = None, (), {}, {}
     state.has_adopted = state.has_late_mass = False
     state.training, state.trailing_estimate = SavedDistance(), None
     state.rebases = replace(state.rebases, updates=(), snapshots=())

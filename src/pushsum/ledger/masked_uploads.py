@@ -13,6 +13,7 @@ A leaver seals an upload that is in doubt. Its successor gets the key from the o
 
 from dataclasses import replace
 
+from pushsum.codec.key_agreement import KEY_SIZE_BYTES
 from pushsum.codec.masking import apply_keystream, decrypt_authenticated, encrypt_authenticated
 from pushsum.errors import ProtocolError
 from pushsum.ledger import records
@@ -26,6 +27,8 @@ from pushsum.ledger.state import PeerState
 # Starts a sealed upload, unless pushsum 0.2 sealed it. The two formats use different keystreams, so an upload whose
 # prefix is removed decrypts to random bytes.
 _AUTHENTICATED_PREFIX = b"pushsum sealed 2"
+# For a compensation channel whose key the owner has never sent. It has only parts of sums, which need no encryption.
+PLACEHOLDER_SEALING_KEY = bytes(KEY_SIZE_BYTES)
 
 
 def get_cursor(ledger: Ledger, channel: Channel) -> int | None:
@@ -63,7 +66,14 @@ def unseal_share(number: int, share: Share, sealing_key: bytes) -> Share:
         return share
     if (data := bytes(block.data)).startswith(_AUTHENTICATED_PREFIX):
         ciphertext = data.removeprefix(_AUTHENTICATED_PREFIX)
-        data = decrypt_authenticated(ciphertext, sealing_key, _encode_associated_data(number, block))
+        associated_data = _encode_associated_data(number, block)
+        try:
+            data = decrypt_authenticated(ciphertext, sealing_key, associated_data)
+        except ProtocolError:
+            if is_private(share):
+                raise
+            # Release 0.3 seals every outbox that it passes on, with the key that came with it.
+            data = decrypt_authenticated(ciphertext, PLACEHOLDER_SEALING_KEY, associated_data)
     else:
         data = apply_keystream(data, sealing_key, number)
     return replace(share, block=replace(block, data=data))

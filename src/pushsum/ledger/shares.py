@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import Annotated
 
 from pushsum.base.arrays import Array, Buffer, Float64Array
-from pushsum.base.constraints import StripeIndex, check_one_per_stripe
+from pushsum.base.constraints import Range, StripeIndex, check_one_per_stripe
 from pushsum.codec.vectors import check_magnitude, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger.channels import Channel
@@ -150,10 +150,28 @@ class WeightShare:
 
 
 @dataclass(frozen=True, slots=True)
+class OutboxCopy:
+    """Consecutive shares that `sender` has committed to `receiver`, sealed. None stands for an empty share."""
+
+    sender: Contact
+    receiver: Contact
+    first_number: Annotated[int, Range(1, 2**63)]
+    shares: tuple[MassShare | None, ...]
+
+    @property
+    def channel(self) -> Channel:
+        return Channel(self.sender.incarnation, self.receiver.incarnation)
+
+
+@dataclass(frozen=True, slots=True)
 class RecordsShare:
     """A serialized `HandoverRecords`: records that a leaver passes to a successor."""
 
     data: Buffer
+    # Either of these may replace `data`. A receiver that ignores them has an empty share.
+    outbox_copy: OutboxCopy | None = None
+    # A serialized `RecoveredSum`, for a member that was absent.
+    recovered_sum: Buffer = b""
 
 
 Share = MassShare | PublishShare | WeightShare | RecordsShare | StagedShare
@@ -247,7 +265,7 @@ EMPTY_SHARE = RecordsShare(b"")
 def is_empty(share: Share) -> bool:
     if isinstance(share, PublishShare):
         return share.counted_weight == 0
-    return isinstance(share, RecordsShare) and not share.data
+    return isinstance(share, RecordsShare) and not (share.data or share.outbox_copy or share.recovered_sum)
 
 
 def get_weight(share: Share) -> int:
@@ -262,7 +280,9 @@ def measure_share_bytes(share: Share) -> int:
         return len(share.publish.data)
     if isinstance(share, MassShare):
         return len(share.block.data) if isinstance(share.block, CodedBlock) else share.block.values.nbytes
-    return len(share.data) if isinstance(share, RecordsShare) else 0
+    if isinstance(share, RecordsShare) and share.outbox_copy:
+        return sum(map(measure_share_bytes, filter(None, share.outbox_copy.shares)))
+    return len(share.recovered_sum or share.data) if isinstance(share, RecordsShare) else 0
 
 
 def is_audited(share: Share) -> bool:

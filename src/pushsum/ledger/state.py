@@ -124,6 +124,16 @@ class StripePublication:
     forwards: tuple[SumForward, ...] = ()
 
 
+@dataclass(frozen=True, slots=True)
+class RecoveredParts:
+    """This peer's parts of the sums of the absent `owner`, which it has yet to compensate. They are no mass so far."""
+
+    owner: Contact
+    blocks: tuple[CodedBlock, ...] = ()
+    # The incarnations whose flows those sums have.
+    contributors: tuple[int, ...] = ()
+
+
 @dataclass(slots=True)
 class Download:
     """A generation that the peer has yet to switch to."""
@@ -175,6 +185,8 @@ class PeerState:
     # The saved local time of the first connection since the last handover. See `transfer/expected_senders.py`.
     connected_since: float | None = None
     step_weights: StepWeights = field(default_factory=StepWeights)
+    # By the owner's incarnation.
+    recovered_parts: dict[int, RecoveredParts] = field(default_factory=dict)
 
     @property
     def own_contact(self) -> Contact:

@@ -10,6 +10,7 @@ from pushsum.codec.masking import derive_sealing_key
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
 from pushsum.ledger.masked_uploads import unseal_share
+from pushsum.ledger.outbox_copies import unseal_copy
 from pushsum.ledger.share_transitions import detach_shares
 from pushsum.ledger.shares import Block, Inbox, Outbox, RecordsShare, Share, get_weight
 from pushsum.ledger.staged_shares import StagedId, StagedMasses, StagedShare, get_staged_id
@@ -51,6 +52,7 @@ class DiskTotals:
                 for channel, outbox in handover.outboxes.items():
                     for number, share in enumerate(outbox.shares, outbox.first_number):
                         self._add_share(channel, outbox, number, share)
+        self._add_copied_shares()
         for (channel, number), share in self._list_in_flight():
             if self._sealed.get((channel, number)):
                 share = unseal_share(
@@ -62,6 +64,13 @@ class DiskTotals:
             self._first.sum_blocks(blocks, self._mass)
             self._weight += weight
         return self._mass, self._weight
+
+    def _add_copied_shares(self) -> None:
+        for copy in (share.outbox_copy for _, share in self._list_in_flight() if isinstance(share, RecordsShare)):
+            if copy is not None and copy.channel.receiver in self._inbox_keys:
+                outbox = unseal_copy(copy, self._inbox_keys[copy.channel.receiver])
+                for number, share in enumerate(outbox.shares, outbox.first_number):
+                    self._add_share(copy.channel, outbox, number, share)
 
     def _add_share(self, channel: Channel, outbox: Outbox, number: int, share: Share) -> None:
         self._sealed[channel, number] = channel.is_upload and not outbox.sealing_key

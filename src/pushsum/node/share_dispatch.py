@@ -2,10 +2,20 @@
 
 from dataclasses import dataclass, replace
 
+from pushsum.base.arrays import Buffer
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
 from pushsum.ledger.records import Location
-from pushsum.ledger.shares import MassShare, PublishShare, RecordsShare, WeightShare, get_weight
+from pushsum.ledger.shares import (
+    EMPTY_SHARE,
+    MassShare,
+    OutboxCopy,
+    PublishShare,
+    RecordsShare,
+    WeightShare,
+    get_weight,
+)
 from pushsum.mixing.interface import Mixer
+from pushsum.mixing.mixer import GroupMixer
 from pushsum.node.rebase import Rebaser
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
@@ -13,7 +23,7 @@ from pushsum.overlay.writer import StateWriter
 from pushsum.transfer.fork_detector import ForkDetector
 from pushsum.transfer.join_replication import JoinReplication
 from pushsum.transfer.outbox_retention import restore_outbox
-from pushsum.transfer.share_receiver import Arrival
+from pushsum.transfer.share_receiver import Arrival, Origin
 from pushsum.transfer.transfers import LocalDelivery, Transfers
 from pushsum.wire.messages import Acknowledgment, Delivery, LocateRequest
 from pushsum.wire.validation import check_handover_records
@@ -93,6 +103,12 @@ class ShareDispatcher:
                 mixer.handle_share(origin, share)
                 if receiver.count_credited(arrival) > credited_count:
                     self.rebaser.record_credit(origin, share)
+            elif isinstance(share, RecordsShare) and not share.data:
+                if share.outbox_copy and not self._deliver_copy(origin, share.outbox_copy, mixer):
+                    return
+                if share.recovered_sum and not _deliver_recovered_sum(share.recovered_sum, mixer):
+                    return
+                receiver.credit_share(origin.channel, EMPTY_SHARE, Location.PENDING)
             elif isinstance(share, RecordsShare):
                 handover = decode_handover_records(share)
                 # Both sides of a fork have a copy of an inbox, and the rollback decides which one is kept.
@@ -105,6 +121,17 @@ class ShareDispatcher:
             # The audit needs the sender's join for as long as this disk has weight from it.
             if get_weight(share) and origin.deliverer is not None:
                 self.joins.keep_join(origin.deliverer.peer_id)
+
+    def _deliver_copy(self, origin: Origin, copy: OutboxCopy, mixer: Mixer) -> bool:
+        """Credit the due shares of `copy`, or commit it to their receiver. Return False if it needs a retry."""
+        copies, receiver = self.transfers.copies, self.transfers.receiver
+        if (arrival := copies.open_copy(origin, copy)) is None:
+            self.transfers.commit(copy.receiver, RecordsShare(b"", copy))
+            return True
+        due_indexes = range(len(arrival.shares))
+        if receiver.count_credited(arrival) in due_indexes and not copies.must_wait_for_sender(copy):
+            self._credit_shares(arrival, mixer)
+        return receiver.count_credited(arrival) not in due_indexes
 
     def _accept_records(self, handover: HandoverRecords) -> None:
         state = self.writer.state
@@ -120,3 +147,8 @@ class ShareDispatcher:
                 self.forks.add_observation(replace(observation, seen_at=known.seen_at if known else 0.0))
                 if observation.has_left:
                     self.membership.remove_leaver(observation.contact)
+
+
+def _deliver_recovered_sum(data: Buffer, mixer: Mixer) -> bool:
+    """Return False if `data` needs a retry. A peer that mixes in pairs ignores it."""
+    return not isinstance(mixer, GroupMixer) or mixer.recovery.handle_committed_sum(data)

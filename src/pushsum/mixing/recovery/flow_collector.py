@@ -16,11 +16,12 @@ from dataclasses import dataclass, field, replace
 from pushsum.base.arrays import Array, Buffer
 from pushsum.codec.batch_plan import Rounding, SegmentDeclaration, check_declarations, plan_batch
 from pushsum.codec.masking import BatchCodec
-from pushsum.ledger.shares import Contact
+from pushsum.ledger.shares import Contact, RecordsShare
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.recovery.flow_sender import FlowSender
 from pushsum.overlay.connections import Connection
 from pushsum.wire.messages.recovery import (
+    RECOVERED_SUM_SERIALIZER,
     FlowInvitation,
     FlowOffer,
     MaskedFlows,
@@ -68,8 +69,6 @@ class FlowCollector(MixingComponent):
         self._sender = sender
         self._members = {each.incarnation: each for each in members}
         self._weights = {each.incarnation: weight for each, weight in members.items()}
-        # The keys of all entries that have been in `_acknowledged`. Only their member knows whether it has its part.
-        self._delivered: set[tuple[int, int]] = set()
         self._total_weight, self._divisor_weight = total_weight, divisor_weight
         self._find_due_time = find_due_time
         self._offers: _Offers = {}
@@ -78,7 +77,9 @@ class FlowCollector(MixingComponent):
         self._sums: list[RecoveredSum] = []
         # By the receiver's peer id and the batch id.
         self._unacknowledged: dict[tuple[int, int], tuple[Contact, RecoveredSum]] = {}
-        self._acknowledged: dict[tuple[int, int], tuple[Contact, RecoveredSum]] = {}
+        # The keys of `_unacknowledged` whose member has claimed its part, and those whose sum is in an outbox.
+        self._claimed_keys: set[tuple[int, int]] = set()
+        self._committed_keys: set[tuple[int, int]] = set()
         self._unclaimed: list[tuple[Contact, RecoveredSum]] = []
 
     @property
@@ -124,9 +125,8 @@ class FlowCollector(MixingComponent):
             return
         if not acknowledgment.is_claimed:
             self._unclaimed.append(entry)
-        elif entry[0].incarnation == connection.contact.incarnation:
-            self._acknowledged[key] = entry
-            self._delivered.add(key)
+        else:
+            self._claimed_keys.add(key)
 
     def take_unclaimed_sums(self, departed_ids: Container[int]) -> list[tuple[Contact, RecoveredSum]]:
         """Return each sum with a member that cannot compensate its part, although its weight is in the swarm.
@@ -136,7 +136,7 @@ class FlowCollector(MixingComponent):
         for key, (contact, _) in list(self._unacknowledged.items()):
             connection = self._connections.get_by_peer_id(contact.peer_id)
             is_unable = connection is not None and connection.can_mix and self._find_connection(contact) is None
-            if key not in self._delivered and (is_unable or contact.peer_id in departed_ids):
+            if key not in self._claimed_keys and (is_unable or contact.peer_id in departed_ids):
                 self._unclaimed.append(self._unacknowledged.pop(key))
         unclaimed, self._unclaimed = self._unclaimed, []
         return unclaimed
@@ -152,21 +152,25 @@ class FlowCollector(MixingComponent):
         self._offers = {key: each for key, each in self._offers.items() if self._sender.is_open(key)}
         if self._offers and self._batch is None and self._is_queue_due():
             self._close_queue()
-        for key, (contact, _) in list(self._acknowledged.items()):
-            # A member that has been killed since has lost its part.
-            if self._find_connection(contact) and not self._connections.get_by_contact(contact):
-                self._unacknowledged[key] = self._acknowledged.pop(key)
         for key, (contact, total) in list(self._unacknowledged.items()):
             if contact.peer_id == self._state.ledger.peer_id:
                 del self._unacknowledged[key]
                 self._sender.send_message(None, total)
             elif (connection := self._find_connection(contact)) is None:
+                self._commit_sum(contact, total)
                 if may_dial:
                     self._connections.connect(contact)
             elif (request_key := (self._owner_incarnation, total.batch_id)) not in connection.requests:
                 size_bytes = sum(map(len, total.data.values()))
                 self._counters.update(publish_bytes_sent=size_bytes, payload_bytes_sent=size_bytes)
                 self._sender.send_message(connection, total, request_key)
+
+    def _commit_sum(self, member: Contact, total: RecoveredSum) -> None:
+        """Commit `total` to the absent `member` once, so that it arrives even if this peer stops."""
+        if total.data and total.receiver_weight and (member.peer_id, total.batch_id) not in self._committed_keys:
+            self._committed_keys.add((member.peer_id, total.batch_id))
+            data = b"".join(RECOVERED_SUM_SERIALIZER.encode(total))
+            self._transfers.commit(member, RecordsShare(b"", recovered_sum=data))
 
     def _is_queue_due(self) -> bool:
         """Return whether the wait for offers has timed out. The first batch waits only for the connected members."""

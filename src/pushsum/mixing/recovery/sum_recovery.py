@@ -15,7 +15,8 @@ If the owner returns, it sends each member the same part, and the compensation i
 (`transfer/compensation_refunds.py`). So a member that is absent by then lacks both, and nothing counts twice.
 
 A flow that the owner has not acknowledged is added too. If the owner had not read it, it returns to its sender whole,
-and cancels the refunds once it has mixed. Only a flow that no collector takes is compensated by its neighbor alone.
+and cancels the refunds once it has mixed. A member keeps a copy of it (`transfer/copied_shares.py`), unless it is
+masked. Only a flow that no collector takes is compensated by its neighbor alone.
 Compensations are committed shares, so conservation depends on none of these steps.
 """
 
@@ -24,13 +25,25 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 
 from pushsum.base import tuning
+from pushsum.base.arrays import Buffer
 from pushsum.base.limits import BoundedDict
-from pushsum.codec.key_agreement import KEY_SIZE_BYTES
+from pushsum.errors import ProtocolError
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.lineage import SHARE_INCREMENT
-from pushsum.ledger.masked_uploads import get_cursor
+from pushsum.ledger.masked_uploads import PLACEHOLDER_SEALING_KEY, get_cursor
+from pushsum.ledger.outbox_copies import copy_outbox
 from pushsum.ledger.records import Location, PrivateBitSet, ShareCommitted, UploadCommitted
-from pushsum.ledger.shares import CodedBlock, Contact, Correction, MassShare, PublishShare, ShareKind, read_block
+from pushsum.ledger.shares import (
+    CodedBlock,
+    Contact,
+    Correction,
+    MassShare,
+    PublishShare,
+    RecordsShare,
+    ShareKind,
+    read_block,
+)
+from pushsum.ledger.state import RecoveredParts
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.events import Recovered, Released
@@ -46,11 +59,12 @@ from pushsum.mixing.recovery.own_publishes import OwnPublishes
 from pushsum.mixing.recovery.publish_log import PublishLog
 from pushsum.mixing.recovery.recovered_doubts import RecoveredDoubts
 from pushsum.overlay.connections import Connection
+from pushsum.serialization import DecodeError
 from pushsum.transfer.share_receiver import Origin
 from pushsum.transfer.upload_settlement import Settlement
 from pushsum.wire.configuration import GroupConfiguration
 from pushsum.wire.messages.recovery import (
-    MAX_WITNESS_COUNT,
+    RECOVERED_SUM_SERIALIZER,
     CheckpointReport,
     FlowInvitation,
     FlowMessage,
@@ -66,6 +80,7 @@ from pushsum.wire.messages.recovery import (
     RecoveryRequest,
     RecoveryStatus,
 )
+from pushsum.wire.validation import check_message
 from pushsum.wire.versions import Feature
 
 # An owner confirms a flow within two rounds. After this long without a report, its neighbor asks it for one.
@@ -75,8 +90,6 @@ _ACTIVE_ROUNDS = 60
 # After that, it keeps this many recoveries for the neighbors that were paused or cut off.
 _MAX_PASSIVE_COUNT = 16
 _CHECK_INTERVAL_ROUNDS = 0.25
-# For a channel whose key the owner has never sent. Its outbox has only parts of sums, which are not sealed.
-_UNUSED_SEALING_KEY = bytes(KEY_SIZE_BYTES)
 _SUM_KINDS = (ShareKind.GOSSIP, ShareKind.SUM)
 
 
@@ -101,8 +114,6 @@ class _Outage:
     # The sums that have arrived, without their data, each with the parts that are yet to be compensated.
     sums: list[tuple[RecoveredSum, list[CodedBlock]]] = field(default_factory=list)
     is_compensated: bool = False
-    # By the collector's peer id and the batch id, for the case that it restarts.
-    collector_sums: dict[tuple[int, int], RecoveredSum] = field(default_factory=dict)
     # This peer's parts of the publishes that it has missed, or None until another member has sent them.
     missed_parts: list[CodedBlock] | None = None
 
@@ -135,7 +146,13 @@ class _Owner:
     def has_due_compensation(self) -> bool:
         if (outage := self.outage) is None or outage.result is None:
             return False
-        return any([self.log.flows, outage.contributor, outage.missed_parts, *(parts for _, parts in outage.sums)])
+        return any([self.log.flows, outage.contributor, self.list_parts()])
+
+    def list_parts(self) -> tuple[CodedBlock, ...]:
+        """Return the parts of sums and of missed publishes that this peer has yet to compensate."""
+        if (outage := self.outage) is None:
+            return ()
+        return (*(outage.missed_parts or ()), *(each for _, parts in outage.sums for each in parts))
 
     def get_weight(self, member: Contact) -> float:
         entry = self.configuration.by_peer_id.get(member.peer_id) if self.configuration else None
@@ -170,6 +187,8 @@ class SumRecovery(MixingComponent):
         self._has_open_outage = False
         # How long this peer waits for a `RecoveredSum`. It is finite once the peer is about to stop.
         self._max_collection_wait_s = math.inf
+        # For the next `advance` to return.
+        self._events = self._compensate_saved_parts()
 
     def record_commits(self) -> None:
         """Record the flows among the shares that this peer has committed since the previous call."""
@@ -300,7 +319,6 @@ class SumRecovery(MixingComponent):
         """Handle `message`, which this peer has sent to itself if `connection` is None."""
         owner = self._owners.get(message.owner_incarnation)
         outage = self._update_outage(owner) if owner else None
-        owner_connection = self._connections.get_by_contact(owner.contact) if owner else None
         if outage is None or outage.result is RecoveryStatus.CANCELED:
             owner, outage = None, _Outage(self._clock.now)
         outage.is_requested, self._check_at = True, self._clock.now
@@ -321,24 +339,36 @@ class SumRecovery(MixingComponent):
                     self._connections.complete_request(connection, message.batch_id)
                 if outage.collector is not None:
                     outage.collector.handle_flows(connection, message)
-            case RecoveredSum() if owner_connection and not self._connections.confirm_alive(owner_connection):
-                # This peer may not have noticed the outage yet. Without an acknowledgment, the sum is repeated.
-                pass
-            case RecoveredSum():
-                if message.receiver_incarnation != self._incarnation:
-                    self._compensate_after_restart(message)
-                elif owner is not None:
-                    self._store_sum(owner, outage, message)
-                    if connection is not None:
-                        self._keep_for_collector(owner, outage, connection.contact, message)
+            case RecoveredSum() if self._handle_sum(message):
                 is_claimed = self._claims_part(message)
                 acknowledgment = RecoveredSumAcknowledgment(message.owner_incarnation, message.batch_id, is_claimed)
                 self._sender.send_message(connection, acknowledgment)
             case RecoveredSumAcknowledgment() if connection is not None:
                 self._connections.complete_request(connection, (message.owner_incarnation, message.batch_id))
-                outage.collector_sums.pop((connection.contact.peer_id, message.batch_id), None)
                 if outage.collector is not None:
                     outage.collector.handle_acknowledgment(connection, message)
+
+    def handle_committed_sum(self, data: Buffer) -> bool:
+        """Handle `RecordsShare.recovered_sum` like the message. Return False if it must be repeated."""
+        try:
+            total = RECOVERED_SUM_SERIALIZER.decode(data)
+        except DecodeError as error:
+            raise ProtocolError(f"invalid recovered_sum: {error}") from error
+        check_message(total, self._state.stripe_count)
+        return self._handle_sum(total)
+
+    def _handle_sum(self, total: RecoveredSum) -> bool:
+        """Take this peer's part of `total`, unless its owner has returned. Return False if that is not known yet."""
+        owner = self._owners.get(total.owner_incarnation)
+        connection = self._connections.get_by_contact(owner.contact) if owner else None
+        if connection is not None and not self._connections.confirm_alive(connection):
+            return False
+        if total.receiver_incarnation != self._incarnation:
+            self._compensate_after_restart(total)
+        elif owner and (outage := self._update_outage(owner)) and outage.result is not RecoveryStatus.CANCELED:
+            outage.is_requested, self._check_at = True, self._clock.now
+            self._store_sum(owner, outage, total)
+        return True
 
     def _claims_part(self, total: RecoveredSum) -> bool:
         """Return whether this peer compensates its part of `total` itself, or may have done so."""
@@ -366,28 +396,35 @@ class SumRecovery(MixingComponent):
         if total.receiver_weight and (known or set()).isdisjoint(total.contributors):
             self._late_contributors.put(owner_incarnation, {*(known or ()), *total.contributors})
             for index, data in total.data.items():
-                self._compensate_part(owner, CodedBlock(index, total.receiver_weight, data), _UNUSED_SEALING_KEY)
+                self._compensate_part(owner, CodedBlock(index, total.receiver_weight, data), PLACEHOLDER_SEALING_KEY)
 
-    def _keep_for_collector(self, owner: _Owner, outage: _Outage, collector: Contact, total: RecoveredSum) -> None:
-        """Keep `total` for a restart of `collector`, if this peer is one of the first witnesses."""
-        witness_ids = [each.peer_id for each in owner.list_witnesses()[: MAX_WITNESS_COUNT + 1]]
-        if total.data and self._state.ledger.peer_id in witness_ids:
-            copy = replace(
-                total, receiver_incarnation=collector.incarnation, receiver_weight=owner.get_weight(collector)
-            )
-            outage.collector_sums[collector.peer_id, total.batch_id] = copy
+    def _compensate_saved_parts(self) -> list[Recovered]:
+        """Compensate the parts that an earlier run has saved. Call it before any share of their owner is credited."""
+        events: list[Recovered] = []
+        for saved in list(self._state.recovered_parts.values()):
+            self._late_contributors.put(saved.owner.incarnation, set(saved.contributors))
+            events += (self._compensate_part(saved.owner, each, PLACEHOLDER_SEALING_KEY) for each in saved.blocks)
+            self._writer.write(RecoveredParts(saved.owner))
+        return events
 
-    def _resend_to_collectors(self, outage: _Outage) -> None:
-        for (peer_id, batch_id), total in outage.collector_sums.items():
-            connection, request_key = self._connections.get_by_peer_id(peer_id), (total.owner_incarnation, batch_id)
-            if connection is None or connection.contact.incarnation == total.receiver_incarnation:
-                continue
-            if (
-                connection.can_mix
-                and Feature.SUM_RECOVERY in connection.features
-                and request_key not in connection.requests
-            ):
-                self._connections.send_request(connection, total, request_key)
+    def _save_parts(self, owner: _Owner) -> None:
+        """Make `PeerState.recovered_parts` equal to the parts of `owner` in memory."""
+        saved, blocks = self._state.recovered_parts.get(owner.contact.incarnation), owner.list_parts()
+        if blocks != (saved.blocks if saved else ()):
+            sums = owner.outage.sums if owner.outage else []
+            contributors = tuple(each for total, _ in sums for each in total.contributors)
+            self._writer.write(RecoveredParts(owner.contact, blocks, contributors), sync=True)
+
+    def _commit_outbox_copy(self, owner: _Owner) -> None:
+        """Commit a copy of the shares that `owner` has not acknowledged to the first of its connected members."""
+        outbox = self._state.outboxes.get(Channel(self._incarnation, owner.contact.incarnation))
+        if outbox is None or owner.report is None:
+            return
+        copy = copy_outbox(self._group.own_member.contact, owner.contact, outbox, owner.report.sealing_key)
+        for connection in map(self._connections.get_by_contact, owner.list_witnesses() if copy else ()):
+            if connection is not None and Feature.SUM_RECOVERY in connection.features:
+                self._transfers.commit(connection.contact, RecordsShare(b"", copy))
+                return
 
     def _drain_loopback(self) -> None:
         while self._sender.loopback:
@@ -428,19 +465,24 @@ class SumRecovery(MixingComponent):
         for block in parts:
             read_block(block, self._state.stripes)
         outage.sums.append((header, parts))
+        self._save_parts(owner)
+        if self._incarnation in total.contributors:
+            self._commit_outbox_copy(owner)
 
     def advance(self, *, has_published: bool) -> list[Recovered | Released]:
         """Take the due steps as an owner and as a neighbor. `Checkpointer.advance` describes `has_published`."""
         self.record_commits()
         self._apply_configuration()
         self.checkpointer.advance(has_published=has_published)
-        clock, events = self._clock, list[Recovered]()
+        clock, events, self._events = self._clock, self._events, []
         if clock.now >= self._check_at:
             self._check_at = clock.now + _CHECK_INTERVAL_ROUNDS * clock.period_s
             self._has_open_outage = False
             for owner in list(self._owners.values()):
                 events += self._advance_owner(owner)
             self._evict_passive_owners()
+        for owner in filter(None, map(self._owners.get, list(self._state.recovered_parts))):
+            self._save_parts(owner)
         if self._has_open_outage:
             clock.schedule(self._check_at)
         return [*events, *self._doubts.release_doubts()]
@@ -453,7 +495,12 @@ class SumRecovery(MixingComponent):
                 queues[outage.is_requested or bool(owner.log.flows)].append((outage.started_at, incarnation))
         for queue in queues.values():
             for _, incarnation in sorted(queue)[:-_MAX_PASSIVE_COUNT]:
-                del self._owners[incarnation]
+                self._remove_owner(self._owners[incarnation])
+
+    def _remove_owner(self, owner: _Owner) -> None:
+        del self._owners[owner.contact.incarnation]
+        if owner.contact.incarnation in self._state.recovered_parts:
+            self._writer.write(RecoveredParts(owner.contact))
 
     def find_stranded_weight(self, index: int) -> float:
         """Return the largest weight of an unconfirmed exchange of the stripe `index` with a disconnected owner."""
@@ -564,17 +611,17 @@ class SumRecovery(MixingComponent):
         elif outage.is_passive and (
             outage.result is RecoveryStatus.CANCELED or not (owner.is_in_group or owner.has_due_compensation)
         ):
-            del self._owners[owner.contact.incarnation]
+            self._remove_owner(owner)
         if outage.result is RecoveryStatus.CANCELED:
             owner.log.flows, outage.sums, outage.contributor, outage.collector = [], [], None, None
-            outage.missed_parts, outage.collector_sums = [], {}
+            outage.missed_parts = []
             return []
-        self._resend_to_collectors(outage)
         if outage.collector is not None:
             outage.collector.advance(may_dial=not outage.is_passive)
             self._drain_loopback()
             for member, total in outage.collector.take_unclaimed_sums(owner.departed_ids):
                 _store_unclaimed_parts(owner, outage, member, total)
+                self._save_parts(owner)
             self._has_open_outage |= outage.collector.is_active and not outage.is_passive
         if outage.result is None:
             return []
@@ -615,6 +662,7 @@ class SumRecovery(MixingComponent):
         for block in parts:
             read_block(block, self._state.stripes)
         owner.outage.missed_parts, self._check_at = parts, self._clock.now
+        self._save_parts(owner)
 
     def _contribute_flows(self, owner: _Owner, outage: _Outage) -> bool:
         """Offer the flows with `owner` to a collector. Return whether the wait for a total has ended.

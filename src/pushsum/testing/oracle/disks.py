@@ -13,6 +13,7 @@ from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport, build_l
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import decode_handover_records
 from pushsum.ledger.masked_uploads import unseal_share
+from pushsum.ledger.outbox_copies import unseal_copy
 from pushsum.ledger.shares import EMPTY_SHARE, Inbox, Outbox, RecordsShare, Share, get_weight
 from pushsum.ledger.state import PeerState, load_shares
 from pushsum.serialization import DecodeError
@@ -57,7 +58,10 @@ class DiskReader:
                         share = share if outbox.sealing_key else self._unseal(channel, number, share, data_directory)
                     mass = state.sum_blocks(state.list_share_blocks(share))
                     channels.committed[share_id] = project_amount(mass, get_weight(share))
-                    if isinstance(share, RecordsShare):
+                    if isinstance(share, RecordsShare) and (copy := share.outbox_copy):
+                        if (key := self._find_inbox_key(copy.channel.receiver, data_directory)) is not None:
+                            channels.handovers[share_id] = read_channels({copy.channel: unseal_copy(copy, key)}, {})
+                    elif isinstance(share, RecordsShare):
                         handover = decode_handover_records(share)
                         channels.handovers[share_id] = read_channels(handover.outboxes, handover.inboxes)
             for receiver, inbox in inboxes.items():
@@ -91,16 +95,18 @@ class DiskReader:
                     handover = decode_handover_records(share)
                     self._keep_keys(handover.outboxes, handover.inboxes, files)
 
-    def _unseal(self, channel: Channel, number: int, share: Share, data_directory: Path) -> Share:
-        receiver = channel.receiver
+    def _find_inbox_key(self, receiver: int, data_directory: Path) -> int | None:
         for directory in data_directory.parent.iterdir():
             if receiver not in self._inbox_keys:
                 with contextlib.suppress(PushsumError):
                     self._read_state(directory)
-        if receiver not in self._inbox_keys:
+        return self._inbox_keys.get(receiver)
+
+    def _unseal(self, channel: Channel, number: int, share: Share, data_directory: Path) -> Share:
+        if (key := self._find_inbox_key(channel.receiver, data_directory)) is None:
             _logger.warning("warning: sealed upload %s counts as zero, since its key is on no local disk", channel)
             return EMPTY_SHARE
-        return unseal_share(number, share, derive_sealing_key(self._inbox_keys[receiver], channel.cursor_key))
+        return unseal_share(number, share, derive_sealing_key(key, channel.cursor_key))
 
 
 def _format_id(*parts: int) -> str:

@@ -15,7 +15,7 @@ from pushsum.ledger import records
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import decode_handover_records
 from pushsum.ledger.rebase_state import REBASE_ID_PREFIX
-from pushsum.ledger.shares import MassShare, RawBlock, RecordsShare, Share, WeightShare
+from pushsum.ledger.shares import MassShare, RawBlock, RecordsShare, Share, WeightShare, is_empty
 from pushsum.ledger.state import PeerState
 from pushsum.testing.simulator.history import (
     UNITS_PER_WEIGHT,
@@ -68,6 +68,9 @@ class BatchAccountant:
                 if isinstance(share, WeightShare):
                     share = self._find_next_share(receiver.incarnation) or share
                 handover = self._remove_records(share) if isinstance(share, RecordsShare) and share.data else None
+                if isinstance(share, RecordsShare) and (copy := share.outbox_copy):
+                    numbers = (number for number, each in enumerate(copy.shares, copy.first_number) if each)
+                    handover = Obligations(outbox={(copy.channel, number) for number in numbers})
                 self._debit_share(receiver.incarnation, self._measure_share(share), handover)
             case records.UploadCommitted(receiver=receiver, share=share):
                 channel = record.get_channel(version.chain[-1].incarnation)
@@ -232,7 +235,8 @@ class BatchAccountant:
             self.credited_mass_shares.append(share)
             age_s = self._oracle.scheduler.now - share.committed_at
             self.oldest_mass_share_age_s = max(self.oldest_mass_share_age_s, age_s)
-        if share.handover is not None:
+        # The receiver of an `OutboxCopy` answers for its shares only by committing it again.
+        if share.handover is not None and not is_empty(record.share):
             self._add_records(share.handover, channel.sender, holders[None])
 
     def _credit_batch(self, record: records.BatchSummed) -> None:

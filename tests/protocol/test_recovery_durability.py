@@ -1,0 +1,175 @@
+"""A recovery keeps each update although a second peer stops or is uninstalled while the owner is absent."""
+
+import pytest
+
+from pushsum.ledger.shares import MassShare, ShareKind
+from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
+from pushsum.wire.messages import Acknowledgment, Delivery, MaskedUpload
+from pushsum.wire.messages.recovery import RecoveredSum
+from tests.protocol.support import create_swarm, restart_peer, wait_until
+from tests.protocol.test_owner_return import assert_stays_at_average, find_collector
+from tests.protocol.test_sum_recovery import DELAYED_RECOVERY_ROUNDS, assert_has_updates, start_updates, submit_updates
+
+_NAMES = "abcdef"
+
+
+def stop_owner_with_sum():
+    """Return what `start_updates` does, with the owner stopped. `hold` delays the compensations by 30 rounds."""
+    swarm, owner, survivors = start_updates(_NAMES, small_batch_policy="hold")
+    swarm.run_rounds(0.85)
+    swarm.devices[owner].stop()
+    return swarm, owner, survivors
+
+
+def assert_counts_once_before_and_after_return(swarm, owner, updaters, observers):
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    assert_stays_at_average(swarm, _NAMES, updaters, observers, 1)
+    swarm.devices[owner].start()
+    swarm.run_rounds(16)
+    assert_stays_at_average(swarm, _NAMES, updaters, observers, 1)
+
+
+@pytest.mark.parametrize("killed_count", [2, 5])
+def test_members_that_lose_power_with_the_collector_keep_their_parts(killed_count):
+    swarm, owner, survivors = stop_owner_with_sum()
+    swarm.run_rounds(10)
+    collector = find_collector(swarm, survivors)
+    killed = sorted(survivors, key=lambda name: name != collector)[:killed_count]
+    for name in killed:
+        swarm.devices[name].stop(is_power_lost=True)
+    for name in killed:
+        swarm.devices[name].start()
+    assert_counts_once_before_and_after_return(swarm, owner, survivors, survivors)
+
+
+def test_a_member_that_suspends_right_after_a_kill_passes_on_its_part():
+    swarm, owner, survivors = stop_owner_with_sum()
+    swarm.run_rounds(10)
+    member = next(name for name in survivors if name != find_collector(swarm, survivors))
+    swarm.devices[member].stop()
+    swarm.run_rounds(2)
+    # The handover outruns any repeat of the sum.
+    swarm.network.intercept = lambda sender, receiver, message: None if isinstance(message, RecoveredSum) else message
+    swarm.devices[member].start()
+    complete_handover(swarm, member, is_permanent=False)
+    assert_counts_once_before_and_after_return(swarm, owner, survivors, set(survivors) - {member})
+
+
+def test_the_compensation_of_a_restarted_member_is_refunded_after_release_0_3_has_sealed_it(monkeypatch):
+    swarm, owner, survivors = stop_owner_with_sum()
+    swarm.run_rounds(10)
+    restart_peer(swarm, survivors[-1])
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    with monkeypatch.context() as patch:
+        patch.setattr("pushsum.ledger.masked_uploads.is_private", lambda _: True)
+        complete_handover(swarm, survivors[-1], is_permanent=True)
+    assert_counts_once_before_and_after_return(swarm, owner, survivors, survivors[:-1])
+    assert swarm.oracle.record_counts["UploadUnsealed"] == 1
+
+
+def test_a_restored_member_does_not_compensate_its_saved_part_again():
+    swarm, owner, survivors = stop_owner_with_sum()
+    swarm.run_rounds(10)
+    backup = swarm.take_backup(survivors[-1])
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    swarm.restore_backup(backup, survivors[-1]).start()
+    assert_counts_once_before_and_after_return(swarm, owner, survivors, survivors)
+
+
+@pytest.mark.parametrize("change", ["restart", "suspend", "leave"])
+def test_a_member_that_was_absent_gets_its_part_after_the_collector_has_stopped(change):
+    swarm, owner, survivors = start_updates(_NAMES)
+    swarm.run_rounds(0.85)
+    *others, member = survivors
+    for name in (owner, member):
+        swarm.devices[name].stop()
+    swarm.run_rounds(10)
+    collector = find_collector(swarm, others)
+    if change == "restart":
+        restart_peer(swarm, collector)
+    else:
+        complete_handover(swarm, collector, is_permanent=change == "leave")
+    swarm.devices[member].start()
+    assert_counts_once_before_and_after_return(swarm, owner, others, set(survivors) - {collector})
+
+
+def stop_owner_with_unacknowledged_share(names, kind, *, is_read, **settings):
+    """Stop the receiver of the first share of `kind`. Return the swarm, it, the updaters, the sender and the share."""
+    swarm, sent = create_swarm(names, size=16, stripe_count=1, upload_mode="plain", **settings), []
+    swarm.run_rounds(8)
+
+    def drop_message(sender, receiver, message):
+        if isinstance(message, Delivery) and not sent:
+            shares = (each for each in message.shares if isinstance(each, MassShare) and each.kind is kind)
+            sent.extend((receiver, sender, each) for each in shares)
+            return None if sent and not is_read else message
+        return None if sent and isinstance(message, Acknowledgment) and (sender, receiver) == sent[0][:2] else message
+
+    swarm.network.intercept = drop_message
+    _, updaters = submit_updates(swarm, names)
+    wait_until(swarm, lambda: sent)
+    swarm.run_rounds(0.03)
+    owner, sender, share = sent[0]
+    swarm.devices[owner].stop()
+    swarm.network.intercept = None
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    return swarm, owner, updaters, sender, share
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+@pytest.mark.parametrize("change", [None, "restart", "suspend"])
+def test_the_unacknowledged_upload_of_an_uninstalled_member_counts_once(is_read, change):
+    swarm, owner, survivors, sender, share = stop_owner_with_unacknowledged_share(
+        _NAMES, ShareKind.UPDATE, is_read=is_read
+    )
+    swarm.destroy_disk(sender)
+    for name in (each for each in survivors if each != sender):
+        assert not any(bytes(share.block.data) in data for data in swarm.devices[name].disk.get_contents().values())
+        if change == "restart":
+            restart_peer(swarm, name)
+        elif change == "suspend":
+            complete_handover(swarm, name, is_permanent=False)
+            swarm.devices[name].start()
+        swarm.run_rounds(4)
+    swarm.devices[owner].start()
+    swarm.run_rounds(16)
+    assert_has_updates(swarm, survivors, _NAMES)
+    wait_for_convergence(swarm)
+    check_audit(swarm)
+
+
+def test_a_sender_that_returns_after_the_delivery_of_its_copy_adds_no_upload_again():
+    swarm, owner, survivors, sender, _ = stop_owner_with_unacknowledged_share(_NAMES, ShareKind.UPDATE, is_read=False)
+    swarm.devices[sender].stop()
+    swarm.devices[owner].start()
+    swarm.run_rounds(16)
+    assert swarm.devices[owner].get_estimate().tensors["w"][_NAMES.index(sender)] == pytest.approx(3, abs=0.01)
+    swarm.devices[sender].start()
+    swarm.run_rounds(16)
+    assert_stays_at_average(swarm, _NAMES, survivors, _NAMES, 1)
+    assert swarm.devices[sender].get_status().mixed_update_index == 1
+
+
+def test_the_unread_share_of_an_uninstalled_gossip_partner_counts_on_both_sides():
+    names = "abcdefghijkl"
+    swarm, owner, survivors, sender, _ = stop_owner_with_unacknowledged_share(
+        names, ShareKind.GOSSIP, is_read=False, group_size=7
+    )
+    swarm.destroy_disk(sender)
+    swarm.devices[owner].start()
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    assert_stays_at_average(swarm, names, survivors, set(survivors) - {sender}, 1)
+
+
+@pytest.mark.xfail(reason="L102", strict=True, raises=AssertionError)
+def test_the_return_of_an_owner_keeps_the_unread_masked_upload_of_an_uninstalled_member():
+    swarm, owner, survivors = start_updates(_NAMES)
+    swarm.network.intercept = lambda sender, receiver, message: None if isinstance(message, MaskedUpload) else message
+    swarm.run_rounds(0.35)
+    swarm.devices[owner].stop()
+    swarm.network.intercept = None
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    swarm.destroy_disk(survivors[-1])
+    swarm.devices[owner].start()
+    swarm.run_rounds(16)
+    assert_has_updates(swarm, survivors, _NAMES)
