@@ -1,4 +1,4 @@
-# L102: an owner's return erases the recovered upload of an uninstalled member (open)
+# L102: an owner's return erases the recovered upload of an uninstalled member (partly open)
 
 **Found by.** A language model's independent check of the fix for [W100](W100-compensation-absent.md), which caused it.
 
@@ -7,10 +7,24 @@ When the owner returned, that stripe of the update fell to 0. Release 0.3 loses 
 
 **Cause.** The other members' compensations are refunded, and the refund of the upload, which would cancel them, is on the lost disk.
 
-**Fix.** Open. The survivors cannot tell an unread upload from one whose acknowledgment was lost. The first version let the member compensate
-such an upload alone, which kept this update but counted the other kind twice. A fix would make each refund depend on whether the owner had
-read the upload, and have the member give up its own refund. That was not built.
+**Fix.** Once its shares are in a recovered sum, a neighbor commits a sealed copy of the unacknowledged ones to the owner, directly and through a member.
+The owner divides those that it had not read among its former members, so each part meets its refund on one disk. The channel's cursor admits each share once,
+so the survivors need not know whether the owner had read it. That covers uploads without masks, gossip shares and forwarded sums.
+It also ends the 1.67 times that the same check found after other members were uninstalled.
 
-**Test.** `test_the_return_of_an_owner_keeps_the_unread_upload_of_an_uninstalled_member`, expected to fail.
+A masked upload stays open. The other uploads of its batch are refunded one by one, so some peer would have to read this one alone, and it cannot
+tell an uninstalled member from a stopped one.
 
-**Cost.** None.
+**Test.** `test_the_return_of_an_owner_keeps_the_unread_upload_of_an_uninstalled_member`, and `tests/protocol/test_recovery_durability.py`, whose test of a masked upload is expected to fail.
+
+**Cost.** One field of `RecordsShare` and of `RecoveredSum`. After a failure, each unacknowledged share has two copies on disk until the owner returns.
+An unread one then goes to every former member, which can read it.
+
+## Rejected
+
+| Option | Reason |
+|---|---|
+| The member compensates an unacknowledged upload alone | Built first. If only the acknowledgment was lost, the upload counts twice, and a successor reads it. |
+| The owner returns a copied upload whole to its deliverer | Built second. It kept the update, but at 1.33 to 1.42 times, since the parts of uninstalled members entered too. |
+| A copy of a masked upload for the owner or a member | Either would read the update of a member that is only stopped. |
+| Nobody refunds an unread batch | Members that have not compensated it yet would lose their parts, with all disks intact. |

@@ -9,7 +9,8 @@ It was exact afterwards. After a switch to pairs, it counts -0.75 times on its o
 
 **Fix.** A member compensates the part that the owner will send it ([W100](W100-compensation-absent.md)). The refund waits for that part, and
 both enter in one step (`transfer/compensation_refunds.py`). A longer delay before the compensation had only made the bug rarer.
-A share that the owner had never read still cancels only after it has mixed, like any delayed share ([W5](W5-negative-updates.md)).
+The owner divides an unread share in the same parts ([L102](L102-return-erases-unread-upload.md)).
+A masked upload that it had never summed still cancels only after it has mixed, like any delayed share ([W5](W5-negative-updates.md)).
 In 18 simulated returns, it counted 0.3 to 2.1 times for up to 4 rounds. Refunding without a delay reduced that, but made one coefficient negative.
 One case of `test_uploads_that_the_owner_never_read_do_not_count_twice_during_its_return` is expected to fail.
 

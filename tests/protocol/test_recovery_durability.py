@@ -1,14 +1,17 @@
 """A recovery keeps each update although a second peer stops or is uninstalled while the owner is absent."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 
 from pushsum.ledger.shares import MassShare, ShareKind
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
 from pushsum.wire.messages import Acknowledgment, Delivery, MaskedUpload
 from pushsum.wire.messages.recovery import RecoveredSum
-from tests.protocol.support import create_swarm, restart_peer, wait_until
+from tests.protocol.support import create_swarm, list_owners, restart_peer, submit_update, wait_until
 from tests.protocol.test_owner_return import assert_stays_at_average, find_collector
-from tests.protocol.test_sum_recovery import DELAYED_RECOVERY_ROUNDS, assert_has_updates, start_updates, submit_updates
+from tests.protocol.test_sum_recovery import DELAYED_RECOVERY_ROUNDS, assert_has_updates, start_updates
 
 _NAMES = "abcdef"
 
@@ -93,6 +96,21 @@ def test_a_member_that_was_absent_gets_its_part_after_the_collector_has_stopped(
     assert_counts_once_before_and_after_return(swarm, owner, others, set(survivors) - {collector})
 
 
+@pytest.mark.parametrize("delay_rounds", [0, 1, 2, 3])
+@pytest.mark.parametrize("changes", [{"min_aggregation_count": 4}, {"round_period_s": 5.0}])
+def test_new_settings_right_after_an_uninstall_lose_no_update(delay_rounds, changes):
+    swarm, owner, survivors = start_updates(_NAMES)
+    swarm.run_rounds(0.6)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(delay_rounds)
+    settings = replace(swarm.config.settings, **changes)
+    for name in survivors:
+        swarm.devices[name].call(lambda core, now: core.apply_settings(settings, 1, now))
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    assert_has_updates(swarm, survivors, _NAMES)
+    assert all(swarm.devices[name].get_status().mixed_update_index == 1 for name in survivors)
+
+
 def stop_owner_with_unacknowledged_share(names, kind, *, is_read, **settings):
     """Stop the receiver of the first share of `kind`. Return the swarm, it, the updaters, the sender and the share."""
     swarm, sent = create_swarm(names, size=16, stripe_count=1, upload_mode="plain", **settings), []
@@ -106,7 +124,9 @@ def stop_owner_with_unacknowledged_share(names, kind, *, is_read, **settings):
         return None if sent and isinstance(message, Acknowledgment) and (sender, receiver) == sent[0][:2] else message
 
     swarm.network.intercept = drop_message
-    _, updaters = submit_updates(swarm, names)
+    updaters = [name for name in names if name not in list_owners(swarm)]
+    for name in updaters:
+        submit_update(swarm, name, 10.0 * (np.arange(16) == names.index(name)))
     wait_until(swarm, lambda: sent)
     swarm.run_rounds(0.03)
     owner, sender, share = sent[0]
@@ -123,6 +143,7 @@ def test_the_unacknowledged_upload_of_an_uninstalled_member_counts_once(is_read,
         _NAMES, ShareKind.UPDATE, is_read=is_read
     )
     swarm.destroy_disk(sender)
+    swarm.run_rounds(4)
     for name in (each for each in survivors if each != sender):
         assert not any(bytes(share.block.data) in data for data in swarm.devices[name].disk.get_contents().values())
         if change == "restart":
@@ -133,9 +154,19 @@ def test_the_unacknowledged_upload_of_an_uninstalled_member_counts_once(is_read,
         swarm.run_rounds(4)
     swarm.devices[owner].start()
     swarm.run_rounds(16)
-    assert_has_updates(swarm, survivors, _NAMES)
+    assert_stays_at_average(swarm, _NAMES, survivors, set(survivors) - {sender}, 1)
     wait_for_convergence(swarm)
     check_audit(swarm)
+
+
+def test_an_unread_upload_counts_once_throughout_a_return_after_other_members_were_uninstalled():
+    swarm, owner, survivors, sender, _ = stop_owner_with_unacknowledged_share(_NAMES, ShareKind.UPDATE, is_read=False)
+    uninstalled = [name for name in survivors if name != sender][:2]
+    for name in uninstalled:
+        swarm.destroy_disk(name)
+    swarm.run_rounds(4)
+    swarm.devices[owner].start()
+    assert_stays_at_average(swarm, _NAMES, survivors, set(survivors) - set(uninstalled))
 
 
 def test_a_sender_that_returns_after_the_delivery_of_its_copy_adds_no_upload_again():
@@ -143,7 +174,7 @@ def test_a_sender_that_returns_after_the_delivery_of_its_copy_adds_no_upload_aga
     swarm.devices[sender].stop()
     swarm.devices[owner].start()
     swarm.run_rounds(16)
-    assert swarm.devices[owner].get_estimate().tensors["w"][_NAMES.index(sender)] == pytest.approx(3, abs=0.01)
+    assert_stays_at_average(swarm, _NAMES, survivors, [owner], 1)
     swarm.devices[sender].start()
     swarm.run_rounds(16)
     assert_stays_at_average(swarm, _NAMES, survivors, _NAMES, 1)

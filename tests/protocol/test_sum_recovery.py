@@ -551,5 +551,4 @@ def test_the_return_of_an_owner_keeps_the_unread_upload_of_an_uninstalled_member
     swarm.destroy_disk(sender)
     swarm.devices[owner].start()
     swarm.run_rounds(16)
-    # All of the update of 8 is with the three peers that remain.
-    assert_converges_to(swarm, 1 + 8 / 3)
+    assert_converges_to(swarm, 3.0)

@@ -5,18 +5,27 @@ from itertools import takewhile
 from pushsum.codec.masking import derive_sealing_key
 from pushsum.ledger.channels import Channel
 from pushsum.ledger.masked_uploads import seal_share, unseal_share
-from pushsum.ledger.shares import EMPTY_SHARE, CodedBlock, Contact, MassShare, Outbox, OutboxCopy, Share
+from pushsum.ledger.shares import EMPTY_SHARE, CodedBlock, Contact, MassShare, MemberPart, Outbox, OutboxCopy, Share
 
 
-def copy_outbox(sender: Contact, receiver: Contact, outbox: Outbox, sealing_key: bytes) -> OutboxCopy | None:
+def copy_outbox(
+    sender_incarnation: int,
+    receiver: Contact,
+    outbox: Outbox,
+    sealing_key: bytes,
+    parts: tuple[MemberPart, ...],
+    total_weight: float,
+) -> OutboxCopy | None:
     """Return a copy of the first shares of `outbox`, or None if they have no mass or are archived.
 
-    `sealing_key` is that of the compensation channel from `sender` to `receiver`.
+    `sealing_key` is that of the compensation channel from `sender_incarnation` to `receiver`.
     """
     numbered_shares = enumerate(takewhile(_is_copyable, outbox.shares), outbox.first_number)
     sealed = (seal_share(number, share, sealing_key) for number, share in numbered_shares)
     shares = tuple(each if isinstance(each, MassShare) else None for each in sealed)
-    return OutboxCopy(sender, receiver, outbox.first_number, shares) if any(shares) and not outbox.archived else None
+    if outbox.archived or not any(shares):
+        return None
+    return OutboxCopy(sender_incarnation, receiver, outbox.first_number, shares, parts, total_weight)
 
 
 def unseal_copy(copy: OutboxCopy, inbox_key: int) -> Outbox:

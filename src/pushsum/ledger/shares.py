@@ -150,17 +150,26 @@ class WeightShare:
 
 
 @dataclass(frozen=True, slots=True)
-class OutboxCopy:
-    """Consecutive shares that `sender` has committed to `receiver`, sealed. None stands for an empty share."""
+class MemberPart:
+    member: Contact
+    weight: Weight
 
-    sender: Contact
+
+@dataclass(frozen=True, slots=True)
+class OutboxCopy:
+    """Consecutive shares that were committed to `receiver`, sealed. None stands for an empty share."""
+
+    sender_incarnation: int
     receiver: Contact
     first_number: Annotated[int, Range(1, 2**63)]
     shares: tuple[MassShare | None, ...]
+    # The receiver's other members, and the weight of those and itself.
+    parts: tuple[MemberPart, ...]
+    total_weight: Weight
 
     @property
     def channel(self) -> Channel:
-        return Channel(self.sender.incarnation, self.receiver.incarnation)
+        return Channel(self.sender_incarnation, self.receiver.incarnation)
 
 
 @dataclass(frozen=True, slots=True)

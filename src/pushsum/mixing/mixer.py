@@ -99,6 +99,7 @@ class GroupMixer(Component):
         settings: SwarmSettings,
         steps: StepScaler,
         is_reachable: bool,
+        previous_recovery: SumRecovery | None = None,
     ) -> None:
         super().__init__(context)
         self._membership = membership
@@ -124,15 +125,17 @@ class GroupMixer(Component):
         self.formation = Formation(context, membership, weight_sender, settings.group_size, own)
         self._group = group = GroupState(self._state.ledger.peer_id, self.formation.configuration)
         precision, budget = Precision(self._state, settings), ByteBudget(self._clock, settings, self._state.schema.size)
-        self._create_components(MixingContext(context, transfers, settings, group, precision, budget))
+        self._create_components(
+            MixingContext(context, transfers, settings, group, precision, budget), previous_recovery
+        )
         self._handlers = self._build_handlers()
         self._reconfigure(group.configuration)
 
-    def _create_components(self, context: MixingContext) -> None:
+    def _create_components(self, context: MixingContext, previous_recovery: SumRecovery | None) -> None:
         """Create the components. Each may call those before it, and reaches later ones only by returning an event."""
         self.heavy_shares = HeavyShares(context)
         self._late_mass = late_mass = LateMass(context)
-        self.recovery = SumRecovery(context, late_mass)
+        self.recovery = SumRecovery(context, late_mass, previous_recovery)
         self.publication = PublicationTracker(context)
         self.pending_weight = pending_weight = PendingWeight(context, self.publication, self.heavy_shares)
         self.gate = gate = MixingGate(context, self.formation, pending_weight, late_mass, self.heavy_shares)

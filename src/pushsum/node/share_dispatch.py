@@ -20,10 +20,11 @@ from pushsum.node.rebase import Rebaser
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
 from pushsum.overlay.writer import StateWriter
+from pushsum.transfer.copied_shares import deliver_copy, list_own_copies
 from pushsum.transfer.fork_detector import ForkDetector
 from pushsum.transfer.join_replication import JoinReplication
 from pushsum.transfer.outbox_retention import restore_outbox
-from pushsum.transfer.share_receiver import Arrival, Origin
+from pushsum.transfer.share_receiver import Arrival
 from pushsum.transfer.transfers import LocalDelivery, Transfers
 from pushsum.wire.messages import Acknowledgment, Delivery, LocateRequest
 from pushsum.wire.validation import check_handover_records
@@ -92,6 +93,8 @@ class ShareDispatcher:
 
     def _credit_shares(self, arrival: Arrival, mixer: Mixer) -> None:
         receiver, origin, ledger = self.transfers.receiver, arrival.origin, self.writer.state.ledger
+        for copy in list_own_copies(arrival):
+            self._deliver_copy(arrival, copy, mixer)
         for share in receiver.iterate_due_shares(arrival):
             if isinstance(share, MassShare) and share.provisional_account and not origin.is_stale:
                 receiver.credit_share(origin.channel, share, Location.PROVISIONAL)
@@ -104,8 +107,8 @@ class ShareDispatcher:
                 if receiver.count_credited(arrival) > credited_count:
                     self.rebaser.record_credit(origin, share)
             elif isinstance(share, RecordsShare) and not share.data:
-                if share.outbox_copy and not self._deliver_copy(origin, share.outbox_copy, mixer):
-                    return
+                if share.outbox_copy:
+                    self._deliver_copy(arrival, share.outbox_copy, mixer)
                 if share.recovered_sum and not _deliver_recovered_sum(share.recovered_sum, mixer):
                     return
                 receiver.credit_share(origin.channel, EMPTY_SHARE, Location.PENDING)
@@ -122,16 +125,9 @@ class ShareDispatcher:
             if get_weight(share) and origin.deliverer is not None:
                 self.joins.keep_join(origin.deliverer.peer_id)
 
-    def _deliver_copy(self, origin: Origin, copy: OutboxCopy, mixer: Mixer) -> bool:
-        """Credit the due shares of `copy`, or commit it to their receiver. Return False if it needs a retry."""
-        copies, receiver = self.transfers.copies, self.transfers.receiver
-        if (arrival := copies.open_copy(origin, copy)) is None:
-            self.transfers.commit(copy.receiver, RecordsShare(b"", copy))
-            return True
-        due_indexes = range(len(arrival.shares))
-        if receiver.count_credited(arrival) in due_indexes and not copies.must_wait_for_sender(copy):
-            self._credit_shares(arrival, mixer)
-        return receiver.count_credited(arrival) not in due_indexes
+    def _deliver_copy(self, arrival: Arrival, copy: OutboxCopy, mixer: Mixer) -> None:
+        for settlement in deliver_copy(self.writer.state, self.transfers, arrival.origin, copy):
+            mixer.handle_settlement(settlement)
 
     def _accept_records(self, handover: HandoverRecords) -> None:
         state = self.writer.state

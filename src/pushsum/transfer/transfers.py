@@ -35,7 +35,6 @@ from pushsum.ledger.shares import (
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.transfer.compensation_refunds import CompensationRefunds
-from pushsum.transfer.copied_shares import CopiedShares
 from pushsum.transfer.forwarding import PublishForwarder, replace_data_by_hash
 from pushsum.transfer.handover_batches import split_into_batches
 from pushsum.transfer.outbox_retention import apply_retention, fill_expired_gap, restore_outbox
@@ -113,7 +112,6 @@ class Transfers(Component):
         self.forwarder = PublishForwarder(context)
         self.uploads = UploadSettlement(context)
         self.compensations = CompensationRefunds(context, self.receiver, self.uploads, self._defer_share)
-        self.copies = CopiedShares(context)
         self._attempts: dict[Channel, _Attempts] = {}
         # The outboxes to look at in each step, in a dict for its order. Archived ones return to it once a round.
         self._active = dict.fromkeys(self._state.outboxes)

@@ -16,7 +16,7 @@ from dataclasses import dataclass, field, replace
 from pushsum.base.arrays import Array, Buffer
 from pushsum.codec.batch_plan import Rounding, SegmentDeclaration, check_declarations, plan_batch
 from pushsum.codec.masking import BatchCodec
-from pushsum.ledger.shares import Contact, RecordsShare
+from pushsum.ledger.shares import Contact, MemberPart, RecordsShare
 from pushsum.mixing.context import MixingComponent, MixingContext
 from pushsum.mixing.recovery.flow_sender import FlowSender
 from pushsum.overlay.connections import Connection
@@ -70,6 +70,7 @@ class FlowCollector(MixingComponent):
         self._members = {each.incarnation: each for each in members}
         self._weights = {each.incarnation: weight for each, weight in members.items()}
         self._total_weight, self._divisor_weight = total_weight, divisor_weight
+        self._parts = tuple(MemberPart(each, weight) for each, weight in members.items() if weight > 0)
         self._find_due_time = find_due_time
         self._offers: _Offers = {}
         self._queued_at = math.inf
@@ -240,7 +241,10 @@ class FlowCollector(MixingComponent):
     def _queue_sum(self, receiver: Contact, total: RecoveredSum) -> None:
         data = total.data if receiver.incarnation in self._members else {}
         weight = self._weights.get(receiver.incarnation, 0.0)
-        total = replace(total, data=data, receiver_incarnation=receiver.incarnation, receiver_weight=weight)
+        parts = self._parts if receiver.incarnation in total.contributors else ()
+        total = replace(
+            total, data=data, receiver_incarnation=receiver.incarnation, receiver_weight=weight, parts=parts
+        )
         self._unacknowledged[receiver.peer_id, total.batch_id] = receiver, total
 
     def _list_incarnations(self, offers: _Offers) -> tuple[int, ...]:

@@ -32,6 +32,8 @@ class RecoveredDoubts(MixingComponent):
             for index, saved in self._state.publications.items()
             if saved.doubts or saved.published_count < saved.sent_count
         }
+        # By the incarnation of an owner whose flows an earlier mixer has recorded, that mixer's `_earlier_counts`.
+        self._inherited_counts: dict[int, dict[int, int]] = {}
         # Both by the owner's incarnation and the stripe index. The first has its peer id and the swarm time of release.
         self._due: dict[tuple[int, int], tuple[int, float]] = {}
         self._released = BoundedDict[tuple[int, int], list[Doubt]](tuning.VIEW_SIZE * self._state.stripe_count)
@@ -39,6 +41,16 @@ class RecoveredDoubts(MixingComponent):
         self._release_times = {
             index: each.sent_at for index in self._state.publications for each in self._list_doubts(index, MEMBERS_ID)
         }
+
+    def inherit_owner(self, previous: "RecoveredDoubts", incarnation: int) -> None:
+        """Note that the flows with the owner `incarnation` have outlasted the mixer of `previous`."""
+        self._inherited_counts[incarnation] = previous._get_earlier_counts(incarnation)
+
+    def list_inherited_owners(self) -> list[int]:
+        return list(self._inherited_counts)
+
+    def remove_owner(self, incarnation: int) -> None:
+        self._inherited_counts.pop(incarnation, None)
 
     def record_recovery(self, owner: Contact, index: int) -> None:
         """Note that this peer has compensated an update of the stripe `index` that it had uploaded to `owner`."""
@@ -82,7 +94,7 @@ class RecoveredDoubts(MixingComponent):
                 continue
             del self._due[incarnation, index]
             doubts = self._list_doubts(index, owner_id)
-            is_whole = all(each.start >= self._earlier_counts.get(index, 0) for each in doubts)
+            is_whole = all(each.start >= self._get_earlier_counts(incarnation).get(index, 0) for each in doubts)
             if not doubts or not is_whole or release_at == math.inf:
                 continue
             if (incarnation, index) in self._released:
@@ -104,6 +116,9 @@ class RecoveredDoubts(MixingComponent):
         saved = replace(saved, doubts=tuple(each for each in saved.doubts if each not in moved))
         doubts = (replace(each, holder_id=MEMBERS_ID, sent_at=release_at) for each in moved)
         self._writer.write(PublicationNoted(index, reduce(add_doubt, doubts, saved)))
+
+    def _get_earlier_counts(self, incarnation: int) -> dict[int, int]:
+        return self._inherited_counts.get(incarnation, self._earlier_counts)
 
     def _list_doubts(self, index: int, *holder_ids: int) -> list[Doubt]:
         saved = self._state.publications.get(index)

@@ -14,9 +14,9 @@ The neighbors then add up their later flows under masks (`flow_collector.py`), w
 If the owner returns, it sends each member the same part, and the compensation is refunded with it
 (`transfer/compensation_refunds.py`). So a member that is absent by then lacks both, and nothing counts twice.
 
-A flow that the owner has not acknowledged is added too. If the owner had not read it, it returns to its sender whole,
-and cancels the refunds once it has mixed. A member keeps a copy of it (`transfer/copied_shares.py`), unless it is
-masked. Only a flow that no collector takes is compensated by its neighbor alone.
+A flow that the owner has not acknowledged is added too. If the owner had not read it, it divides it in the same
+parts (`transfer/copied_shares.py`). A masked upload returns to its sender whole instead, and cancels the refunds once
+it has mixed. Only a flow that no collector takes is compensated by its neighbor alone.
 Compensations are committed shares, so conservation depends on none of these steps.
 """
 
@@ -169,12 +169,15 @@ class _Owner:
 
 
 class SumRecovery(MixingComponent):
-    def __init__(self, context: MixingContext, late_mass: LateMass) -> None:
+    """`previous` is the instance of this process's previous mixer, if that mixed in groups."""
+
+    def __init__(self, context: MixingContext, late_mass: LateMass, previous: "SumRecovery | None") -> None:
         super().__init__(context)
         self._mixing_context = context
         self._late_mass = late_mass
         self._sender = FlowSender(self._connections)
         self._incarnation = self._state.ledger.head.incarnation
+        self._generation_number, self._period_s = self._state.generation_number, self._clock.period_s
         self.checkpointer = Checkpointer(context)
         self.own_publishes = OwnPublishes(context)
         self._doubts = RecoveredDoubts(context)
@@ -187,8 +190,27 @@ class SumRecovery(MixingComponent):
         self._has_open_outage = False
         # How long this peer waits for a `RecoveredSum`. It is finite once the peer is about to stop.
         self._max_collection_wait_s = math.inf
+        if previous is not None:
+            self._inherit_owners(previous)
         # For the next `advance` to return.
         self._events = self._compensate_saved_parts()
+
+    def _inherit_owners(self, previous: "SumRecovery") -> None:
+        """Take over the flows and recoveries of `previous`, unless the incarnation or the generation has changed."""
+        if (previous._incarnation, previous._generation_number) != (self._incarnation, self._generation_number):
+            return
+        self._sender, self._configuration = previous._sender, previous._configuration
+        for incarnation, owner in previous._owners.items():
+            # `RecoveredSum.due_at` is valid only in its round period.
+            if previous._period_s == self._period_s or not (owner.outage and owner.outage.sums):
+                self._owners[incarnation] = owner
+                self._doubts.inherit_owner(previous._doubts, incarnation)
+
+    def _remove_reconnected_owners(self) -> None:
+        """Remove the inherited entries of connected owners, whose new mixers may not continue their checkpoints."""
+        for incarnation in self._doubts.list_inherited_owners():
+            if self._connections.get_by_contact((owner := self._owners[incarnation]).contact):
+                self._remove_owner(owner)
 
     def record_commits(self) -> None:
         """Record the flows among the shares that this peer has committed since the previous call."""
@@ -401,7 +423,7 @@ class SumRecovery(MixingComponent):
     def _compensate_saved_parts(self) -> list[Recovered]:
         """Compensate the parts that an earlier run has saved. Call it before any share of their owner is credited."""
         events: list[Recovered] = []
-        for saved in list(self._state.recovered_parts.values()):
+        for saved in [each for key, each in self._state.recovered_parts.items() if key not in self._owners]:
             self._late_contributors.put(saved.owner.incarnation, set(saved.contributors))
             events += (self._compensate_part(saved.owner, each, PLACEHOLDER_SEALING_KEY) for each in saved.blocks)
             self._writer.write(RecoveredParts(saved.owner))
@@ -415,16 +437,18 @@ class SumRecovery(MixingComponent):
             contributors = tuple(each for total, _ in sums for each in total.contributors)
             self._writer.write(RecoveredParts(owner.contact, blocks, contributors), sync=True)
 
-    def _commit_outbox_copy(self, owner: _Owner) -> None:
-        """Commit a copy of the shares that `owner` has not acknowledged to the first of its connected members."""
+    def _commit_outbox_copy(self, owner: _Owner, total: RecoveredSum) -> None:
+        """Commit a copy of the shares that `owner` has not acknowledged to it, and to its first connected member."""
         outbox = self._state.outboxes.get(Channel(self._incarnation, owner.contact.incarnation))
         if outbox is None or owner.report is None:
             return
-        copy = copy_outbox(self._group.own_member.contact, owner.contact, outbox, owner.report.sealing_key)
-        for connection in map(self._connections.get_by_contact, owner.list_witnesses() if copy else ()):
-            if connection is not None and Feature.SUM_RECOVERY in connection.features:
-                self._transfers.commit(connection.contact, RecordsShare(b"", copy))
-                return
+        copy = copy_outbox(
+            self._incarnation, owner.contact, outbox, owner.report.sealing_key, total.parts, total.total_weight
+        )
+        connections = filter(None, map(self._connections.get_by_contact, owner.list_witnesses()))
+        members = [each.contact for each in connections if Feature.SUM_RECOVERY in each.features]
+        for receiver in (owner.contact, *members[:1]) if copy else ():
+            self._transfers.commit(receiver, RecordsShare(b"", copy))
 
     def _drain_loopback(self) -> None:
         while self._sender.loopback:
@@ -466,11 +490,12 @@ class SumRecovery(MixingComponent):
             read_block(block, self._state.stripes)
         outage.sums.append((header, parts))
         self._save_parts(owner)
-        if self._incarnation in total.contributors:
-            self._commit_outbox_copy(owner)
+        if total.parts:
+            self._commit_outbox_copy(owner, total)
 
     def advance(self, *, has_published: bool) -> list[Recovered | Released]:
         """Take the due steps as an owner and as a neighbor. `Checkpointer.advance` describes `has_published`."""
+        self._remove_reconnected_owners()
         self.record_commits()
         self._apply_configuration()
         self.checkpointer.advance(has_published=has_published)
@@ -499,6 +524,7 @@ class SumRecovery(MixingComponent):
 
     def _remove_owner(self, owner: _Owner) -> None:
         del self._owners[owner.contact.incarnation]
+        self._doubts.remove_owner(owner.contact.incarnation)
         if owner.contact.incarnation in self._state.recovered_parts:
             self._writer.write(RecoveredParts(owner.contact))
 
@@ -531,6 +557,8 @@ class SumRecovery(MixingComponent):
 
     def discard_flows(self) -> None:
         """Take no further part in a recovery, since this peer has left its group for a handover."""
+        for incarnation in self._owners:
+            self._doubts.remove_owner(incarnation)
         self._owners.clear()
 
     def cancel_handover(self) -> None:
@@ -538,6 +566,7 @@ class SumRecovery(MixingComponent):
 
     def _find_owner(self, contact: Contact) -> _Owner | None:
         """Return the entry of `contact`. Create it if `contact` is connected and has the feature."""
+        self._remove_reconnected_owners()
         owner, connection = self._owners.get(contact.incarnation), self._connections.get_by_contact(contact)
         if owner is None and connection is not None and Feature.SUM_RECOVERY in connection.features:
             owner = self._owners[contact.incarnation] = _Owner(contact, FlowLog(self._incarnation), self._clock.now)

@@ -54,6 +54,8 @@ class BatchAccountant:
         # The estimate itself may move again within the batch of an adoption.
         self._adopted_stripes: list[Float64Array] = []
         self.debits: list[Amount] = []
+        # Those of `debits` that an owner has returned to its former members.
+        self.returned_parts: list[Amount] = []
 
     def apply_record(self, record: records.Record) -> None:
         version, obligations = self._version, self._obligations
@@ -72,6 +74,8 @@ class BatchAccountant:
                     numbers = (number for number, each in enumerate(copy.shares, copy.first_number) if each)
                     handover = Obligations(outbox={(copy.channel, number) for number in numbers})
                 self._debit_share(receiver.incarnation, self._measure_share(share), handover)
+                if isinstance(share, MassShare) and share.owner_incarnation is not None:
+                    self.returned_parts.append(self.debits[-1])
             case records.UploadCommitted(receiver=receiver, share=share):
                 channel = record.get_channel(version.chain[-1].incarnation)
                 self._debit_share(receiver.incarnation, self._measure_share(share), None, channel)

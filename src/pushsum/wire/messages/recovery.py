@@ -8,14 +8,14 @@ from pushsum.base.arrays import Buffer
 from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmTime, check_range
 from pushsum.codec.batch_plan import SegmentDeclaration, SegmentFormat
 from pushsum.codec.key_agreement import KEY_SIZE_BYTES, check_public_key
-from pushsum.ledger.shares import Contact
+from pushsum.ledger.shares import Contact, MemberPart
 from pushsum.ledger.weights import MAX_UNITS, Weight, to_float
 from pushsum.serialization import Serializer
 
 MAX_CHECKPOINT_COUNT = 8
 MAX_WITNESS_COUNT = 3
 _MAX_WEIGHT = to_float(MAX_UNITS)
-_MAX_SUM_HEADER_SIZE_BYTES = 2**16
+_MAX_SUM_HEADER_SIZE_BYTES = 2**20
 BatchId = Annotated[int, Range(0, 2**127)]
 
 
@@ -175,6 +175,8 @@ class RecoveredSum:
     # The receiver's incarnation that was the owner's neighbor, and the weight with which it was counted.
     receiver_incarnation: int = 0
     receiver_weight: Annotated[float, Range(-_MAX_WEIGHT, _MAX_WEIGHT)] = 0.0
+    # Of all of the owner's other members. Empty unless the receiver is a contributor.
+    parts: tuple[MemberPart, ...] = ()
 
 
 RECOVERED_SUM_SERIALIZER: Serializer[RecoveredSum] = Serializer(RecoveredSum, _MAX_SUM_HEADER_SIZE_BYTES)
