@@ -15,6 +15,7 @@ def copy_outbox(
     sealing_key: bytes,
     parts: tuple[MemberPart, ...],
     total_weight: float,
+    due_at: float,
 ) -> OutboxCopy | None:
     """Return a copy of the first shares of `outbox`, or None if they have no mass or are archived.
 
@@ -25,7 +26,7 @@ def copy_outbox(
     shares = tuple(each if isinstance(each, MassShare) else None for each in sealed)
     if outbox.archived or not any(shares):
         return None
-    return OutboxCopy(sender_incarnation, receiver, outbox.first_number, shares, parts, total_weight)
+    return OutboxCopy(sender_incarnation, receiver, outbox.first_number, shares, parts, total_weight, due_at)
 
 
 def unseal_copy(copy: OutboxCopy, inbox_key: int) -> Outbox:

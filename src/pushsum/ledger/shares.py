@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import Annotated
 
 from pushsum.base.arrays import Array, Buffer, Float64Array
-from pushsum.base.constraints import Range, StripeIndex, check_one_per_stripe
+from pushsum.base.constraints import Range, StripeIndex, SwarmTime, check_one_per_stripe
 from pushsum.codec.vectors import check_magnitude, read_vector
 from pushsum.errors import ProtocolError
 from pushsum.ledger.channels import Channel
@@ -166,6 +166,8 @@ class OutboxCopy:
     # The receiver's other members, and the weight of those and itself.
     parts: tuple[MemberPart, ...]
     total_weight: Weight
+    # When the members compensate their parts. Before that, the copy is not needed.
+    due_at: SwarmTime
 
     @property
     def channel(self) -> Channel:

@@ -17,6 +17,7 @@ from pushsum.ledger.shares import (
 from pushsum.mixing.interface import Mixer
 from pushsum.mixing.mixer import GroupMixer
 from pushsum.node.rebase import Rebaser
+from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.membership import Membership
 from pushsum.overlay.writer import StateWriter
@@ -41,6 +42,7 @@ class ShareDispatcher:
     forks: ForkDetector
     joins: JoinReplication
     rebaser: Rebaser
+    clock: Clock
 
     def handle_delivery(self, connection: Connection, delivery: Delivery, mixer: Mixer | None) -> None:
         """Have `mixer` credit the due shares of `delivery`, and acknowledge the channel's cursor on `connection`.
@@ -126,7 +128,7 @@ class ShareDispatcher:
                 self.joins.keep_join(origin.deliverer.peer_id)
 
     def _deliver_copy(self, arrival: Arrival, copy: OutboxCopy, mixer: Mixer) -> None:
-        for settlement in deliver_copy(self.writer.state, self.transfers, arrival.origin, copy):
+        for settlement in deliver_copy(self.writer.state, self.transfers, arrival.origin, copy, self.clock.swarm_time):
             mixer.handle_settlement(settlement)
 
     def _accept_records(self, handover: HandoverRecords) -> None:

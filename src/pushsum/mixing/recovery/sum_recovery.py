@@ -443,7 +443,13 @@ class SumRecovery(MixingComponent):
         if outbox is None or owner.report is None:
             return
         copy = copy_outbox(
-            self._incarnation, owner.contact, outbox, owner.report.sealing_key, total.parts, total.total_weight
+            self._incarnation,
+            owner.contact,
+            outbox,
+            owner.report.sealing_key,
+            total.parts,
+            total.total_weight,
+            total.due_at,
         )
         connections = filter(None, map(self._connections.get_by_contact, owner.list_witnesses()))
         members = [each.contact for each in connections if Feature.SUM_RECOVERY in each.features]
