@@ -148,7 +148,7 @@ def test_appended_fields_are_ignored_in_remote_data_and_refused_in_stored_data()
 @pytest.mark.parametrize(
     ("header", "expected_message"),
     [
-        (b'[[6,[[1,2,"a:1",null,{"new":[]}],7,null,0,"new"]],[3]]', DepartureNotice(Contact(1, 2, "a:1"), 7)),
+        (b'[[6,[[1,2,"a:1",null,{"new":[]}],7,null,false,0,"new"]],[3]]', DepartureNotice(Contact(1, 2, "a:1"), 7)),
         (b'[[9999,[0,"new"]],[3]]', UnknownMessage()),
     ],
 )

@@ -6,10 +6,12 @@ import numpy as np
 import pytest
 
 from pushsum.ledger.shares import MassShare, ShareKind
+from pushsum.node.handover import Throttle
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
 from pushsum.wire.messages import Acknowledgment, Delivery, MaskedUpload
 from pushsum.wire.messages.recovery import RecoveredSum
 from tests.protocol.support import create_swarm, list_owners, restart_peer, submit_update, wait_until
+from tests.protocol.test_dormancy import set_throttle
 from tests.protocol.test_owner_return import assert_stays_at_average, find_collector
 from tests.protocol.test_sum_recovery import DELAYED_RECOVERY_ROUNDS, assert_has_updates, start_updates
 
@@ -109,6 +111,17 @@ def test_new_settings_right_after_an_uninstall_lose_no_update(delay_rounds, chan
     swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
     assert_has_updates(swarm, survivors, _NAMES)
     assert all(swarm.devices[name].get_status().mixed_update_index == 1 for name in survivors)
+
+
+def test_the_sums_of_an_owner_that_has_used_up_its_budget_are_recovered():
+    swarm, owner, survivors = start_updates(_NAMES)
+    swarm.run_rounds(0.6)
+    set_throttle(swarm, [owner], Throttle.DISCONNECT)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    assert swarm.devices[owner].state.holding.sums
+    assert_stays_at_average(swarm, _NAMES, survivors, survivors, 1)
+    set_throttle(swarm, [owner], Throttle.NONE)
+    assert_stays_at_average(swarm, _NAMES, survivors, survivors)
 
 
 def stop_owner_with_unacknowledged_share(names, kind, *, is_read, **settings):

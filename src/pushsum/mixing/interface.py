@@ -83,8 +83,8 @@ class Mixer(Protocol):
     def handle_message(self, connection: Connection, message: Message) -> None:
         """Handle a validated `message` for which the node has no handler, or ignore it if the mixer has none."""
 
-    def handle_departure(self, peer_id: int) -> None:
-        """Note that `peer_id` has suspended or left."""
+    def handle_departure(self, peer_id: int, *, keeps_sums: bool) -> None:
+        """Note that `peer_id` has suspended or left. With `keeps_sums`, its sums may need a recovery."""
 
     def handle_shuffle(self, connection: Connection, shuffle: Shuffle) -> None:
         """Read what the sender's `complete_shuffle` has added to `shuffle`."""

@@ -264,8 +264,9 @@ class GroupMixer(Component):
             handler(connection, message)
             self._apply_configuration()
 
-    def handle_departure(self, peer_id: int) -> None:
-        self.recovery.record_departure(peer_id)
+    def handle_departure(self, peer_id: int, *, keeps_sums: bool) -> None:
+        if not keeps_sums:
+            self.recovery.record_departure(peer_id)
         self.formation.remove_member(peer_id)
 
     def record_adoption(self, mixed_at: float | None) -> None:

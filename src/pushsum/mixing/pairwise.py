@@ -240,7 +240,7 @@ class PairwiseMixer:
         if exchange is not None and exchange.partner.incarnation == origin.channel.sender:
             exchange.expects_share = False
 
-    def handle_departure(self, peer_id: int) -> None:
+    def handle_departure(self, peer_id: int, *, keeps_sums: bool) -> None:
         self._weight_search.record_departure(peer_id)
         if self._successor is not None and self._successor.peer_id == peer_id:
             self._successor = None

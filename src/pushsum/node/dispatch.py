@@ -194,7 +194,7 @@ class Dispatcher:
         protocol = self._protocol
         contact = connection.contact
         if protocol.mixer is not None:
-            protocol.mixer.handle_departure(contact.peer_id)
+            protocol.mixer.handle_departure(contact.peer_id, keeps_sums=notice.keeps_sums)
         if notice.successor is not None and (observation := protocol.state.ledger.observations.get(contact.peer_id)):
             protocol.writer.write(records.PeerObserved(replace(observation, has_left=True, successor=notice.successor)))
             protocol.membership.remove_leaver(contact)
