@@ -77,7 +77,6 @@ def test_no_phone_rebases_on_an_estimate_that_old_mass_has_pulled_back(create_fl
     assert (fleet.compute_average() >= 0.99 * average).all()
 
 
-@pytest.mark.xfail(reason="L8", strict=True, raises=AssertionError)
 def test_light_stale_seeds_do_not_cancel_the_lead(create_fleet):
     fleet = create_fleet()
     seeds = fleet.swarm.devices["seed"], add_peer(fleet.swarm, "seed1", 0.0, weight=1)

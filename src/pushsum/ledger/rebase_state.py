@@ -36,6 +36,15 @@ class TrainingDistance:
     # By updates that `published` omits after a restart or K rounds, and the last swarm round in which one was saved.
     late: Distance = 0.0
     late_round: SwarmRound = 0.0
+    # Whether a peer with rebases enabled has saved an update.
+    has_trainer: bool = False
+    # The value of `provisional` up to which a peer has rebased other peers' weight, which needs no provisional mass.
+    rebased: Distance = 0.0
+
+    @property
+    def total(self) -> float:
+        """The path length of all published updates."""
+        return self.published + self.provisional + self.late
 
     def merge(self, other: "TrainingDistance") -> "TrainingDistance":
         publishers = dict(sorted(self.publishers + other.publishers))
@@ -50,6 +59,8 @@ class TrainingDistance:
             max(self.copied, other.copied),
             max(self.late, other.late),
             max(self.late_round, other.late_round),
+            self.has_trainer or other.has_trainer,
+            max(self.rebased, other.rebased),
         )
 
     def has_different_training(self, other: "TrainingDistance", max_round: int) -> bool:
@@ -82,6 +93,8 @@ class SavedDistance:
     # The summed norms of this peer's updates that only `distance.saved` has, and the swarm round of the last.
     pending_norm: Distance = 0.0
     pending_round: SwarmRound = 0.0
+    # The local time at which the peer last adopted an estimate, or became current after it had joined or been stale.
+    returned_at: float | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,6 +131,10 @@ class SavedRebases:
     model_blob_name: str | None = None
     # The estimates at which the peer lost a witness, oldest first.
     snapshots: tuple[EstimateSnapshot, ...] = ()
+
+    def is_active(self, distance: TrainingDistance) -> bool:
+        """Return whether the peer rebases. By default it does if `distance` has any training by a peer that does."""
+        return distance.has_trainer if self.is_enabled is None else self.is_enabled
 
     def list_unacknowledged(self) -> list[RebaseUpdate]:
         return [each for each in self.updates if each.receipt.update_index > self.acknowledged_index]

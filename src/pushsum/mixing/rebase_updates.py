@@ -5,12 +5,19 @@ from dataclasses import replace
 from pushsum.base.arrays import Float64Array
 from pushsum.codec.updates import compute_update_digest, encode_update
 from pushsum.ledger.ledger import ResumedMass
-from pushsum.ledger.rebase_state import REBASE_ID_PREFIX, RebaseUpdate
+from pushsum.ledger.rebase_state import REBASE_ID_PREFIX, RebaseUpdate, SavedRebases
 from pushsum.ledger.records import MassResumed, UpdateSaved
 from pushsum.ledger.shares import RawBlock
 from pushsum.ledger.weights import to_float
 from pushsum.overlay.context import PeerContext
 from pushsum.results import Receipt
+
+# Each keeps a blob of the model's size. A peer whose application reads none of them stops rebasing.
+MAX_UNACKNOWLEDGED_REBASE_COUNT = 8
+
+
+def has_max_rebase_count(saved: SavedRebases) -> bool:
+    return len({each.rebased_at for each in saved.list_unacknowledged()}) >= MAX_UNACKNOWLEDGED_REBASE_COUNT
 
 
 def save_rebase_update(
@@ -31,6 +38,9 @@ def save_rebase_update(
     # If this disk turns out to be an old copy, the rebase is written off with the mass that it was for.
     writer.write(MassResumed(ResumedMass(blob_name, 0, 0)))
     unacknowledged = saved.list_unacknowledged()
+    if saved.is_enabled is None:
+        # No application reads them, and they must not stop the peer from rebasing.
+        unacknowledged = unacknowledged[2 - MAX_UNACKNOWLEDGED_REBASE_COUNT :]
     kept = [each for each in saved.updates if each.rebased_at == rebased_at or each in unacknowledged]
     kept.append(RebaseUpdate(receipt, blob_name, rebased_at, is_correction))
     writer.write(replace(saved, updates=tuple(kept)), sync=True)

@@ -244,7 +244,10 @@ class Dispatcher:
         )
 
     def _handle_estimate_reply(self, connection: Connection, reply: messages.EstimateReply) -> None:
+        was_joining = self._protocol.state.is_joining
         self._protocol.adoption.handle_reply(connection, reply)
+        if was_joining and not self._protocol.state.is_joining:
+            self._protocol.distances.record_adoption(connection)
         self._protocol.rebaser.handle_estimate_reply(connection, reply)
 
     def _handle_distance_report(self, connection: Connection, report: messages.DistanceReport) -> None:

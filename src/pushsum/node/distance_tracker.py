@@ -7,15 +7,18 @@ Current peers share one `TrainingDistance`, the maximum of theirs. Any other pee
 import math
 from collections import deque
 from dataclasses import dataclass, replace
+from itertools import islice
 from typing import NamedTuple
 
 from pushsum.ledger.rebase_state import TrainingDistance
 from pushsum.mixing.interface import Mixer
-from pushsum.mixing.provisional_weight import has_provisional_updates
+from pushsum.mixing.provisional_weight import has_provisional_updates, record_rebased_weight
+from pushsum.mixing.rebase_updates import has_max_rebase_count
 from pushsum.node.jump_detector import JumpDetector
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.wire.messages import DistanceReport
+from pushsum.wire.messages.rebase import DistanceSample
 from pushsum.wire.versions import Feature
 
 # The receivers of one announcement, and the announcements a round that only pass on another peer's change.
@@ -26,6 +29,8 @@ _RETURN_ROUNDS = 4
 # The length of a period of `TrainingDistance.publishers`, and the age from which all connected peers agree on one.
 _PERIOD_ROUNDS = 2
 _SETTLED_PERIOD_AGE_ROUNDS = 4
+# The distance of an update arrives within this time after the update has changed the estimate.
+_REPORT_DELAY_ROUNDS = 2
 
 
 class _UnpublishedUpdate(NamedTuple):
@@ -61,6 +66,14 @@ class DistanceTracker(Component):
         self._relay_count = 0
         # Whether a peer that counts no distance has been connected in this round.
         self._has_legacy_partner = False
+        # Whether the peer has been stale or new since it last took a partner's distance. Its estimate may be newer.
+        self._needs_distance = self._clock.mixed_at is None
+        # False if no report has a sample beyond this peer's distance, which saves a search on each `advance`.
+        self._has_missed = False
+        # Local times, and `TrainingDistance.total` at each. Only the first can be over K rounds old for a round.
+        self._samples = deque([(self._state.training.published_at, self.distance.published)])
+        if self.distance.total > self.distance.published:
+            self._samples.append((self._clock.mixed_at or 0.0, self.distance.total))
         if is_upgrade:
             self._merge_distance(TrainingDistance(uncounted_round=self._clock.mixed_round))
 
@@ -80,10 +93,66 @@ class DistanceTracker(Component):
         age_s = max(0.0, clock.local_time - self._state.training.published_at)
         is_returning = self._return is not None or clock.is_stale
         is_current = self._is_current and not clock.is_stale
-        return DistanceReport(self.distance, age_s, weight, is_current, is_returning, self._is_provisional)
+        self._prune_samples()
+        samples = (DistanceSample(total, max(0.0, clock.local_time - time)) for time, total in islice(self._samples, 2))
+        return DistanceReport(
+            self.distance, age_s, weight, is_current, is_returning, self._is_provisional, tuple(samples)
+        )
+
+    def list_missed_reports(self) -> list[tuple[Connection, DistanceReport]]:
+        return [each for each in self.list_reports() if self._has_missed_training(*each)] if self._has_missed else []
+
+    def _has_missed_training(self, connection: Connection, report: DistanceReport) -> bool:
+        """Return whether this peer, although it is not stale, must rebase before it mixes with the sender of `report`.
+
+        That needs training from over K rounds ago or from before this peer's return, which its partners all lack.
+        """
+        own, clock, returned_at = self.distance, self._clock, self._state.training.returned_at
+        min_age_s = clock.staleness_limit_s
+        if returned_at is not None:
+            min_age_s = min(min_age_s, clock.local_time - returned_at + _REPORT_DELAY_ROUNDS * clock.period_s)
+        return (
+            any(each.total > own.total and each.age_s > min_age_s for each in report.samples)
+            and report.distance.compute_total_lead(own, clock.mixed_round) > 0
+            and self._state.rebases.is_active(own)
+            and self._can_rebase_on(connection)
+        )
+
+    def _can_rebase_on(self, connection: Connection) -> bool:
+        """Return whether the estimate is recent, and has no training that the peer on `connection` may lack.
+
+        It has had none for K rounds. And none since this peer's return, unless the last was with that peer.
+        """
+        state, clock, saved = self._state, self._clock, self._state.training
+        trained_at = saved.published_at if saved.distance.published else -math.inf
+        if self._needs_distance or clock.is_stale or clock.is_recent(trained_at) or self._unpublished:
+            return False
+        has_returned = saved.returned_at is not None and saved.returned_at > trained_at
+        is_ancestor = has_returned or connection.contact.peer_id in state.rebases.witness_ids
+        is_allowed = state.rebases.is_enabled is not False and not has_max_rebase_count(state.rebases)
+        return is_ancestor and is_allowed and not has_provisional_updates(state)
+
+    def record_adoption(self, connection: Connection) -> None:
+        """Take the distance of the peer on `connection`, whose estimate this one has adopted."""
+        if (report := self._received.get(connection)) is not None:
+            self._merge_distance(report.distance, report)
+        self._record_return()
+
+    def _record_return(self) -> None:
+        self._needs_distance = False
+        self._writer.write(replace(self._state.training, returned_at=self._clock.local_time))
+
+    def _prune_samples(self) -> None:
+        while len(self._samples) > 1 and not self._clock.is_recent(self._samples[1][0]):
+            self._samples.popleft()
 
     def record_update(self, update_index: int, norm: float) -> None:
         """Count an update of the application, whose delta has the L2 norm `norm`."""
+        state = self._state
+        if state.trailing_estimate is not None and state.holding.mixing_weight > 0 and state.is_last_update_step:
+            # In pairs, steps count for more than their size if the peers hold less weight than they joined with.
+            scale = next(reversed(state.receipts.recent.values())).scale
+            norm *= max(1.0, scale * state.joined_weight / state.holding.mixing_weight)
         if norm:
             last = self._unpublished[-1] if self._unpublished else _UnpublishedUpdate(0, 0.0, 0.0, 0.0)
             total = max(self.distance.published, last.distance) + norm
@@ -91,27 +160,49 @@ class DistanceTracker(Component):
             times = self._clock.local_time, max(0.0, float(self._clock.swarm_round))
             self._unpublished.append(_UnpublishedUpdate(update_index, total, provisional_total, *times, norm))
             self._save_pending_norm()
-            self._merge_distance(TrainingDistance(saved=total))
+            self._merge_distance(TrainingDistance(saved=total, has_trainer=bool(self._state.rebases.is_enabled)))
 
     def record_rebase(self, report: DistanceReport) -> None:
         """Take the distance in `report`, on whose estimate the peer has rebased its mass."""
         own, other = self.distance, report.distance
         saved = max(other.saved, other.published + own.saved - own.published)
-        self._merge_distance(replace(other, saved=saved), report.age_s)
+        self._merge_distance(replace(other, saved=saved), report)
         self._return = _Return(0)
+        if not self._needs_distance:
+            self._record_return()
+        for connection in self._connections:
+            if connection.can_mix and not is_legacy_peer(connection):
+                # A partner that lacks the same training must rebase before it mixes with this peer.
+                self._send_report(connection, self.build_report())
 
     def discard_updates(self) -> None:
         self._unpublished.clear()
         self._late_norm = 0.0
         self._jumps.clear_samples()
+        self._samples.clear()
 
-    def _merge_distance(self, other: TrainingDistance, age_s: float = 0.0) -> None:
-        """Raise the saved distance to `other`, whose `published` was last raised `age_s` ago."""
-        saved = self._state.training
-        if (merged := saved.distance.merge(other)) != saved.distance:
-            is_raised = merged.published > saved.distance.published
-            published_at = self._clock.local_time - age_s if is_raised else saved.published_at
-            self._writer.write(replace(saved, distance=merged, published_at=published_at))
+    def _merge_distance(self, other: TrainingDistance, report: DistanceReport | None = None) -> None:
+        """Raise the saved distance to `other`, whose training has the ages in `report`, or else is new."""
+        if other.rebased > self.distance.rebased:
+            record_rebased_weight(self._writer, other.rebased)
+        saved, now = self._state.training, self._clock.local_time
+        if (merged := saved.distance.merge(other)) == saved.distance:
+            return
+        is_raised = merged.published > saved.distance.published
+        published_at = now - (report.age_s if report else 0.0) if is_raised else saved.published_at
+        self._writer.write(replace(saved, distance=merged, published_at=published_at))
+        if merged.total > saved.distance.total:
+            reported = [(now - each.age_s, each.total) for each in report.samples] if report else []
+            for time, total in (*reported, (now, merged.total)):
+                self._add_sample(time, total)
+
+    def _add_sample(self, time: float, total: float) -> None:
+        samples = self._samples
+        if not samples or total > samples[-1][1]:
+            while samples and samples[-1][0] >= time:
+                samples.pop()
+            samples.append((time, total))
+            self._prune_samples()
 
     def _record_concurrent_training(self, other: TrainingDistance) -> None:
         """Note that a partner has reached the distance `other`. Provisional updates cannot repeat a copied part."""
@@ -130,13 +221,17 @@ class DistanceTracker(Component):
 
     def handle_report(self, connection: Connection, report: DistanceReport) -> None:
         self._track_return()
+        # These two describe the swarm, and not the sender's estimate.
+        previous, other = self.distance, report.distance
+        self._merge_distance(TrainingDistance(has_trainer=other.has_trainer, rebased=other.rebased))
         if self._return is not None and (not self._is_current or report.age_s > self._clock.staleness_limit_s):
             self._return.lead = max(self._return.lead, report.distance.compute_lead(self.distance))
         self._record_concurrent_training(report.distance)
-        self._received[connection], previous = report, self.distance
-        connection.distance_report = report
-        self._record_dilution(report)
-        self._merge_reports([report])
+        self._received[connection] = connection.distance_report = report
+        self._has_missed |= any(each.total > self.distance.total for each in report.samples)
+        if not self._has_missed_training(connection, report):
+            self._record_dilution(report)
+            self._merge_reports([report])
         if connection not in self._sent:
             self._send_report(connection, self.build_report())
         if self.distance != previous and self._relay_count < _MAX_RELAY_COUNT:
@@ -158,13 +253,17 @@ class DistanceTracker(Component):
         if self._sent:
             self._received = dict(self.list_reports())
             self._sent = {each: self._sent[each] for each in self._connections if each in self._sent}
+        totals = (sample.total for report in self._received.values() for sample in report.samples)
+        self._has_missed = self._has_missed and max(totals, default=0.0) > self.distance.total
         self._announce_distance()
 
     def advance(self, mixer: Mixer | None, *, is_current: bool) -> None:
         previous, was_current, self._is_current = self.distance, self._is_current, is_current
         self._track_return()
-        if is_current and not was_current:
-            self._merge_reports([report for _, report in self.list_reports()])
+        if is_current and (self._needs_distance or not was_current):
+            self._merge_reports([each for key, each in self.list_reports() if not self._has_missed_training(key, each)])
+            if self._needs_distance and not self._clock.is_stale:
+                self._record_return()
         if self._unpublished and mixer is not None and is_current:
             settled_index = mixer.settled_update_index
             while self._unpublished and self._unpublished[0].update_index <= settled_index:
@@ -203,6 +302,7 @@ class DistanceTracker(Component):
 
     def _track_return(self) -> None:
         clock, weight = self._clock, max(0, self._state.holding.weight)
+        self._needs_distance |= clock.is_stale
         if clock.is_stale and (self._return is None or self._return.ends_at < math.inf):
             self._return = _Return(weight)
         if self._return is None:
@@ -232,7 +332,8 @@ class DistanceTracker(Component):
             return
         own, other = self.distance, report.distance
         gap = other.published - own.published
-        if gap < 0 and self._clock.is_stale and not report.is_returning:
+        will_rebase = report.can_rebase and own.has_trainer
+        if gap < 0 and self._clock.is_stale and not (report.is_returning or will_rebase):
             # This peer is about to take the older estimate, and may stop before its own mass has entered that.
             self._merge_distance(TrainingDistance(reverted=other.reverted - gap))
         if not self._is_current or self._clock.is_stale:
@@ -247,7 +348,7 @@ class DistanceTracker(Component):
         elif gap > 0 and report.age_s > self._clock.staleness_limit_s:
             # The peers that this one mixes with have all lacked that training.
             reverted = max(reverted, own.reverted + gap)
-        self._merge_distance(replace(other, reverted=reverted), report.age_s)
+        self._merge_distance(replace(other, reverted=reverted), report)
 
     def _announce_distance(self) -> None:
         """Send a report to at most `_FANOUT` of the peers that lack it, starting with those that know the least."""
@@ -264,7 +365,7 @@ class DistanceTracker(Component):
             self._send_report(connection, report)
 
     def _send_report(self, connection: Connection, report: DistanceReport) -> None:
-        self._sent[connection] = report
+        self._sent[connection] = report = replace(report, can_rebase=self._can_rebase_on(connection))
         self._connections.send(connection, report, resets_idle_time=False)
 
 

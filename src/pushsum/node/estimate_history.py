@@ -41,6 +41,10 @@ class EstimateHistory(Component):
         self._needs_snapshot = False
         self._snapshot_at = -math.inf
 
+    @property
+    def _is_active(self) -> bool:
+        return self._state.rebases.is_active(self._state.training.distance)
+
     def is_witness(self, connection: Connection) -> bool:
         return connection.contact.peer_id in self._state.rebases.witness_ids
 
@@ -50,12 +54,17 @@ class EstimateHistory(Component):
     def record_initial_model(self, model: Tensors) -> None:
         """Save the application's `model` once, if a rebase may need it and no generation has replaced it."""
         state, saved = self._state, self._state.rebases
-        is_needed = state.has_adopted or (saved.is_enabled and not state.is_joining)
+        is_needed = state.has_adopted or (self._is_active and not state.is_joining)
         if is_needed and state.generation is None and saved.model_blob_name is None:
             blob_name = self._save_offset("initial-model", state.schema.flatten(model), self._load_adopted_estimate())
             self._writer.write(replace(saved, model_blob_name=blob_name), sync=True)
 
     def advance(self) -> None:
+        state, distance = self._state, self._state.training.distance
+        is_unknown = state.rebases.model_blob_name is None and not state.has_adopted and state.generation is None
+        if is_unknown and state.rebases.is_enabled is None and distance.has_trainer and not distance.uncounted_round:
+            # The peer has just learned of the first step, so its estimate has at most that one.
+            self.record_initial_model(state.schema.split(state.holding.estimate))
         if self._witnessed_distance != self._state.training.distance.published:
             self._record_witnesses()
 
@@ -87,7 +96,8 @@ class EstimateHistory(Component):
 
     def _record_witnesses(self) -> None:
         self._check_witnesses()
-        if (saved := self._state.rebases).is_enabled:
+        if self._is_active:
+            saved = self._state.rebases
             self._witnessed_distance = self._state.training.distance.published
             peer_ids = sorted(each.contact.peer_id for each in self._connections if each.can_mix)
             if (witness_ids := tuple(peer_ids[:_MAX_WITNESS_COUNT])) != saved.witness_ids:
@@ -99,7 +109,7 @@ class EstimateHistory(Component):
         distance = state.training.distance.published
         previous_ids = self._lost_witness_ids
         self._lost_witness_ids = {each for each in saved.witness_ids if not self._connections.get_by_peer_id(each)}
-        if not saved.is_enabled or distance <= (saved.snapshots[-1].distance if saved.snapshots else 0):
+        if not self._is_active or distance <= (saved.snapshots[-1].distance if saved.snapshots else 0):
             return
         self._needs_snapshot |= bool(self._lost_witness_ids - previous_ids)
         if self._needs_snapshot and clock.now >= self._snapshot_at + _MIN_SNAPSHOT_INTERVAL_ROUNDS * clock.period_s:

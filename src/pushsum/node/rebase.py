@@ -17,7 +17,8 @@ from pushsum.ledger.records import StripeRebased, TrailingEstimateMoved
 from pushsum.ledger.shares import Block, MassShare, PublishShare, Share
 from pushsum.ledger.weights import to_float
 from pushsum.mixing.interface import Mixer
-from pushsum.mixing.rebase_updates import save_rebase_update
+from pushsum.mixing.provisional_weight import drop_provisional_weight
+from pushsum.mixing.rebase_updates import has_max_rebase_count, save_rebase_update
 from pushsum.node.distance_tracker import DistanceTracker, is_legacy_peer
 from pushsum.node.estimate_history import EstimateHistory
 from pushsum.node.stale_holding import StaleHolding, omit_unmixed_mass
@@ -27,8 +28,6 @@ from pushsum.results import Rebase
 from pushsum.transfer.share_receiver import Origin
 from pushsum.wire.messages import DistanceReport, EstimateReply, EstimateRequest, RebaseReply, RebaseRequest
 
-# Each keeps a blob of the model's size. A peer whose application reads none of them stops rebasing.
-MAX_UNACKNOWLEDGED_REBASE_COUNT = 8
 # In each round with an exchange. The trailing estimate must follow more slowly than exchanges halve an update.
 _TRAILING_FRACTION = 0.2
 # How long a legacy peer is asked again. Unless it is current, its refusal does not say whether it is only busy.
@@ -62,11 +61,25 @@ class Rebaser(Component):
         self._counted_mix_time = self._clock.mixed_at
         # The saved updates that the mixer knows of. A release of provisional mass can add one.
         self._reported_updates = self._state.rebases.updates
+        # Whether a rebase has been due while the peer was not stale, so that its partners knew the dropped mixer.
+        self._needs_reconnection = False
 
     @property
     def is_due(self) -> bool:
         """Whether the peer must rebase before it mixes."""
-        return bool(self._state.rebases.is_enabled and self._list_sources())
+        if not self._is_active or not (sources := self._list_sources()):
+            return False
+        # Only an application's initial model makes the comparison of values safe.
+        return bool(self._state.rebases.is_enabled) or self._compute_lead(sources[0][1]) > 0
+
+    @property
+    def _is_active(self) -> bool:
+        return self._state.rebases.is_active(self._distances.distance)
+
+    @property
+    def _is_stale(self) -> bool:
+        # A peer may have stopped before its first mix.
+        return not self._clock.is_recent(self._clock.mixed_at or 0.0)
 
     def configure(self, *, is_enabled: bool, acknowledged_index: int) -> None:
         saved = self._state.rebases
@@ -93,7 +106,7 @@ class Rebaser(Component):
         if has_mixed := is_current and self._clock.mixed_at != self._counted_mix_time:
             self._counted_mix_time = self._clock.mixed_at
             self.history.record_mixed_round(is_pairwise=is_pairwise)
-        if is_pairwise and self._state.rebases.is_enabled:
+        if is_pairwise and self._is_active:
             if has_mixed:
                 self._writer.write(TrailingEstimateMoved(_TRAILING_FRACTION))
         elif self._state.trailing_estimate is not None:
@@ -103,19 +116,31 @@ class Rebaser(Component):
         """Request an estimate if a rebase is due, or else save the updates that concern the running `mixer`."""
         state = self._state
         self.history.advance()
-        if is_pairwise and state.rebases.is_enabled and state.trailing_estimate is None and not state.is_joining:
+        if is_pairwise and self._is_active and state.trailing_estimate is None and not state.is_joining:
             self._writer.write(TrailingEstimateMoved(1.0))
-        if state.rebases.is_enabled is None and self._proposal is None and (sources := self._list_sources()):
+        is_undecided = state.rebases.is_enabled is None and self._proposal is None
+        if is_undecided and self._is_stale and (sources := self._list_sources()):
             holding, expires_at = self._capture_holding(), self._clock.now + self._clock.staleness_limit_s
             self._proposal = _Proposal(holding.weight, sources[0][1], expires_at, holding)
-        if self.is_due and not is_fenced:
-            self._request_estimate()
+        if self.is_due:
+            self._needs_reconnection |= not self._is_stale
+            if not is_fenced:
+                self._request_estimate()
+        elif self._needs_reconnection:
+            self._reconnect_partners()
         if mixer is not None:
             self._advance_proposal(mixer)
             self._cancel_late_shares()
             if state.rebases.updates is not self._reported_updates:
                 mixer.record_update(is_nonzero_delta=True)
         self._reported_updates = state.rebases.updates
+
+    def _reconnect_partners(self) -> None:
+        self._needs_reconnection = False
+        contacts = [each.contact for each in self._connections if each.can_mix]
+        self._connections.close_all()
+        for contact in contacts:
+            self._connections.connect(contact)
 
     def handle_reply(self, connection: Connection, reply: RebaseReply) -> None:
         if self._connections.complete_request(connection, _REQUEST_KEY) is None:
@@ -136,10 +161,22 @@ class Rebaser(Component):
     def _rebase_on_estimate(self, connection: Connection, stripes: tuple[Buffer, ...], report: DistanceReport) -> None:
         if not (stripes and self.is_due and connection in dict(self._list_sources())):
             return
-        estimate, holding = self._decode_estimate(stripes), self._capture_holding()
-        delta = full_delta = holding.compute_delta(estimate, report.distance)
+        estimate = self._decode_estimate(stripes)
+        if not self._is_stale:
+            drop_provisional_weight(self._writer)
+        if self._state.holding.weight <= 0:
+            self._replace_estimate(estimate)
+            self._distances.record_rebase(report)
+            return
+        holding = self._capture_holding()
+        # Weight on a legacy peer does not rebase, and so needs the provisional mass.
+        is_counted = report.distance.uncounted_round <= max(0.0, holding.mixed_round - self._count_limit_rounds())
+        if rebases_surplus := is_counted and report.distance.has_trainer and holding.own_weight_fraction < 1:
+            holding = replace(holding, own_weight_fraction=1.0)
+        distance = report.distance if self._state.rebases.is_enabled else replace(report.distance, uncounted_round=0.0)
+        delta = full_delta = holding.compute_delta(estimate, distance)
         if holding.distance.published and not self.history.is_witness(connection):
-            delta = replace(holding, has_unshared_training=True).compute_delta(estimate, report.distance)
+            delta = replace(holding, has_unshared_training=True).compute_delta(estimate, distance)
         if not np.array_equal(delta, full_delta):
             # Averaging will dilute the training that this peer keeps.
             report = replace(report, distance=replace(report.distance, diluted=report.distance.published))
@@ -148,6 +185,9 @@ class Rebaser(Component):
             self._current_compared_at = self._clock.local_time
         if not delta.any() and self._compute_lead(report.distance) <= 0:
             return
+        if rebases_surplus:
+            rebased_distance = holding.compute_rebased_distance(estimate, delta, report.distance)
+            report = replace(report, distance=replace(report.distance, rebased=rebased_distance))
         rebased = self._state.holding.estimate + delta
         if (trailing := self._state.trailing_estimate) is not None:
             # It moves by `delta` too, so that it still lacks unspread updates if another rebase follows.
@@ -158,6 +198,9 @@ class Rebaser(Component):
         self._counters["stale_shares_limited"] += 1
         self._save_rebase(delta, holding.weight)
         self._distances.record_rebase(report)
+
+    def _count_limit_rounds(self) -> float:
+        return self._clock.staleness_limit_s / self._clock.period_s
 
     def _replace_estimate(self, values: Array) -> None:
         """Change the estimate, but not the mass."""
@@ -177,16 +220,14 @@ class Rebaser(Component):
             self._clock.schedule(self._clock.now)
 
     def _list_sources(self) -> list[tuple[Connection, TrainingDistance]]:
-        """Return the connections to peers whose estimate may be newer, by falling lead, if this one has stale mass."""
-        clock = self._clock
-        # A peer may have stopped before its first mix.
-        if self._state.holding.weight <= 0 or clock.is_recent(clock.mixed_at or 0.0):
+        """Return the connections to peers whose estimate may be newer, by falling lead, if this one's is outdated."""
+        if not self._is_stale:
+            reports = self._distances.list_missed_reports()
+        elif self._state.holding.weight <= 0 or has_max_rebase_count(self._state.rebases):
             return []
-        unacknowledged_times = {each.rebased_at for each in self._state.rebases.list_unacknowledged()}
-        if len(unacknowledged_times) >= MAX_UNACKNOWLEDGED_REBASE_COUNT:
-            return []
-        reports = self._distances.list_reports()
-        reports += [(each, self._build_legacy_report()) for each in self._connections if is_legacy_peer(each)]
+        else:
+            reports = self._distances.list_reports()
+            reports += [(each, self._build_legacy_report()) for each in self._connections if is_legacy_peer(each)]
         sources = [(connection, report.distance) for connection, report in reports]
         sources.sort(key=lambda each: -self._compute_lead(each[1]))
         return [each for each in sources if self._compute_lead(each[1]) > 0 or self._needs_comparison(*each)]

@@ -50,6 +50,7 @@ class BatchEncoder:
         if self._budget:
             self._budget.save_usage(sum(len(part) for _, parts in frames for part in parts))
             state = self.core.state
-            self._budget.update_schedule(state.schema, self.core.settings, can_rebase=bool(state.rebases.is_enabled))
+            can_rebase = state.rebases.is_active(state.training.distance)
+            self._budget.update_schedule(state.schema, self.core.settings, can_rebase=can_rebase)
         stall_s = (self._slowdown - 1) * (time.thread_time() - start_cpu_s) if self._slowdown > 1 else 0.0
         return EncodedBatch(output, frames, stall_s)

@@ -140,7 +140,8 @@ class BatchAccountant:
     def _add_rebase(self, record: records.UpdateSaved) -> None:
         """Count an update that the peer has saved by itself as one of its client. This does not check its size."""
         state = self._state
-        require(state.rebases.is_enabled, "saved", f"{self._name} saved a rebase that its client has not enabled")
+        is_enabled = state.rebases.is_active(state.training.distance)
+        require(is_enabled, "saved", f"{self._name} saved a rebase that its client has not enabled")
         delta = self._client.updates[record.receipt.update_id] = np.zeros(state.schema.size)
         for stripe in state.stripes:
             if (values := decode_update(record.delta, stripe, state.schema.size)) is not None:

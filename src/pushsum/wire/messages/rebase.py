@@ -4,9 +4,17 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from pushsum.base.arrays import Buffer
-from pushsum.base.constraints import Range
+from pushsum.base.constraints import MaxLength, Range
 from pushsum.ledger.rebase_state import TrainingDistance
 from pushsum.ledger.weights import MAX_UNITS
+
+
+@dataclass(frozen=True, slots=True)
+class DistanceSample:
+    """The value that `TrainingDistance.total` had reached `age_s` ago."""
+
+    total: Annotated[float, Range(0, 1e101)]
+    age_s: Annotated[float, Range(0, 1e12)]
 
 
 @dataclass(frozen=True, slots=True)
@@ -18,8 +26,12 @@ class DistanceReport:
     is_current: bool
     # Whether the sender is stale or new, or has only just become current.
     is_returning: bool
-    # Whether its estimate has moved by provisional mass, which a returning weight receives without a rebase.
+    # Whether its estimate has moved by provisional mass, which a returning weight receives unless it rebases.
     is_provisional: bool
+    # The last sample from over K rounds ago, and the first one since.
+    samples: Annotated[tuple[DistanceSample, ...], MaxLength(2)] = ()
+    # Whether the sender, although it is not stale, would rebase on training of the receiver that it has missed.
+    can_rebase: bool = False
 
     def has_newer_base(self, distance: TrainingDistance, weight: int) -> bool:
         """Return whether `weight` and the sender's are both zero, and it has published more than `distance`."""
