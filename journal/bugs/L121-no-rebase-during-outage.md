@@ -13,4 +13,9 @@ which no one peer knows (20 became 32).
 
 **Test.** `tests/training/test_rebase_provisional.py`.
 
-**Cost.** If that peer holds other peers' weight for which nobody keeps provisional mass, that weight pulls the provisional training back.
+**Second fix.** Weight for which nobody kept provisional mass still pulled that training back, and a mix of both kinds of training was
+shortened in the wrong direction. A peer now rebases all its weight, which is idempotent, and reports the provisional distance that it has covered.
+Each peer cancels its provisional mass up to there. See `tests/training/test_rebase_outage.py`.
+
+**Cost.** The mass is cancelled as a whole. If a second holder does not rebase, as after an absence of under K rounds, it pulls that training back.
+Beside 0.3 peers, the first rule applies.

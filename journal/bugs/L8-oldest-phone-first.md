@@ -38,7 +38,8 @@ to most rebases. With random steps five times their drift, it cancelled over 99%
 **Dense steps.** All tests gave each step its own values, and the rule worked value by value. With the same runs rotated, rebases kept
 63 to 70% of a partition's training. Each protected direction now also has its dot product fixed (`node/stale_holding.py`), and they keep
 all of it. The training of the last rounds before a stop counts as unshared, which covers a partition that is too short to notice.
-See `tests/training/test_rebase_directions.py`.
+See `tests/training/test_rebase_directions.py`. With this change, the peak memory of a process that rebased 5M parameters rose from 566 MB to 935 MB
+(one run of each, before snapshots were added).
 
 **After common training.** Longer common training hid that direction: 19 to 33% of a partition's training was kept, and a language model's check lost half on
 processes. A peer now saves a rounded snapshot when it loses a partner, and protects the progress since each of up to four (`node/estimate_history.py`).
@@ -47,5 +48,6 @@ That costs one more blob write at most every 8 rounds. On a noisy quadratic prob
 **Open, after these attempts.** A dense step from the round or two before that loss is noticed, or from the 8 rounds after another snapshot, counts as common. Of one such step, 32% was kept.
 If the other side trains further in the same direction, a rebase takes its values. The pull of stale weight in flight, such as a deferred share in pairs, is not cancelled.
 
-**Light, stale seeds: open.** A language model's check found that the whole gap to their older estimate counts as a pull, so killed phones skip their rebase
-and 20 falls to 10. Weighting that gap on the returning peer did not help, and why was not traced. `test_light_stale_seeds_do_not_cancel_the_lead` is an expected failure.
+**Light, stale seeds.** A language model's check found that the whole gap to their older estimate counted as a pull, so killed phones skipped their rebase
+and 20 fell to 10. Weighting that gap on the returning peer did not help. The seeds now rebase instead ([L140](L140-seeds-pull-back-after-outage.md)).
+See `test_light_stale_seeds_do_not_cancel_the_lead`.

@@ -38,6 +38,11 @@ def train_peers(swarm, names, target_value):
     np.testing.assert_allclose([get_value(swarm, name) for name in names], target_value, rtol=0.01)
 
 
+def disable_rebases(swarm, names):
+    for name in names:
+        swarm.devices[name].call(lambda core, now: core.configure_rebase(now, is_enabled=False))
+
+
 def create_partitioned_swarm(mixing):
     """Return a swarm at w = 1, whose phones c to f are cut off from a and b, which hold all weight."""
     swarm = create_swarm("abcdef", mixing=mixing)
@@ -51,9 +56,13 @@ def create_partitioned_swarm(mixing):
 
 
 @for_each_mixing
-@pytest.mark.parametrize(("trainer_names", "expected_value"), [("abcdef", 10.0), ("cdef", 7.0)])
-def test_training_on_both_sides_of_a_partition_counts_once(mixing, trainer_names, expected_value):
+@pytest.mark.parametrize(
+    ("trainer_names", "disabled_names", "expected_value"),
+    [("abcdef", "", 10.0), ("cdef", "ab", 7.0), ("cdef", "", 10.0)],
+)
+def test_training_on_both_sides_of_a_partition_counts_once(mixing, trainer_names, disabled_names, expected_value):
     swarm = create_partitioned_swarm(mixing)
+    disable_rebases(swarm, disabled_names)
     train_peers(swarm, trainer_names, 10.0)
     swarm.network.heal()
     wait_for_convergence(swarm)
@@ -141,14 +150,16 @@ def test_a_suspend_passes_no_provisional_mass_to_a_peer_without_the_feature(monk
 
 
 @for_each_mixing
-def test_a_new_trainer_cancels_no_training_of_its_own_group(mixing):
+@pytest.mark.parametrize(("disabled_names", "expected_value"), [("a", 8.2), ("", 10.0)])
+def test_a_new_trainer_cancels_no_training_of_its_own_group(mixing, disabled_names, expected_value):
     swarm = create_trained_swarm(mixing)
+    disable_rebases(swarm, disabled_names)
     add_peer(swarm, "e", seeds=["c"], adopt=True)
     swarm.run_rounds(10)
     train_peers(swarm, "bcde", 10.0)
     swarm.devices["a"].start()
     wait_for_convergence(swarm)
-    assert get_value(swarm, "a") == pytest.approx(8.2, rel=0.03)
+    assert get_value(swarm, "a") == pytest.approx(expected_value, rel=0.03)
 
 
 @for_each_mixing

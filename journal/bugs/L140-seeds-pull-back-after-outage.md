@@ -1,0 +1,20 @@
+# L140: seeds pulled back the training from their outage
+
+**Found by.** A language model's independent check of the rebase.
+
+**Symptom.** With outages of the seeds, 3 of 4 schedules lost training. In one, two nights fell from 10 to 1.3.
+
+**Cause.** Seeds hold the weight of suspended phones, but only a trainer's peer rebased. And only a stale peer did: two seeds
+made each other current, and new phones adopted their model. The gap then counted as a pull, which disabled the rebases of killed phones.
+
+**Fix.** Once a trainer has saved an update, all peers rebase by default. A peer that is not stale does too, if it has seen no training for
+K rounds and a partner reports training from before that time, or from before its return. The report is the first message on a connection,
+and a peer that has rebased sends it to all partners. So each moves its own weight before it mixes with the newer model.
+
+*Rejected.* One returning phone could save the difference for the whole group, but two that return together would both do so.
+
+**Test.** `tests/training/test_rebase_outage.py`. `tests/training/outage_search.py` runs seeded nights with outages.
+
+**Cost.** Seeds save updates of their own, and keep the blobs of a trainer's peer and of up to 7 rebases. A peer that rebases while it is not stale
+reconnects to its partners. The training distance has a new feature bit. Phones that train on the outdated model before the newer one returns
+are averaged with it, as after a partition.
