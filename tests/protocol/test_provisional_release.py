@@ -153,11 +153,11 @@ def test_a_suspend_passes_no_provisional_mass_to_a_peer_without_the_feature(monk
 @pytest.mark.parametrize(("disabled_names", "expected_value"), [("a", 8.2), ("", 10.0)])
 def test_a_new_trainer_cancels_no_training_of_its_own_group(mixing, disabled_names, expected_value):
     swarm = create_trained_swarm(mixing)
-    disable_rebases(swarm, disabled_names)
     add_peer(swarm, "e", seeds=["c"], adopt=True)
     swarm.run_rounds(10)
     train_peers(swarm, "bcde", 10.0)
     swarm.devices["a"].start()
+    disable_rebases(swarm, disabled_names)
     wait_for_convergence(swarm)
     assert get_value(swarm, "a") == pytest.approx(expected_value, rel=0.03)
 
