@@ -5,6 +5,8 @@ from dataclasses import replace
 import pytest
 
 from pushsum.ledger.weights import to_float
+from pushsum.node.distance_tracker import DistanceTracker
+from pushsum.overlay.clock import Clock
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from pushsum.wire.messages import Shuffle
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
@@ -252,6 +254,45 @@ def test_new_seeds_of_negligible_weight_do_not_replace_the_model_of_weightless_p
     assert [read_value(swarm, name) for name in "bcx"] == pytest.approx([2.0] * 3, rel=0.01)
     swarm.devices["a"].start()
     assert_converges_to(swarm, 2.0)
+
+
+def restore_while_suspended(swarm, name):
+    """Roll the disk of `name` back to a backup, without a loss of weight."""
+    complete_handover(swarm, name, is_permanent=False)
+    backup = swarm.take_backup(name)
+    swarm.devices[name].start()
+    swarm.run_rounds(6)
+    complete_handover(swarm, name, is_permanent=False)
+    device = swarm.restore_backup(backup, name)
+    device.start()
+    wait_until(swarm, lambda: device.get_status().rollback_count == 1)
+    swarm.run_rounds(8)
+
+
+@for_each_mixing
+@pytest.mark.parametrize("history", ["restore", "upgrade"])
+def test_new_light_seeds_take_the_model_of_a_phone_with_a_restored_or_upgraded_disk(monkeypatch, mixing, history):
+    swarm = create_swarm("a", mixing=mixing)
+    swarm.add_host("x", [])
+    add_peer(swarm, "b", seeds=["a", "x"])
+    assert_converges_to(swarm, 1.0)
+    with monkeypatch.context() as patch:
+        if history == "restore":
+            restore_while_suspended(swarm, "b")
+        else:
+            build_record = Clock.build_record
+            patch.setattr(Clock, "build_record", lambda clock: replace(build_record(clock), mixed_round=None))
+            patch.setattr(DistanceTracker, "_merge_distance", lambda *_: None)
+        train_peers(swarm, "ab", 2.0)
+        swarm.run_rounds(5)
+        complete_handover(swarm, "b", is_permanent=False)
+    swarm.devices["a"].stop()
+    for name in "xy":
+        add_peer(swarm, name, weight=1e-6, seeds=["x"])
+    swarm.run_rounds(10)
+    swarm.devices["b"].start()
+    swarm.run_rounds(30)
+    assert [read_value(swarm, name) for name in "bxy"] == pytest.approx([2.0] * 3, rel=0.01)
 
 
 @pytest.mark.parametrize(

@@ -17,6 +17,7 @@ from tests.protocol.support import (
     submit_update,
     wait_until,
 )
+from tests.protocol.test_newest_estimate import restore_while_suspended
 from tests.protocol.test_provisional_weight import create_trained_swarm, create_weightless_swarm, for_each_mixing
 
 
@@ -212,6 +213,84 @@ def test_the_rollback_of_a_restored_phone_does_not_move_the_provisional_estimate
     assert get_value(swarm, "b") == pytest.approx(5.0, rel=1e-3)
     swarm.devices["a"].start()
     assert_converges_to(swarm, 4.0)
+
+
+def create_restored_swarm(mixing):
+    """Return a swarm in which the weightless phones c and d are at w = 10. The disk of c has once been restored."""
+    swarm = create_swarm("", mixing=mixing, departure_timeout_s=900.0)
+    for name in "abcd":
+        add_peer(swarm, name, weight=1e-6 if name in "ab" else 1.0)
+    wait_for_convergence(swarm)
+    restore_while_suspended(swarm, "c")
+    for name in "cd":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.run_rounds(10)
+    for name in "ab":
+        swarm.devices[name].stop()
+    for name in "cd":
+        swarm.devices[name].start()
+    swarm.run_rounds(20)
+    submit_update(swarm, "c", 18.0)
+    assert_converges_to(swarm, 10.0, list("cd"))
+    return swarm
+
+
+@for_each_mixing
+def test_half_of_the_weight_does_not_release_all_mass_of_a_restored_phone(mixing):
+    swarm = create_restored_swarm(mixing)
+    swarm.devices["a"].start()
+    swarm.run_rounds(35)
+    assert get_value(swarm, "c") < 10.01
+    swarm.devices["b"].start()
+    assert_converges_to(swarm, 10.0)
+
+
+@for_each_mixing
+def test_the_suspend_of_a_restored_phone_does_not_move_the_estimate_of_light_seeds(mixing):
+    swarm = create_restored_swarm(mixing)
+    for name in "ef":
+        add_peer(swarm, name, seeds=["c"], adopt=True, weight=0.01)
+    swarm.run_rounds(10)
+    swarm.devices["d"].stop()
+    swarm.run_rounds(5)
+    complete_handover(swarm, "c", is_permanent=False)
+    swarm.run_rounds(45)
+    assert get_value(swarm, "e") == pytest.approx(10.0, rel=0.01)
+
+
+def test_mass_for_weight_that_a_restore_has_destroyed_enters_at_the_departure_timeout():
+    swarm = create_swarm("abc", departure_timeout_s=300.0)
+    complete_handover(swarm, "c", is_permanent=False)
+    backup = swarm.take_backup("c")
+    swarm.devices["c"].start()
+    swarm.run_rounds(8)
+    swarm.restore_backup(backup, "c").start()
+    swarm.run_rounds(10)
+    for name in "bc":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.devices["a"].stop()
+    for name in "bc":
+        swarm.devices[name].start()
+    submit_update(swarm, "b", 8.0)
+    swarm.run_rounds(30)
+    swarm.devices["a"].start()
+    swarm.run_rounds(45)
+    assert check_audit(swarm).live_weight == pytest.approx(2, rel=0.01)
+    assert get_value(swarm, "a") == pytest.approx(5.0, rel=0.01)
+
+
+@for_each_mixing
+def test_a_phone_that_has_missed_the_suspend_of_a_new_peer_releases_no_mass(mixing):
+    swarm = create_trained_swarm(mixing)
+    swarm.devices["b"].stop()
+    add_peer(swarm, "e", seeds=["c"], adopt=True, weight=3.0)
+    swarm.run_rounds(10)
+    complete_handover(swarm, "e", is_permanent=False)
+    swarm.devices["b"].start()
+    swarm.run_rounds(35)
+    assert get_value(swarm, "b") == pytest.approx(5.0, rel=0.01)
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, (4 * 4 + 3 * 5) / 7, list("abcd"))
 
 
 def test_a_suspend_hands_over_a_change_that_is_small_for_its_stripe():

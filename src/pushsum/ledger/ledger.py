@@ -134,10 +134,17 @@ class Ledger:
     # Each maps to the first known incarnation of that branch.
     forked_incarnations: dict[int, int] = field(default_factory=dict)
     losing_incarnations: dict[int, int] = field(default_factory=dict)
+    # The peer id before the first rollback.
+    former_peer_id: int | None = None
 
     @property
     def peer_id(self) -> int:
         return self.chain[0].incarnation
+
+    @property
+    def joined_peer_id(self) -> int:
+        """The peer id under which this disk joined, which all its copies share."""
+        return self.former_peer_id or self.peer_id
 
     @property
     def head(self) -> Incarnation:

@@ -7,7 +7,7 @@ from pushsum.base.constraints import MaxLength, Range
 from pushsum.ledger.weights import MAX_UNITS, PeerUnits
 
 MAX_PEER_COUNT = 256
-_WeightsByPeerId = Annotated[dict[int, PeerUnits], MaxLength(MAX_PEER_COUNT)]
+WeightsByPeerId = Annotated[dict[int, PeerUnits], MaxLength(MAX_PEER_COUNT)]
 _GroupUnits = Annotated[int, Range(-MAX_UNITS, MAX_UNITS)]
 
 
@@ -24,9 +24,9 @@ class ProvisionalAccount:
     # The balance up to which mass has been released. None in pairs, and until the peer has a group.
     balance: WeightBalance | None = None
     # The joined weights of the members that have suspended or left meanwhile, which stay part of the missing weight.
-    withdrawn_weights: _WeightsByPeerId = field(default_factory=dict)
+    withdrawn_weights: WeightsByPeerId = field(default_factory=dict)
     # The joined weights of the peers that have absorbed inherited mass.
-    inherited_weights: _WeightsByPeerId = field(default_factory=dict)
+    inherited_weights: WeightsByPeerId = field(default_factory=dict)
     # Whether inherited mass is from a trainer's peer, and how far other weight had trained by its handover.
     has_training: bool = False
     concurrent_distance: Annotated[float, Range(0, 1e100)] = 0.0

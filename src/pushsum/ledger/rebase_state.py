@@ -68,6 +68,10 @@ class TrainingDistance:
         differences = set(self.merge(other).publishers) - (set(self.publishers) & set(other.publishers))
         return any(first_round <= max_round for first_round, _ in differences)
 
+    def has_uncounted_training(self, uncounted_round: float) -> bool:
+        """Return whether a legacy release may have trained this estimate beyond one with `uncounted_round`."""
+        return self.uncounted_round > uncounted_round + _COUNTED_ROUNDS
+
     def compute_lead(self, other: "TrainingDistance") -> float:
         """Return how far training has moved this estimate beyond `other`. It is positive only if this one is newer."""
         return self.published - other.saved - abs(self.reverted - other.reverted)

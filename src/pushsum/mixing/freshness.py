@@ -68,7 +68,7 @@ class Freshness(Component):
         # By incarnation, the peers that have asked to join.
         self._joiners = BoundedDict[int, Member](tuning.VIEW_SIZE)
         # The training distance that the estimate has. The saved one also rises on contact with a current peer.
-        self._estimate_distance = self._state.training.distance.published
+        self._estimate_distance = self._state.training.distance
         # The digests of the estimate's stripes, and when they last changed.
         self._digests: list[int] = []
         self._changed_at = -math.inf
@@ -81,18 +81,19 @@ class Freshness(Component):
 
     def track_estimate_distance(self, group_weight: int) -> None:
         """Count a rise of the saved distance if the estimate has changed: just now, if `group_weight` is negligible."""
-        state, clock, distance = self._state, self._clock, self._state.training.distance.published
+        state, clock, distance = self._state, self._clock, self._state.training.distance
         previous_digests, self._digests = self._digests, list(map(state.holding.get_digest, state.stripes))
         if previous_digests and previous_digests != self._digests:
             self._changed_at = clock.now
-        if distance <= self._estimate_distance:
+        counted = self._estimate_distance
+        if distance.published <= counted.published and not distance.has_uncounted_training(counted.uncounted_round):
             return
         max_weight = max((each.joined_weight for each in state.ledger.observations.values()), default=0)
         is_negligible = is_negligible_weight(group_weight, max_weight)
         has_mixed = group_weight > 0 and not is_negligible and self._changed_at > -math.inf
         if has_mixed or clock.now < self._changed_at + _DISTANCE_DELAY_ROUNDS * clock.period_s:
             self._estimate_distance = distance
-        elif is_negligible and not self._estimate_distance:
+        elif is_negligible and not (counted.published or counted.uncounted_round):
             # Mixes between untrained seeds must not order their estimate after a trained one.
             clock.mixed_round = 0.0
 
@@ -102,7 +103,9 @@ class Freshness(Component):
     def find_weightless_joiner(self, connection: Connection, group_weight: int) -> Member | None:
         """Return the joiner on `connection` if it holds no weight, and `group_weight` is negligible for it."""
         joiner = self._joiners.get(connection.contact.incarnation)
-        if joiner is None or joiner.weight > (joiner.provisional_weight or 0) or joiner.is_written_off:
+        if joiner is None or joiner.weight > (joiner.provisional_weight or 0):
+            return None
+        if joiner.is_written_off and joiner.weight < 0:
             return None
         return joiner if is_negligible_weight(group_weight, joiner.joined_weight) else None
 
@@ -110,13 +113,16 @@ class Freshness(Component):
         """Return how much more published training the peer on `connection` reports than this estimate has.
 
         Provisional training that it lacks counts against it. A current peer may report that without having it.
+        The result is infinite if it has only more training by a legacy release, whose length is unknown.
         """
         report, state = connection.distance_report, self._state
         if report is None:
             return 0.0
         is_unreliable = report.is_current and not report.weight and state.holding.provisional_mass
         lacked_distance = state.training.distance.provisional - (0.0 if is_unreliable else report.distance.provisional)
-        return report.distance.published - self._estimate_distance - max(0.0, lacked_distance)
+        lead = report.distance.published - self._estimate_distance.published - max(0.0, lacked_distance)
+        is_uncounted = lead == 0 and report.distance.has_uncounted_training(self._estimate_distance.uncounted_round)
+        return math.inf if is_uncounted else lead
 
     def is_searching(self, *, needs_current_partner: bool = True) -> bool:
         """Return whether this peer is stale, and a mix with stale peers must not make it current yet.
@@ -221,7 +227,7 @@ class Freshness(Component):
         clock.record_mix(clock.local_time - reply.age_s, reply.mixed_round)
         self._writer.write(clock.build_record())
         self._offered_at = -math.inf
-        self._estimate_distance = max(self._estimate_distance, report.distance.published if report else 0.0)
+        self._estimate_distance = self._estimate_distance.merge(report.distance if report else TrainingDistance())
         return True
 
     def record_equal_estimate(self, connection: Connection) -> None:

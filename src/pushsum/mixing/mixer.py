@@ -582,6 +582,7 @@ class GroupMixer(Component):
             has_saved_step=self._steps.has_saved_step,
             expects_step=expects_step,
             is_written_off=not self._state.ledger.joined_weight,
+            former_peer_id=self._state.ledger.former_peer_id,
         )
 
     def _reconfigure(self, new: GroupConfiguration) -> None:

@@ -4,6 +4,7 @@ import math
 from collections import deque
 
 from pushsum.base import tuning
+from pushsum.base.limits import BoundedDict
 from pushsum.ledger.rebase_state import TrainingDistance
 from pushsum.ledger.records import ProvisionalMassReleased
 from pushsum.ledger.weights import MAX_PEER_UNITS
@@ -27,7 +28,8 @@ WEIGHT_TOLERANCE = 1 / 1024
 
 def _has_more_training(first: TrainingDistance, second: TrainingDistance) -> bool:
     """Return whether the lead of `first` exceeds the provisional training that only `second` has."""
-    return first.compute_lead(second) > max(0.0, second.provisional - first.provisional)
+    lead = first.compute_lead(second) - max(0.0, second.provisional - first.provisional)
+    return lead > 0 or (lead == 0 and first.has_uncounted_training(second.uncounted_round))
 
 
 class WeightSearch(Component):
@@ -44,6 +46,8 @@ class WeightSearch(Component):
         # Of `_compute_expected_weight`, which falls with a resumed partner before that has taken any weight.
         self._expected_samples: deque[int] = deque(maxlen=2 * _SETTLING_ROUNDS)
         self._max_partner_provisional_weight = 0
+        # By peer id, the `DistanceReport.former_join` of partners.
+        self._former_joins = BoundedDict[int, tuple[int, int]](tuning.VIEW_SIZE)
         # The installments of a release that have yet to enter.
         self._installment_count = 0
         # Since when this peer has held over half of the mean joined weight.
@@ -93,6 +97,8 @@ class WeightSearch(Component):
         """Copy the estimate of `partner` if it is needed, and start or cancel the timeout of the search."""
         if self.needs_estimate(connection, partner.mixed_round or 0.0):
             self._freshness.request_estimate(connection)
+        if connection.distance_report and connection.distance_report.former_join:
+            self._former_joins.put(connection.contact.peer_id, connection.distance_report.former_join)
         self._max_partner_provisional_weight = max(self._max_partner_provisional_weight, partner.provisional_weight)
         if partner.provisional_weight > 1 and 2 * partner.weight < partner.provisional_weight:
             self._has_provisional_partner = True
@@ -130,11 +136,12 @@ class WeightSearch(Component):
         return seen_at >= self._searched_at and self._clock.is_recent(seen_at)
 
     def _list_recent_weights(self) -> dict[int, int]:
-        return {
-            peer_id: each.joined_weight
+        joins = (
+            self._former_joins.get(peer_id) or (peer_id, each.joined_weight)
             for peer_id, each in self._state.ledger.observations.items()
-            if each.joined_weight and (self._is_present(each.seen_at) or self._connections.get_by_peer_id(peer_id))
-        }
+            if self._is_present(each.seen_at) or self._connections.get_by_peer_id(peer_id)
+        )
+        return {peer_id: weight for peer_id, weight in joins if weight}
 
     def record_departure(self, peer_id: int) -> None:
         self._handover_at = self._clock.local_time
@@ -159,7 +166,7 @@ class WeightSearch(Component):
         )
         if len(state.ledger.observations) > tuning.VIEW_SIZE:
             return max(mean_weight, sum(account.inherited_weights.values()) // (partner_count + 1))
-        weights = absent_weights | self._list_recent_weights() | {state.ledger.peer_id: state.ledger.joined_weight}
+        weights = absent_weights | self._list_recent_weights() | {state.ledger.joined_peer_id: state.joined_weight}
         return sum(weights.values()) // (partner_count + 1)
 
     def release_mass_if_due(self) -> None:

@@ -126,9 +126,6 @@ def hand_over_mass(writer: StateWriter, transfers: Transfers, successor: Contact
     """Commit the provisional mass to `successor`, with its account."""
     state = writer.state
     account = replace(_complete_account(state), rebased_distance=state.training.distance.rebased)
-    if not state.ledger.joined_weight:
-        # The weight that a rolled-back disk joined with counts under another peer id.
-        account = replace(account, inherited_weights=state.holding.provisional_account.inherited_weights)
     group_weight = account.balance.present_weight + account.balance.missing_weight if account.balance else 0
     weight = to_float(max(state.joined_weight, int(tuning.MIN_REMAINING_WEIGHT_FRACTION * group_weight)))
     blocks = [RawBlock(index, weight, mass / weight) for index, mass in state.holding.provisional_mass.items()]
@@ -149,7 +146,7 @@ def has_training(state: PeerState) -> bool:
 
 
 def _get_absorbing_weights(state: PeerState) -> dict[int, int]:
-    own_weight = {state.ledger.peer_id: state.joined_weight}
+    own_weight = {state.ledger.joined_peer_id: state.joined_weight}
     return merge_weights(state.holding.provisional_account.inherited_weights, own_weight)
 
 

@@ -10,9 +10,10 @@ from dataclasses import dataclass, replace
 from itertools import islice
 from typing import NamedTuple
 
+from pushsum.ledger.provisional_account import merge_weights
 from pushsum.ledger.rebase_state import TrainingDistance
 from pushsum.mixing.interface import Mixer
-from pushsum.mixing.provisional_weight import has_provisional_updates, record_rebased_weight
+from pushsum.mixing.provisional_weight import has_provisional_updates, record_rebased_weight, record_withdrawals
 from pushsum.mixing.rebase_updates import has_max_rebase_count
 from pushsum.node.jump_detector import JumpDetector
 from pushsum.overlay.connections import Connection
@@ -227,6 +228,7 @@ class DistanceTracker(Component):
         if self._return is not None and (not self._is_current or report.age_s > self._clock.staleness_limit_s):
             self._return.lead = max(self._return.lead, report.distance.compute_lead(self.distance))
         self._record_concurrent_training(report.distance)
+        record_withdrawals(self._writer, report.withdrawn_weights)
         self._received[connection] = connection.distance_report = report
         self._has_missed |= any(each.total > self.distance.total for each in report.samples)
         if not self._has_missed_training(connection, report):
@@ -365,6 +367,12 @@ class DistanceTracker(Component):
             self._send_report(connection, report)
 
     def _send_report(self, connection: Connection, report: DistanceReport) -> None:
+        if (former_id := self._state.ledger.former_peer_id) is not None:
+            report = replace(report, former_join=(former_id, self._state.joined_weight))
+        if connection not in self._sent:
+            account = self._state.holding.provisional_account
+            weights = merge_weights(account.inherited_weights, account.withdrawn_weights)
+            report = replace(report, withdrawn_weights=weights)
         self._sent[connection] = report = replace(report, can_rebase=self._can_rebase_on(connection))
         self._connections.send(connection, report, resets_idle_time=False)
 

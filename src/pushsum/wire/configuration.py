@@ -75,6 +75,13 @@ class Member:
     awaits_member: bool = False
     # Whether its disk has rolled back, so that `joined_weight` is also that of another peer id.
     is_written_off: bool = False
+    # That id, if it is known.
+    former_peer_id: int | None = None
+
+    @property
+    def joined_peer_id(self) -> int:
+        """The peer id under which its disk joined, which all copies of that disk share."""
+        return self.former_peer_id or self.contact.peer_id
 
     @property
     def is_public(self) -> bool:

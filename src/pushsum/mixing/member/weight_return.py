@@ -57,9 +57,9 @@ class WeightReturn(MixingComponent):
     def record_withdrawals(self, change: GroupChange) -> None:
         old_members = change.old.by_peer_id
         withdrawn_weights = {
-            peer_id: old.joined_weight
+            new.joined_peer_id: old.joined_weight
             for peer_id, new in change.new.by_peer_id.items()
-            if not (new.joined_weight or new.is_written_off) and (old := old_members.get(peer_id)) and old.joined_weight
+            if not new.joined_weight and (old := old_members.get(peer_id)) and old.joined_weight
         }
         provisional_weight.record_withdrawals(self._writer, withdrawn_weights)
 
@@ -107,7 +107,7 @@ class WeightReturn(MixingComponent):
     def _compute_required_weight(self) -> int:
         """Return the weight over which inherited mass must spread, or 0 if this peer has inherited none."""
         state, inherited_weights = self._state, self._state.holding.provisional_account.inherited_weights
-        total_weight = sum((inherited_weights | {state.ledger.peer_id: state.ledger.joined_weight}).values())
+        total_weight = sum((inherited_weights | {state.ledger.joined_peer_id: state.joined_weight}).values())
         return int(tuning.MIN_REMAINING_WEIGHT_FRACTION * total_weight) if inherited_weights else 0
 
     def _advance_account(self, balance: WeightBalance) -> None:
@@ -137,18 +137,23 @@ class WeightReturn(MixingComponent):
             else min(_get_held_weight(each), each.joined_weight)
             for each in group.members
         )
-        joined_weights = account.absent_weights
-        joined_weights |= {
-            peer_id: 0 if each.is_written_off else each.joined_weight
-            for peer_id, each in group.by_peer_id.items()
-            if each.joined_weight
-        }
+        members = (each for each in group.members if each.joined_weight and self._is_weight_expected(each))
+        joined_weights = account.absent_weights | {each.joined_peer_id: each.joined_weight for each in members}
         return WeightBalance(present_weight, sum(joined_weights.values()) - present_weight)
+
+    def _is_weight_expected(self, member: Member) -> bool:
+        """Return whether the joined weight of `member` can be missing.
+
+        A restore may have destroyed it, so only provisional mass waits for it, and only until the departure timeout.
+        """
+        return not member.is_written_off or (
+            bool(self._state.holding.provisional_mass) and not self._is_rest_departed()
+        )
 
     def _compute_limit(self, missing_weight: int) -> int:
         """Return this member's part of `missing_weight`."""
         group, own = self._group.configuration, self._group.own_member
-        missing_weight += sum(each.joined_weight for each in group.members if each.is_written_off)
+        missing_weight += sum(each.joined_weight for each in group.members if not self._is_weight_expected(each))
         other_weight = group.provisional_weight - (own.provisional_weight or 0)
         part = missing_weight * own.joined_weight // max(own.joined_weight, self._sum_lacking_members())
         return max(1, part, missing_weight - other_weight)

@@ -1,12 +1,13 @@
 """The messages by which a stale peer finds and copies a newer estimate. No mass moves."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated
 
 from pushsum.base.arrays import Buffer
 from pushsum.base.constraints import MaxLength, Range
+from pushsum.ledger.provisional_account import WeightsByPeerId
 from pushsum.ledger.rebase_state import TrainingDistance
-from pushsum.ledger.weights import MAX_UNITS
+from pushsum.ledger.weights import MAX_UNITS, PeerUnits
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,6 +33,10 @@ class DistanceReport:
     samples: Annotated[tuple[DistanceSample, ...], MaxLength(2)] = ()
     # Whether the sender, although it is not stale, would rebase on training of the receiver that it has missed.
     can_rebase: bool = False
+    # The peers that have handed over while the sender had provisional mass. The receiver may have been absent then.
+    withdrawn_weights: WeightsByPeerId = field(default_factory=dict)
+    # The id and the weight with which the sender joined, if its disk has rolled back. Its `Hello` then has no weight.
+    former_join: tuple[int, PeerUnits] | None = None
 
     def has_newer_base(self, distance: TrainingDistance, weight: int) -> bool:
         """Return whether `weight` and the sender's are both zero, and it has published more than `distance`."""
