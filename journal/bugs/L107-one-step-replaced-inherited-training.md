@@ -8,6 +8,6 @@
 
 **Fix.** Provisional training that the returning phone lacks counts against it, in groups and in pairs.
 
-**Test.** `test_a_light_seed_keeps_inherited_training_when_a_phone_with_one_published_update_returns`.
+**Test.** `test_a_light_seed_keeps_inherited_training_when_a_phone_with_one_published_update_returns`. In pairs it needs the seed to have become stale first.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** Weightless estimates are ordered by their last mix, and a provisional update renews that time.
 
-**Fix.** Fixed in groups. Provisional updates count in a distance of their own. A provisional group copies the estimate of a returning, weightless peer that training has moved further, and adds its own updates unless they are a trainer's. That peer no longer copies the group's estimate. In pairs, each weightless peer copies such an estimate before it mixes with it, and until then does not take its distance. Peers that hold any weight, as beside a new seed, still average the two.
+**Fix.** Fixed in groups. Provisional updates count in a distance of their own. A provisional group copies the estimate of a returning, weightless peer that training has moved further, and adds its own updates unless they are a trainer's. That peer no longer copies the group's estimate. In pairs, each weightless peer copies such an estimate before it mixes with it, and until then does not take its distance. That also holds with a little real weight, as beside a new seed, and after a copy a peer waits 2 rounds for its report to spread. Beside such a seed, 7 of 10 simulated runs were then exact, 2 omitted the provisional change of 0.2, and one ended at 9.5 for 10.2, for a cause that is not traced.
 
 **Test.** `test_weightless_phones_continue_from_the_model_with_more_training`. `test_weightless_phones_in_pairs_continue_from_the_model_with_more_training`, whose case with a new seed is expected to fail.
 

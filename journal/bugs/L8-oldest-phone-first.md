@@ -46,7 +46,7 @@ processes. A peer now saves a rounded snapshot when it loses a partner, and prot
 That costs one more blob write at most every 8 rounds. On a noisy quadratic problem, a rebase still covered 99% of the difference, and 69% once that was mostly noise.
 
 **Open, after these attempts.** A dense step from the round or two before that loss is noticed, or from the 8 rounds after another snapshot, counts as common. Of one such step, 32% was kept.
-If the other side trains further in the same direction, a rebase takes its values. The pull of stale weight in flight, such as a deferred share in pairs, is not cancelled.
+If the other side trains further in nearly the same direction, a rebase takes its values: of a dense component that only this side had, 3% was kept. Adding the other side's change since the snapshot would keep it, but repeats the steps if that side has them after all, and the values cannot tell which. See `test_a_rebase_keeps_the_dense_training_of_a_partition_whose_sides_share_a_direction`. The pull of stale weight in flight, such as a deferred share in pairs, is not cancelled.
 
 **Light, stale seeds.** A language model's check found that the whole gap to their older estimate counted as a pull, so killed phones skipped their rebase
 and 20 fell to 10. Weighting that gap on the returning peer did not help. The seeds now rebase instead ([L140](L140-seeds-pull-back-after-outage.md)).

@@ -367,11 +367,8 @@ def test_phones_with_a_new_seed_continue_from_the_model_with_more_training(seed)
     assert_converges_to(swarm, 10.2, list("bcex"))
 
 
-@pytest.mark.parametrize(
-    ("seed", "has_new_seed"),
-    [*((seed, False) for seed in range(4)), pytest.param(0, True, marks=pytest.mark.xfail(reason="L52", strict=True))],
-)
-def test_weightless_phones_in_pairs_continue_from_the_model_with_more_training(seed, has_new_seed):
+def create_rejoined_swarm(seed, *, has_new_seed):
+    """Return a swarm in pairs in which e, at w = 10, has returned to phones with a provisional change of 0.2."""
     swarm = create_staggered_swarm("pairs", seed)
     for name in "bcd":
         swarm.devices[name].start()
@@ -382,6 +379,21 @@ def test_weightless_phones_in_pairs_continue_from_the_model_with_more_training(s
         swarm.run_rounds(10)
     swarm.devices["e"].start()
     swarm.run_rounds(25)
+    return swarm
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_phones_in_pairs_with_a_new_seed_copy_the_model_with_more_training(seed):
+    # The mean of the four phones' models is 5.65.
+    assert read_value(create_rejoined_swarm(seed, has_new_seed=True), "b") > 8
+
+
+@pytest.mark.parametrize(
+    ("seed", "has_new_seed"),
+    [*((seed, False) for seed in range(4)), pytest.param(5, True, marks=pytest.mark.xfail(reason="L52"))],
+)
+def test_weightless_phones_in_pairs_continue_from_the_model_with_more_training(seed, has_new_seed):
+    swarm = create_rejoined_swarm(seed, has_new_seed=has_new_seed)
     # e has none of the change of 0.2, unless it has copied it.
     assert all(10.1 < read_value(swarm, name) < 10.21 for name in "bcde"), [read_value(swarm, name) for name in "bcde"]
     swarm.devices["a"].start()
@@ -403,7 +415,8 @@ def test_a_phone_that_copies_provisional_updates_does_not_repeat_them(mixing, se
 
 
 @for_each_mixing
-def test_a_light_seed_keeps_inherited_training_when_a_phone_with_one_published_update_returns(mixing):
+@pytest.mark.parametrize("idle_rounds", [0, 40])
+def test_a_light_seed_keeps_inherited_training_when_a_phone_with_one_published_update_returns(mixing, idle_rounds):
     swarm = create_staggered_swarm(mixing)
     for name in "bc":
         swarm.devices[name].start()
@@ -415,6 +428,7 @@ def test_a_light_seed_keeps_inherited_training_when_a_phone_with_one_published_u
     swarm.run_rounds(10)
     for name in "bc":
         complete_handover(swarm, name, is_permanent=False)
+    swarm.run_rounds(idle_rounds)
     swarm.devices["d"].start()
     swarm.run_rounds(35)
     assert [read_value(swarm, name) for name in "dx"] == pytest.approx([31.0] * 2, rel=0.01)

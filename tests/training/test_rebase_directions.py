@@ -92,6 +92,13 @@ def test_a_rebase_keeps_the_training_of_a_partition_after_longer_common_training
     assert compute_receipt_ratio(fleet, deltas[0]) == pytest.approx(1, rel=0.01)
 
 
+@pytest.mark.xfail(reason="L8", strict=True, raises=AssertionError)
+def test_a_rebase_keeps_the_dense_training_of_a_partition_whose_sides_share_a_direction(monkeypatch):
+    fleet, (own_delta, shared_delta) = Fleet(monkeypatch, "groups"), DENSE_DELTAS[:2]
+    train_apart(fleet, (0.3 * own_delta + shared_delta, shared_delta), delay_rounds=8, step_count=3)
+    assert compute_receipt_ratio(fleet, own_delta) == pytest.approx(1, rel=0.01)
+
+
 def test_a_peer_keeps_a_bounded_number_of_snapshots_of_one_generation(monkeypatch):
     fleet = Fleet(monkeypatch, "groups", phone_count=2)
     state = fleet.swarm.devices["phone0"].state

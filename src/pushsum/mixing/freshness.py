@@ -21,6 +21,7 @@ from pushsum.ledger.rebase_state import TrainingDistance
 from pushsum.ledger.records import StripeRebased
 from pushsum.ledger.state import PeerState
 from pushsum.mixing.provisional_weight import (
+    assume_provisional_weight,
     compute_provisional_change,
     drop_provisional_weight,
     has_provisional_updates,
@@ -50,6 +51,18 @@ def decode_estimate(state: PeerState, reply: NewerEstimateReply) -> Iterator[tup
         yield stripe, decode_vector(data, stripe.bounds)
 
 
+def lacks_published_training(state: PeerState, report: DistanceReport) -> bool:
+    """Return whether `report` has more published training than this provisional estimate has in total.
+
+    Both peers must hold so little weight that an exchange of it would not bring that training.
+    """
+    return (
+        report.distance.published > _sum_distance(state.training.distance)
+        and max(report.weight, state.holding.weight) < tuning.STALE_WEIGHT_FRACTION * state.joined_weight
+        and has_provisional_updates(state)
+    )
+
+
 def _sum_distance(distance: TrainingDistance) -> float:
     return distance.published + distance.provisional
 
@@ -63,6 +76,8 @@ class Freshness(Component):
         self._sample_at = self._started_at = self._clock.now
         # When a partner last offered a newer estimate that has not been copied.
         self._offered_at = -math.inf
+        # When an estimate with more training last replaced a provisional one.
+        self._replaced_at = -math.inf
         # The partners that have said that they are current since this peer became stale.
         self.current_ids: set[int] = set()
         # By incarnation, the peers that have asked to join.
@@ -78,6 +93,11 @@ class Freshness(Component):
         """Whether a newer estimate has been requested, or is about to be requested again."""
         is_offered = self._clock.now < self._offered_at + self._connections.timeouts.base_s
         return is_offered or any(_REQUEST in each.requests for each in self._connections)
+
+    @property
+    def is_announcing_copy(self) -> bool:
+        """Whether partners may not know yet that this peer has copied an estimate, which they must copy too."""
+        return self._clock.now < self._replaced_at + _DISTANCE_DELAY_ROUNDS * self._clock.period_s
 
     def track_estimate_distance(self, group_weight: int) -> None:
         """Count a rise of the saved distance if the estimate has changed: just now, if `group_weight` is negligible."""
@@ -182,16 +202,17 @@ class Freshness(Component):
         return has_provisional_updates(self._state)
 
     def has_newer_base(self, connection: Connection) -> bool:
-        """Return whether both peers are weightless, and that on `connection` had more training before any provisional.
+        """Return whether both peers are nearly weightless, and that on `connection` has more published training.
 
         Unlike `has_more_training`, it also holds for a current peer that has copied such an estimate.
         """
         report, state = connection.distance_report, self._state
-        return (
-            report is not None
-            and report.has_newer_base(state.training.distance, state.holding.weight)
-            and has_provisional_updates(state)
-        )
+        if report is None or not lacks_published_training(state, report):
+            return False
+        # A light seed takes a partner's distance without its estimate.
+        observation = state.ledger.observations.get(connection.contact.peer_id)
+        joined_weight = observation.joined_weight if observation else 0
+        return not report.weight or is_negligible_weight(max(report.weight, state.holding.weight), joined_weight)
 
     def _compute_lead(self, report: DistanceReport) -> float:
         return _sum_distance(report.distance) - _sum_distance(self._state.training.distance)
@@ -217,12 +238,16 @@ class Freshness(Component):
         if has_more_training or not has_provisional_updates(state):
             drop_provisional_weight(self._writer)
         if report and has_more_training:
+            self._replaced_at = clock.now
             distance = state.training.distance.merge(report.distance)
             distance = replace(distance, copied=max(distance.copied, report.distance.published))
             self._writer.write(replace(state.training, distance=distance))
         self.record_equal_estimate(connection)
         for index, data in enumerate(stripes):
             self._writer.write(StripeRebased(index, data))
+        if has_more_training and state.holding.weight > 0 and not state.counted:
+            # In pairs, the mass of the held weight alone would restore the old estimate.
+            assume_provisional_weight(self._writer)
         self._counters["stale_shares_limited"] += clock.is_stale and state.holding.weight > 0
         clock.record_mix(clock.local_time - reply.age_s, reply.mixed_round)
         self._writer.write(clock.build_record())

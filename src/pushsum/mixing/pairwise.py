@@ -442,6 +442,8 @@ class PairwiseMixer:
         if self._is_leaving:
             # A handover must not wait for the timeout of a paused peer.
             return connection.can_mix and self._connections.confirm_alive(connection)
+        if self._freshness.is_announcing_copy:
+            return False
         # An exchange through a relay costs the relay twice as much as one of its own, and the relays of NATs are few.
         return connection.can_mix and not (connection.is_relayed and connection.contact.address is None)
 
@@ -502,6 +504,8 @@ class PairwiseMixer:
     def _can_answer(self, connection: Connection, partner: PairSummary) -> bool:
         """Return whether this peer can answer an offer on `connection`, with the summary `partner`, by a share."""
         if self._weight_search.would_lose_training(connection, partner) or self._freshness.has_newer_base(connection):
+            return False
+        if self._freshness.is_announcing_copy:
             return False
         own, is_idle = self._summarize(), self._exchange is None or self._exchange.stage is _Stage.CONNECTING
         has_weight = _MAX_WEIGHT_LOSS_FACTOR * own.weight > self._round_weight[1] or _pays_debt(own, partner)

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from pushsum.ledger.provisional_account import merge_weights
 from pushsum.ledger.rebase_state import TrainingDistance
+from pushsum.mixing.freshness import lacks_published_training
 from pushsum.mixing.interface import Mixer
 from pushsum.mixing.provisional_weight import has_provisional_updates, record_rebased_weight, record_withdrawals
 from pushsum.mixing.rebase_updates import has_max_rebase_count
@@ -328,7 +329,7 @@ class DistanceTracker(Component):
         self._track_return()
         if self._is_provisional and not self._state.counted:
             # In pairs, this peer has yet to copy such an estimate.
-            reports = [each for each in reports if not each.has_newer_base(self.distance, self._state.holding.weight)]
+            reports = [each for each in reports if not lacks_published_training(self._state, each)]
         report = max((each for each in reports if each.is_current), key=_get_published, default=None)
         if report is None:
             return

@@ -38,11 +38,6 @@ class DistanceReport:
     # The id and the weight with which the sender joined, if its disk has rolled back. Its `Hello` then has no weight.
     former_join: tuple[int, PeerUnits] | None = None
 
-    def has_newer_base(self, distance: TrainingDistance, weight: int) -> bool:
-        """Return whether `weight` and the sender's are both zero, and it has published more than `distance`."""
-        is_weightless = self.weight == 0 and weight <= 0
-        return is_weightless and self.distance.published > distance.published + distance.provisional
-
 
 @dataclass(frozen=True, slots=True)
 class RebaseRequest:
