@@ -7,9 +7,10 @@
 **Cause.** The backup named the peer itself as the holder of its update. The rollback changed its id, and nobody
 answered for the old one.
 
-**Fix.** A rollback renames the peer in its saved publications. A wait for an update that was in the restored sum raises,
-since the original may not have published it ([W2](W2-wait-returns-early.md)).
+**Fix.** A rollback renames the peer in its saved publications. A wait for an update that was in the restored sum then raised,
+since the original may not have published it ([W2](W2-wait-returns-early.md)). Members now send the publishes that they have seen with their
+evidence of the fork, and the wait returns if one follows the backup. Without that evidence it still raises.
 
 **Test.** `tests/protocol/test_doubt_release.py`: `test_a_restored_owner_does_not_wait_for_its_former_id`.
 
-**Cost.** None.
+**Cost.** One appended field each in `ForkCheckReply` and `RolledBack`. A member keeps one entry a stripe for its last 32 owners, in memory.

@@ -108,6 +108,8 @@ class Dispatcher:
             protocol.clock.observe(message.swarm_time)
         if isinstance(message, messages.Sequenced):
             protocol.forks.observe_sequence(connection, message.sequence)
+        if isinstance(message, messages.OwnerReport):
+            protocol.forks.publish_observer.record_report(connection.contact.incarnation, message)
         if (handler := self._handlers.get(type(message))) is not None:
             handler(connection, message)
         elif protocol.mixer is not None:
@@ -187,6 +189,7 @@ class Dispatcher:
     def _handle_fork_reply(self, connection: Connection, reply: messages.ForkCheckReply) -> None:
         protocol = self._protocol
         if reply.conflicting_lineage is not None:
+            protocol.forks.record_publishes(reply)
             protocol.check_evidence(reply.conflicting_lineage)
         protocol.forks.record_reply(connection.contact.peer_id, reply.conflicting_lineage)
 

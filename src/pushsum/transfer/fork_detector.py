@@ -37,6 +37,7 @@ from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.overlay.membership import Membership
 from pushsum.transfer.forfeited_shares import list_forfeited_outboxes
+from pushsum.transfer.publish_evidence import PublishObserver, count_sent_updates
 from pushsum.transfer.share_reversal import record_fork
 from pushsum.wire.messages import Activation, ForkCheckReply, Hello, LineageAnnouncement
 
@@ -60,6 +61,9 @@ class ForkDetector(Component):
         self._estimate_at: dict[int, float] = {}
         # The incarnations of copies that are proved to lose to a chain on this disk.
         self._losing_incarnations: set[int] = set()
+        self.publish_observer = PublishObserver()
+        # `RolledBack.sent_update_count`.
+        self._sent_update_count = 0
 
     @property
     def _is_accused(self) -> bool:
@@ -135,6 +139,12 @@ class ForkDetector(Component):
             if evidence is None:
                 self._connections.send(connection, ForkCheckReply(other.lineage))
         return conflict is None
+
+    def record_publishes(self, reply: ForkCheckReply) -> None:
+        """Note the updates that the winning copy has published. Call it before `check_evidence`."""
+        if reply.publishes and self.is_fenced and len(self._ledger.chain) > 1:
+            sent_count = count_sent_updates(self._state, reply.publishes)
+            self._sent_update_count = max(self._sent_update_count, sent_count)
 
     def record_reply(self, peer_id: int, evidence: Lineage | None) -> None:
         """Count the `ForkCheckReply` of `peer_id`, whose `evidence` has been through `check_evidence`."""
@@ -274,7 +284,7 @@ class ForkDetector(Component):
             () if have_common_entry(accused, evidence) else self._ledger.lineage_histories.get(accused.peer_id, ())
         )
         for lineage in append_lineage(history, evidence):
-            self._connections.send(connection, ForkCheckReply(lineage))
+            self._connections.send(connection, ForkCheckReply(lineage, self.publish_observer.list_publishes(accused)))
 
     def _can_activate(self, is_handing_over: bool) -> bool:
         clock, started_at = self._clock, self._started_at
@@ -329,7 +339,9 @@ class ForkDetector(Component):
         )
         former_id = self._ledger.peer_id
         record_fork(self._writer, build_lineage(chain, len(chain)), fork_depth)
-        self._writer.write(records.RolledBack(liability_key, fork_depth, owed_blocks), sync=True)
+        # After an earlier fork, the observed publishes are those of the losing branch.
+        sent_count = self._sent_update_count if fork_depth == len(chain) - 1 else 0
+        self._writer.write(records.RolledBack(liability_key, fork_depth, owed_blocks, sent_count), sync=True)
         for handover in list_forfeited_outboxes(self._writer, debts, winner, 2 * self._clock.staleness_limit_s):
             share = encode_handover_records(handover)
             self._writer.write(records.ShareCommitted(self._state.own_contact, share, records.Location.PENDING))

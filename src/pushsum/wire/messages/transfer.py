@@ -12,8 +12,18 @@ from pushsum.wire.messages.base import Sequenced, Timed
 
 
 @dataclass(frozen=True, slots=True)
+class ObservedPublish:
+    """The owner `incarnation` published the stripe's sum after it had reached `previous_sequence`."""
+
+    incarnation: int
+    stripe_index: int
+    previous_sequence: int
+
+
+@dataclass(frozen=True, slots=True)
 class ForkCheckReply:
     conflicting_lineage: Lineage | None
+    publishes: tuple[ObservedPublish, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
