@@ -6,7 +6,7 @@
 
 **Cause.** A handover uploaded all remaining installments at once.
 
-**Fix.** The installments go on during a handover, for as long as its timeout leaves the time to finish.
+**Fix.** The installments go on during a handover, until 8 rounds before its timeout.
 
 **Still open.** With a short timeout, such as the default of `suspend`, the rest enters at once. No fix is possible that lets the call succeed:
 a finished `suspend` promises that the others reach the average without that peer, so only they could pace its difference. But the difference

@@ -119,7 +119,8 @@ class MaskedSender(MixingComponent):
 
     def compute_flush_time(self) -> float:
         """Return the value of `Clock.now` from which a handover has no time to keep any pending mass back."""
-        return self._handover_deadline - (tuning.HANDOVER_ROUNDS + 1) * self._clock.period_s
+        # A budget's handover has no bytes for further uploads, and one on slow links needs as many rounds.
+        return self._requested_deadline - tuning.THROTTLE_HANDOVER_ROUNDS * self._clock.period_s
 
     def is_private(self, index: int) -> bool:
         return self._is_enabled and bool(self._state.holding.private_stripe_bits >> index & 1)
