@@ -1,6 +1,7 @@
 """Once `suspend` has returned, the other peers reach the average of the receipts without the suspended disk."""
 
 import random
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -16,6 +17,7 @@ from pushsum.wire.messages import (
     DepartureNotice,
     IdleReply,
     IdleRequest,
+    OwnerReport,
     Redirect,
     ReleaseReply,
     ReleaseRequest,
@@ -32,6 +34,7 @@ from tests.protocol.support import (
     list_owners,
     restart_peer,
     send_message,
+    set_owner,
     start_group,
     submit_update,
     wait_until,
@@ -558,3 +561,46 @@ def test_an_inbox_that_no_successor_could_take_passes_at_the_next_suspend(mixing
     swarm.destroy_disk("a")
     swarm.devices["c"].start()
     assert_weight_settles(swarm, 3)
+
+
+def test_a_successor_answers_for_the_last_owner_of_a_peer_that_suspended_with_a_doubt():
+    swarm = create_swarm("abcde", stripe_count=1, upload_mode="plain")
+    (first_owner,) = list_owners(swarm)
+    *_, owner, phone = sorted(swarm.devices.keys() - {first_owner, find_coordinator(swarm, "a")})
+    device = swarm.devices[phone]
+
+    def delay_publish(_, receiver, message):
+        if receiver != phone or not isinstance(message, OwnerReport):
+            return message
+        return replace(message, stripes=tuple(replace(each, is_complete=False) for each in message.stripes))
+
+    swarm.network.intercept = delay_publish
+    receipt = submit_update(swarm, phone, 5.0)
+    wait_until(swarm, lambda: device.state.publications and device.state.publications[0].sent_count)
+    set_owner(swarm, owner)
+    complete_handover(swarm, phone, is_permanent=False)
+    assert device.state.list_updates_in_doubt()
+    swarm.network.intercept = None
+    swarm.run_rounds(5)
+    complete_handover(swarm, owner, is_permanent=False)
+    swarm.destroy_disk(owner)
+    device.start()
+    wait_until(swarm, lambda: device.node.core.is_serving_update(receipt.update_index), 30)
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_suspended_peer_detects_the_restore_of_members_that_own_no_stripe(seed):
+    swarm = create_swarm("abcwxyz", stripe_count=1, seed=seed)
+    backups = {name: swarm.take_backup(name) for name in "abc"}
+    submit_update(swarm, "w", 7.0)
+    assert_converges_to(swarm, 2.0)
+    for name in "wxyz":
+        complete_handover(swarm, name, is_permanent=False)
+    for device in [swarm.restore_backup(backup, name) for name, backup in backups.items()]:
+        device.start()
+    swarm.run_rounds(10)
+    for name in "wxyz":
+        swarm.devices[name].start()
+        swarm.run_rounds(3)
+    assert_converges_to(swarm, 2.0)

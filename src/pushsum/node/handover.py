@@ -106,7 +106,8 @@ class Handover(Component):
         """Write the handover's last record, and return the notice to send to all partners."""
         self._writer.write(Left() if is_permanent else self._clock.build_record(), sync=True)
         successor = self._withdrawal.successors[-1] if is_permanent else None
-        receiver_ids = filter(self._connections.get_by_peer_id, self._senders.list_open_receivers())
+        peer_ids = self._senders.list_open_receivers() | (set() if is_permanent else self._senders.list_doubt_holders())
+        receiver_ids = filter(self._connections.get_by_peer_id, peer_ids)
         return DepartureNotice(successor, self._writer.sequence, tuple(sorted(receiver_ids)))
 
     def _has_nothing_to_hand_over(self, mixer: Mixer | None) -> bool:

@@ -20,7 +20,7 @@ from pushsum.ledger.shares import Contact
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.wire.configuration import Member
-from pushsum.wire.messages import DepartureNotice, IdleReply, IdleRequest
+from pushsum.wire.messages import Activation, DepartureNotice, IdleReply, IdleRequest
 
 # A sender is asked after this long without a message, which is before its connection is closed as idle.
 _REQUEST_DELAY_ROUNDS = tuning.IDLE_TIMEOUT_ROUNDS - 1.5
@@ -87,15 +87,29 @@ class ExpectedSenders(Component):
         delegated_ids = {key for key, each in self._delegated_receivers.items() if each == incarnation}
         return delegated_ids | {each.receiver.peer_id for each in state.outboxes.values() if each.count_open_shares()}
 
+    def list_doubt_holders(self) -> set[int]:
+        """Return the ids of the peers to which this one may commit an empty share, to ask for the release of a doubt.
+
+        After a restart, a stripe's last owner holds its unpublished updates and its released doubts.
+        """
+        holder_ids: set[int] = set()
+        for saved in self._state.publications.values():
+            holder_ids.update(each.holder_id for each in saved.doubts)
+            if saved.doubts or saved.published_count < saved.sent_count:
+                holder_ids.add(saved.owner_id)
+        return holder_ids
+
     def add_sender(self, contact: Contact) -> None:
         known = self._find_activity(contact)
         since = known.expected_since if known else self._state.clock.local_time
         self._activities[contact.peer_id] = _Activity(self._clock.now, self.take_request_id(), since, contact)
 
     def handle_departure(self, contact: Contact, notice: DepartureNotice) -> None:
+        if is_listed := self._state.ledger.peer_id in (notice.open_receiver_ids or ()):
+            self.add_sender(contact)
         if self._find_activity(contact) is None:
             return
-        if notice.open_receiver_ids is None or self._state.ledger.peer_id in notice.open_receiver_ids:
+        if is_listed or notice.open_receiver_ids is None:
             self._mark_unknown(contact.peer_id)
         else:
             del self._activities[contact.peer_id]
@@ -155,11 +169,11 @@ class ExpectedSenders(Component):
         is_counted = any(
             each.contact.peer_id == contact.peer_id and (each.weight or each.is_sender) for each in state.counted
         )
-        # This peer would commit an empty share to ask for the release of a doubt.
-        has_doubt = any(
-            each.holder_id == contact.peer_id for saved in state.publications.values() for each in saved.doubts
-        )
+        has_doubt = contact.peer_id in self.list_doubt_holders()
         reply = IdleReply(request.request_id, not (has_share or is_counted or has_doubt), is_active)
+        if is_active and state.counted and any(each.peer_id == contact.peer_id for each in state.recent_partners):
+            # A suspending member may be the only one left to know that this disk has gone beyond a backup.
+            self._connections.send(connection, Activation(self._writer.sequence), resets_idle_time=False)
         self._connections.send(connection, reply, resets_idle_time=False)
 
     def handle_reply(self, connection: Connection, reply: IdleReply) -> None:

@@ -77,7 +77,7 @@ class DepartureNotice(Sequenced):
 
     successor: Contact | None
     sequence: int
-    # The peers for which the sender or its successor has an open share, or None if the sender does not say.
+    # The peers for which the sender or its successor has an open share or a doubt. None if the sender does not say.
     open_receiver_ids: tuple[int, ...] | None = None
     # Whether the sender has cut its handover short, and may still have sums or parts of them.
     keeps_sums: bool = False
