@@ -6,11 +6,11 @@
 
 **Cause.** A suspend passes on every open outbox, and outboxes never expire.
 
-**Fix.** Partly fixed. An outbox whose receiver has been absent for `departure_timeout_s` stays on its disk, so a suspend sends only the shares of that period. Many uninstalls within it still slow a suspend.
+**Fix.** Partly fixed. An outbox whose receiver has been absent for `departure_timeout_s` stays on its disk beyond one byte a parameter, or 256 KiB. Many uninstalls within that period still slow a suspend.
 
 **The rest is not fixable.** Any of those receivers may return, and must then get its shares without the suspended disk (L11). They differ for each receiver, so the bytes grow with their number.
 Summing a channel's shares is unsafe, since the receiver may have credited any prefix. Sending them earlier moves the cost to their next holder's suspend.
 
-**Test.** `test_a_suspend_sends_no_shares_for_departed_peers`.
+**Test.** `test_a_suspend_sends_no_shares_for_departed_peers_beyond_its_limit`.
 
 **Cost.** A peer that returns after that timeout gets such shares only once their holder has resumed, as in release 0.3.

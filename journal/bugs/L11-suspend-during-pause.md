@@ -22,9 +22,9 @@ shares (`transfer/movable_inboxes.py`). A leaver's model-sized liability stays, 
 
 **A sender that has passed its outbox on** answered that it was idle. Only the expected incarnation's answer counts now. It includes the outboxes that it has passed on, and so does its `DepartureNotice`.
 
-**Not fixable without delaying every suspend.** An outbox whose receiver has been absent for `departure_timeout_s` stays on the suspended disk.
-It is needed only if that receiver returns, which nobody can tell from an uninstall. [H61](H61-suspend-resends-shares-of-departed-peers.md)
-measured the attempt to pass those on. A test of this is expected to fail.
+**A receiver that has been absent for `departure_timeout_s`.** Its outbox passes to a 0.4 successor too, newest first, up to one byte a parameter or 256 KiB.
+The rest stays, and a test of that is expected to fail. No limit in bytes can cover all: nobody can tell an absence from an uninstall, so these outboxes
+grow without bound. [H61](H61-suspend-resends-shares-of-departed-peers.md) measured suspends without a limit.
 Also, a resumed peer answers a `ReleaseRequest` without the outboxes that it has passed on, so a doubt could end early.
 
 **Test.** `tests/protocol/test_suspend_channels.py`. Its random scenario failed 66 of 240 runs before, and none after.

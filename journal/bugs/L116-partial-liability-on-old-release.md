@@ -12,6 +12,9 @@ that need one, as 0.3 does. A leave passes them without it, so a share for them 
 The same kind of check found two mistakes in the first fix. It used a new bit, which earlier builds of 0.4 lack, and it forgot that the kept inboxes were open.
 See `test_an_inbox_that_no_successor_could_take_passes_at_the_next_suspend`.
 
+**The rest is not fixable.** A 0.3 successor can get such an inbox with a liability, which it later takes for a fork, or without one. It then credits a share that the original of
+a copy credits too, which creates weight. Waiting for a 0.4 successor would make `suspend` time out during an upgrade.
+
 **Test.** `test_a_successor_without_the_feature_gets_no_partial_liability`. The next test, of the inbox that stays, is expected to fail.
 
 **Cost.** Until such an inbox has passed on, each suspend needs a peer in reach.

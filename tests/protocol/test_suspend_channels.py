@@ -324,7 +324,8 @@ def test_the_successor_of_a_suspended_copy_gives_up_a_share_for_the_original():
     assert_converges_to(swarm, 3.0)
 
 
-def test_a_suspend_sends_no_shares_for_departed_peers():
+def test_a_suspend_sends_no_shares_for_departed_peers_beyond_its_limit(monkeypatch):
+    monkeypatch.setattr("pushsum.node.channel_handover._MIN_OVERDUE_LIMIT_BYTES", 0)
     swarm = create_swarm("abc", stripe_count=3, departure_timeout_s=600.0)
     end_fault = start_fault(swarm, "c", "offline")
     submit_update(swarm, "a", 3.0)
@@ -429,9 +430,28 @@ def test_a_leave_passes_no_provisional_mass_to_a_peer_without_the_feature(mixing
     assert swarm.devices["b"].state.holding.provisional_account.inherited_weights
 
 
-@pytest.mark.xfail(reason="L11", strict=True, raises=AssertionError)
-def test_a_suspend_keeps_no_share_whose_receiver_has_been_absent_for_the_departure_timeout():
-    swarm = create_swarm("abc")
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_publish_for_a_long_absent_member_outlasts_a_chain_of_suspends(fault):
+    swarm, name, (*_, member) = create_swarm_with_sum("abcde")
+    end_fault = start_fault(swarm, member, fault)
+    swarm.run_rounds(swarm.config.settings.departure_timeout_s / swarm.period_s + 5)
+    for _ in range(3):
+        incarnation = swarm.devices[name].state.ledger.head.incarnation
+        complete_handover(swarm, name, is_permanent=False)
+        swarm.destroy_disk(name)
+        name = find_inbox_holder(swarm, incarnation)
+        swarm.run_rounds(15)
+        transfers = get_protocol(swarm, name).transfers
+        assert len(swarm.devices) == 2 or all(each.is_passive for each in transfers._attempts.values())
+    end_fault()
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize(
+    "size", [8, pytest.param(100_000, marks=pytest.mark.xfail(reason="L11", strict=True, raises=AssertionError))]
+)
+def test_a_suspend_keeps_no_share_whose_receiver_has_been_absent_for_the_departure_timeout(size):
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.random.default_rng(0).standard_normal(size)}))
     commit_weight_and_stop(swarm, "a", "b")
     swarm.devices["b"].stop()
     swarm.devices["a"].start()

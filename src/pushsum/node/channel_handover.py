@@ -14,7 +14,7 @@ from pushsum.ledger.channels import Channel
 from pushsum.ledger.handover_records import HandoverRecords, encode_handover_records
 from pushsum.ledger.masked_uploads import seal_outbox
 from pushsum.ledger.share_transitions import detach_shares
-from pushsum.ledger.shares import Contact, Inbox, MassShare, Outbox, ShareKind
+from pushsum.ledger.shares import Contact, Inbox, MassShare, Outbox, ShareKind, measure_share_bytes
 from pushsum.mixing.member.inherited_shares import record_inheritance
 from pushsum.mixing.provisional_weight import hand_over_mass, has_provisional_updates
 from pushsum.overlay.connections import Connection
@@ -27,6 +27,12 @@ from pushsum.transfer.outbox_retention import may_have_expired_gap
 from pushsum.transfer.transfers import Transfers
 from pushsum.wire.messages import IdleReply
 from pushsum.wire.versions import Feature
+
+# Outboxes for uninstalled peers accumulate, so a suspend limits the bytes that it passes on for long absent receivers.
+# A fast peer sends this much in a quarter of a round.
+_OVERDUE_BYTES_PER_PARAMETER = 1
+_MIN_OVERDUE_LIMIT_BYTES = 2**18
+_SHARE_OVERHEAD_BYTES = 256
 
 
 def detach_outboxes(context: PeerContext, channels: Sequence[Channel], successor: Contact) -> list[HandoverRecords]:
@@ -140,7 +146,7 @@ class ChannelHandover(Component):
         """Return the channels whose outboxes move with `inboxes`.
 
         A masked upload is refunded through its sender's inbox, and a share to this disk needs its receiver's.
-        One whose receiver has been absent for `departure_timeout_s` stays, or each uninstall would slow every suspend.
+        One whose receiver has been absent for `departure_timeout_s` is omitted. See `_select_overdue_channels`.
         """
         kept = self._state.ledger.inboxes.keys() - inboxes.keys()
         cutoff = self._clock.local_time - departure_timeout_s
@@ -159,6 +165,19 @@ class ChannelHandover(Component):
                 or self._connections.get_by_peer_id(outbox.receiver.peer_id)
             )
         ]
+
+    def _select_overdue_channels(self, inboxes: dict[int, Inbox], listed: Sequence[Channel]) -> list[Channel]:
+        """Return the channels that `listed` omits for their age, from the newest on, until their limit in bytes."""
+        state, selected = self._state, []
+        remaining_bytes = max(_MIN_OVERDUE_LIMIT_BYTES, _OVERDUE_BYTES_PER_PARAMETER * state.schema.size)
+        overdue = [each for each in self._list_channels(inboxes, math.inf) if each not in listed]
+        for channel in sorted(overdue, key=lambda each: -state.outboxes[each].waiting_since):
+            shares = detach_shares(state, state.outboxes[channel], self._writer.archive.load_blob)
+            remaining_bytes -= sum(measure_share_bytes(each) + _SHARE_OVERHEAD_BYTES for each in shares)
+            if remaining_bytes < 0:
+                break
+            selected.append(channel)
+        return selected
 
     def _is_open(self, channel: Channel) -> bool:
         """Return whether `channel` has an unacknowledged share, other than this disk's mass that waits for weight."""
@@ -204,6 +223,9 @@ class ChannelHandover(Component):
         inboxes = self._list_inboxes()
         liabilities = list_required_liabilities(state.ledger, inboxes)
         channels = self._list_channels(inboxes, departure_timeout_s)
+        # Release 0.3 would delete them after 30 days.
+        if self.accepts_partial_liability(successor):
+            channels += self._select_overdue_channels(inboxes, channels)
         if not (self._has_senders or channels or state.ledger.head.incarnation in liabilities):
             # Only inherited inboxes are open. A new one would make the successor's own suspend pass them on again.
             inboxes.pop(state.ledger.head.incarnation, None)

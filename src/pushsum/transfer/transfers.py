@@ -388,11 +388,16 @@ class Transfers(Component):
         attempts, self._active[channel] = self._get_attempts(channel), None
         attempts.retry_at, attempts.overdue_search_count = self._clock.now, 0
 
-    def _search_receiver(self, outbox: Outbox, attempts: _Attempts) -> None:
+    def _search_receiver(self, channel: Channel, outbox: Outbox, attempts: _Attempts) -> None:
         since = attempts.failing_since
         may_have_left = since is not None and self._clock.now - since > self._connections.timeouts.successor_search_s
         self._dial_receiver(outbox, may_have_left=may_have_left)
-        if may_have_left and self._connections and self._is_overdue(outbox):
+        # A handover resets `committed_at`, and must not restart the search each time.
+        is_overdue = self._is_overdue(outbox) or (
+            self._clock.local_time - outbox.waiting_since > self._departure_timeout_s
+            and all(each.incarnation != channel.sender for each in self._state.ledger.chain)
+        )
+        if may_have_left and self._connections and is_overdue:
             attempts.overdue_search_count += 1
 
     def _dial_receiver(self, outbox: Outbox, *, may_have_left: bool) -> None:
@@ -430,7 +435,7 @@ class Transfers(Component):
             return self._build_local_delivery(channel, outbox, number)
         if connection is None:
             if not attempts.is_passive:
-                self._search_receiver(outbox, attempts)
+                self._search_receiver(channel, outbox, attempts)
             self._postpone(attempts)
         elif not connection.can_mix:
             self._postpone(attempts)
