@@ -10,7 +10,7 @@ from pushsum.node.handover import Throttle
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
 from pushsum.wire.messages import Acknowledgment, Delivery, MaskedUpload
 from pushsum.wire.messages.recovery import RecoveredSum
-from tests.protocol.support import create_swarm, list_owners, restart_peer, submit_update, wait_until
+from tests.protocol.support import create_swarm, find_coordinator, list_owners, restart_peer, submit_update, wait_until
 from tests.protocol.test_dormancy import set_throttle
 from tests.protocol.test_owner_return import assert_stays_at_average, find_collector
 from tests.protocol.test_sum_recovery import DELAYED_RECOVERY_ROUNDS, assert_has_updates, start_updates
@@ -124,7 +124,7 @@ def test_the_sums_of_an_owner_that_has_used_up_its_budget_are_recovered():
     assert_stays_at_average(swarm, _NAMES, survivors, survivors)
 
 
-def stop_owner_with_unacknowledged_share(names, kind, *, is_read, **settings):
+def stop_owner_with_unacknowledged_share(names, kind, *, is_read, absence_rounds=DELAYED_RECOVERY_ROUNDS, **settings):
     """Stop the receiver of the first share of `kind`. Return the swarm, it, the updaters, the sender and the share."""
     swarm, sent = create_swarm(names, size=16, stripe_count=1, upload_mode="plain", **settings), []
     swarm.run_rounds(8)
@@ -145,7 +145,7 @@ def stop_owner_with_unacknowledged_share(names, kind, *, is_read, **settings):
     owner, sender, share = sent[0]
     swarm.devices[owner].stop()
     swarm.network.intercept = None
-    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    swarm.run_rounds(absence_rounds)
     return swarm, owner, updaters, sender, share
 
 
@@ -192,6 +192,24 @@ def test_a_sender_that_returns_after_the_delivery_of_its_copy_adds_no_upload_aga
     swarm.run_rounds(16)
     assert_stays_at_average(swarm, _NAMES, survivors, _NAMES, 1)
     assert swarm.devices[sender].get_status().mixed_update_index == 1
+
+
+def test_a_late_upload_is_not_divided_if_its_owner_has_returned_before_the_compensations():
+    names = "abcdefghijkl"
+    swarm, owner, updaters, sender, _ = stop_owner_with_unacknowledged_share(
+        names, ShareKind.UPDATE, is_read=False, absence_rounds=12, group_size=7
+    )
+    members = [name for name in updaters if find_coordinator(swarm, name) == find_coordinator(swarm, sender)]
+    swarm.devices[sender].stop()
+    swarm.devices[owner].start()
+    swarm.run_rounds(30)
+    for name in [each for each in members if each != sender][:2]:
+        swarm.destroy_disk(name)
+    swarm.run_rounds(4)
+    swarm.devices[sender].start()
+    swarm.run_rounds(16)
+    # All of the update of 10 is with the 10 peers that remain.
+    assert swarm.devices[sender].get_estimate().tensors["w"][names.index(sender)] == pytest.approx(2, abs=0.01)
 
 
 def test_the_unread_share_of_an_uninstalled_gossip_partner_counts_on_both_sides():

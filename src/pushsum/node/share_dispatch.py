@@ -1,6 +1,6 @@
 """Passes what `transfer/` reports, arriving shares and settled uploads, to the component that each is for."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from pushsum.base.arrays import Buffer
 from pushsum.ledger.handover_records import HandoverRecords, decode_handover_records
@@ -43,6 +43,8 @@ class ShareDispatcher:
     joins: JoinReplication
     rebaser: Rebaser
     clock: Clock
+    # The owner's incarnation and `due_at` of each recovery that this disk has returned in time to cancel.
+    canceled_recoveries: set[tuple[int, float]] = field(default_factory=set)
 
     def handle_delivery(self, connection: Connection, delivery: Delivery, mixer: Mixer | None) -> None:
         """Have `mixer` credit the due shares of `delivery`, and acknowledge the channel's cursor on `connection`.
@@ -128,7 +130,12 @@ class ShareDispatcher:
                 self.joins.keep_join(origin.deliverer.peer_id)
 
     def _deliver_copy(self, arrival: Arrival, copy: OutboxCopy, mixer: Mixer) -> None:
-        for settlement in deliver_copy(self.writer.state, self.transfers, arrival.origin, copy, self.clock.swarm_time):
+        recovery_id = copy.receiver.incarnation, copy.due_at
+        if self.clock.swarm_time < copy.due_at and copy.receiver.incarnation in self.writer.state.ledger.inboxes:
+            self.canceled_recoveries.add(recovery_id)
+        if recovery_id in self.canceled_recoveries:
+            return
+        for settlement in deliver_copy(self.writer.state, self.transfers, arrival.origin, copy):
             mixer.handle_settlement(settlement)
 
     def _accept_records(self, handover: HandoverRecords) -> None:

@@ -36,9 +36,7 @@ def list_own_copies(arrival: Arrival) -> list[OutboxCopy]:
     return [each for each in copies if each is not None and each.channel == arrival.origin.channel]
 
 
-def deliver_copy(
-    state: PeerState, transfers: Transfers, origin: Origin, copy: OutboxCopy, swarm_time: float
-) -> list[Settlement]:
+def deliver_copy(state: PeerState, transfers: Transfers, origin: Origin, copy: OutboxCopy) -> list[Settlement]:
     """Credit and divide the due shares of `copy`, or commit it to their receiver if that is another disk.
 
     Return this peer's own parts, which have become pending like refunds.
@@ -46,8 +44,6 @@ def deliver_copy(
     channel, settlements = copy.channel, []
     if (inbox := state.ledger.inboxes.get(channel.receiver)) is None:
         transfers.commit(copy.receiver, RecordsShare(b"", copy))
-        return []
-    if swarm_time < copy.due_at:
         return []
     arrival = Arrival(replace(origin, channel=channel), copy.first_number, tuple(unseal_copy(copy, inbox.key).shares))
     for share in transfers.receiver.iterate_due_shares(arrival):
