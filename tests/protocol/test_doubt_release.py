@@ -58,7 +58,7 @@ def test_a_restored_owner_does_not_wait_for_its_former_id():
     wait_until(swarm, lambda: any(each.sent_count for each in swarm.devices[name].state.publications.values()))
     backup = swarm.take_backup(name)
     assert_converges_to(swarm, 2.0)
-    swarm.run_rounds(1)
+    swarm.run_rounds(2)
     device = swarm.restore_backup(backup, name)
     device.start()
     wait_until(swarm, lambda: device.state.ledger.rollback_count and is_published(device, receipt), 20)
@@ -66,3 +66,17 @@ def test_a_restored_owner_does_not_wait_for_its_former_id():
     assert not device.state.list_updates_in_doubt()
     later = submit_update(swarm, name, 3.0)
     wait_until(swarm, lambda: is_published(device, later))
+
+
+def test_a_publish_that_reached_one_member_does_not_end_a_restored_owners_wait():
+    swarm = create_swarm("abcdef", stripe_count=1)
+    (name,), witness = list_owners(swarm), find_non_owner(swarm)
+    receipt = submit_update(swarm, name, 6.0)
+    wait_until(swarm, lambda: any(each.sent_count for each in swarm.devices[name].state.publications.values()))
+    backup = swarm.take_backup(name)
+    swarm.network.set_partition([name, witness])
+    swarm.run_rounds(6)
+    device = swarm.restore_backup(backup, name)
+    device.start()
+    wait_until(swarm, lambda: device.state.ledger.rollback_count)
+    assert device.state.written_off_updates == ((0, receipt.update_index),)

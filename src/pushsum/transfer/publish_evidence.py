@@ -5,6 +5,7 @@ Its members know whether it did. They keep that in memory only: without it, a wa
 """
 
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 from pushsum.base import tuning
 from pushsum.base.limits import BoundedDict
@@ -14,28 +15,37 @@ from pushsum.wire.messages import OwnerReport
 from pushsum.wire.messages.transfer import ObservedPublish
 
 
+@dataclass(slots=True)
+class _OwnerHistory:
+    # Those of the last report.
+    sequence: int
+    undelivered: dict[int, ObservedPublish] = field(default_factory=dict)
+    # By stripe index, the last publish that all members have acknowledged.
+    delivered: dict[int, ObservedPublish] = field(default_factory=dict)
+
+
 class PublishObserver:
     def __init__(self) -> None:
-        # By the owner's incarnation: the sequence number of its last report, and the last publish of each stripe.
-        self._report_sequences = BoundedDict[int, int](tuning.VIEW_SIZE)
-        self._publishes = BoundedDict[int, dict[int, ObservedPublish]](tuning.VIEW_SIZE)
+        # By incarnation.
+        self._owners = BoundedDict[int, _OwnerHistory](tuning.VIEW_SIZE)
 
     def record_report(self, incarnation: int, report: OwnerReport) -> None:
         if report.included_number is None:
             return
-        # An update can enter a sum between a publish and its report, so only the previous report precedes the publish.
-        if (sequence := self._report_sequences.get(incarnation)) is not None and sequence <= report.sequence:
-            publishes = self._publishes.get(incarnation, {})
-            for index in (each.stripe_index for each in report.stripes if not each.is_withheld):
-                publishes[index] = ObservedPublish(incarnation, index, sequence)
-            self._publishes.put(incarnation, publishes)
-        self._report_sequences.put(incarnation, report.sequence)
+        history = self._owners.get(incarnation)
+        if history is not None and history.sequence <= report.sequence:
+            if report.are_earlier_shares_acknowledged:
+                history.delivered |= history.undelivered
+            # An update can enter a sum between a publish and its report, so only the previous report precedes both.
+            indexes = (each.stripe_index for each in report.stripes if not each.is_withheld)
+            history.undelivered = {index: ObservedPublish(incarnation, index, history.sequence) for index in indexes}
+            history.sequence = report.sequence
+        self._owners.put(incarnation, history or _OwnerHistory(report.sequence))
 
     def list_publishes(self, lineage: Lineage) -> tuple[ObservedPublish, ...]:
-        """Return the publishes of the incarnation that the head of `lineage` has resumed."""
-        return tuple(
-            each for entry in lineage.entries[-2:-1] for each in self._publishes.get(entry.incarnation, {}).values()
-        )
+        """Return the delivered publishes of the incarnation that the head of `lineage` has resumed."""
+        history = self._owners.get(lineage.entries[-2].incarnation) if len(lineage.entries) > 1 else None
+        return tuple(history.delivered.values()) if history else ()
 
 
 def count_sent_updates(state: PeerState, publishes: Iterable[ObservedPublish]) -> int:

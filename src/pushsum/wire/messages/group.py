@@ -103,6 +103,8 @@ class OwnerReport(Timed):
     # The sender's, so that a report that a later message has overtaken is not taken to include a later batch.
     sequence: int
     step_totals: StepTotals | None = None
+    # Whether each share of the sender's incarnation was acknowledged before this round's publishes.
+    are_earlier_shares_acknowledged: bool = False
 
 
 @dataclass(frozen=True, slots=True)
