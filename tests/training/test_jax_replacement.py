@@ -165,3 +165,17 @@ def test_an_origin_restarts_from_other_weights(swarm, join_trainer, name, case):
         trainer = pushsum.JaxTrainer(trainer.peer, (params, optimizer.init(params)))
         trainer.params = trainer.params[0], state
     assert train_schedule_free(trainer, optimizer, [0.0, 0.0]) == pytest.approx(expected, abs=1e-5)
+
+
+@pytest.mark.parametrize("name", ["cocob", "madgrad", "mechanize"])
+def test_a_restore_of_the_whole_pair_moves_no_origin(join_trainer, name):
+    optimizer, params = create_contrib_optimizer(name), {"w": jnp.zeros(2)}
+    trainer = join_trainer((params, optimizer.init(params)), trainer_class=pushsum.JaxTrainer)
+    params, state = saved = trainer.params
+    for _ in range(3):
+        updates, state = optimizer.update({"w": jnp.ones(2)}, state, params)
+        params = optax.apply_updates(params, updates)
+    trainer.params = params, state
+    with trainer.replace_weights():
+        trainer.params = saved
+    jax.tree.map(np.testing.assert_array_equal, trainer.params, saved)

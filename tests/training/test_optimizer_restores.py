@@ -167,3 +167,14 @@ def test_an_unknown_origin_that_is_restored_alone_follows_the_weights(join_train
     optimizer.state[loop.module["w"]]["init_particles"] = origin = torch.ones(3)
     loop.take_steps(1, optimizer=optimizer)
     assert origin[1] == 1.5
+
+
+@each_key
+def test_loading_the_estimate_into_the_module_in_training_keeps_the_lead(join_trainer, key):
+    loop, reference = Loop(key, join_trainer), Loop(key)
+    for each in (loop, reference):
+        each.take_steps(1)
+        each.load_remote_update()
+        each.take_steps(3)
+    loop.trainer.load_mixed_estimate(loop.module)
+    np.testing.assert_allclose(loop.finish_training(), reference.finish_training(), atol=1e-5)

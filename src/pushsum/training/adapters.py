@@ -9,7 +9,7 @@ import numpy as np
 
 from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
-from pushsum.training.roles import TensorRole, create_initial_state, infer_roles
+from pushsum.training.roles import TensorRole, create_initial_state, infer_roles, split_name
 from pushsum.training.selection import TensorSelection
 from pushsum.training.weight_copies import (
     ModelStateCopies,
@@ -22,7 +22,7 @@ from pushsum.training.weight_copies import (
 
 
 class ModelAdapter(abc.ABC):
-    # The optimizer's copies and their parameters, as of the last `prepare_replacement` or `finish_replacement`.
+    # The state that has copies, and their parameters, as of the last `prepare_replacement` or `finish_replacement`.
     _replaced_values: Tensors | None = None
     # The origins that the last replacement has loaded. The weights of the same checkpoint may follow them.
     _loaded_origin_keys: frozenset[str] = frozenset()
@@ -89,7 +89,11 @@ class ModelAdapter(abc.ABC):
 
     def prepare_replacement(self) -> None:
         """Call before the application replaces the weights."""
-        names = {name for each in self._match_copies().values() for name in (*each, *each.values())}
+        names = {
+            name
+            for key, each in self._match_copies().items()
+            for name in (*self._list_state_names(key), *each.values())
+        }
         self._replaced_values = {name: np.array(self.read_tensor(name)) for name in names}
 
     def finish_replacement(self) -> None:
@@ -97,13 +101,17 @@ class ModelAdapter(abc.ABC):
         previous, loaded_keys = self._replaced_values or {}, self._loaded_origin_keys
 
         def has_changed(names: Collection[str]) -> bool:
-            return not all(np.array_equal(previous[name], self.read_tensor(name)) for name in names)
+            return not all(np.array_equal(previous[name], self.read_tensor(name), equal_nan=True) for name in names)
 
         for key, names in self._match_copies().items() if previous else ():
-            all_names = (*names, *names.values())
+            state_names = self._list_state_names(key)
+            all_names = (*state_names, *names.values())
             if any(name not in previous or previous[name].shape != self.get_shape(name) for name in all_names):
                 continue
-            if (is_new := has_changed(names)) == has_changed(names.values()):
+            # A restored copy may be unchanged, as an origin is. The state beside it then shows the restore.
+            has_new_weights = has_changed(names.values())
+            is_new = has_changed(state_names if has_new_weights or is_origin_key(key) else names)
+            if is_new == has_new_weights:
                 continue
             if is_new and (
                 restarted := self._restart_origin(key, {name: self.read_tensor(each) for name, each in names.items()})
@@ -155,6 +163,12 @@ class ModelAdapter(abc.ABC):
         sums = {f"{prefix}.{sum_field}{name[len(key) :]}": np.zeros_like(each) for name, each in weights.items()}
         has_sums = all(name in roles and self.get_shape(name) == each.shape for name, each in sums.items())
         return weights | sums if has_sums else {}
+
+    def _list_state_names(self, key: str) -> list[str]:
+        """Return the optimizer state in the subtree `key` and its siblings."""
+        prefix = key[: key.rfind(".") + 1]
+        names = (name for name, role in self.get_roles().items() if role is TensorRole.OPTIMIZER_STATE)
+        return [name for name in names if ".".join(split_name(name)).startswith(prefix)]
 
     def _match_copies(self) -> dict[str, dict[str, str]]:
         return {key: names for key, names in self._match_optimizer_state(self.get_roles()).items() if is_copy_key(key)}

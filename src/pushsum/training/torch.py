@@ -46,6 +46,8 @@ class TorchTrainer(BaseTrainer[torch.nn.Module]):
                 module.load_state_dict(state, strict=True)
             except RuntimeError as error:
                 raise InvalidInputError(f"module refused the estimate: {error}") from error
+        if not self._adapter.optimizers.parameter_ids.isdisjoint(map(id, module.parameters())):
+            self._adapter.optimizers.keep_offsets()
 
     def has_unreported_step(self) -> bool:
         """Return whether an optimizer has stepped, or the parameters have changed, since the last `step`."""

@@ -172,6 +172,11 @@ class ModuleOptimizers:
             if copy.parameter in parameters and not copy.is_restored:
                 copy.request_reset()
 
+    def keep_offsets(self) -> None:
+        """Call after a replacement that takes back no step, even if it has restored a snapshot."""
+        for copy in self._copies.values():
+            copy.is_outdated = False
+
     def has_pending_copies(self) -> bool:
         return bool(self._copies)
 
