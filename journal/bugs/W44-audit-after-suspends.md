@@ -14,6 +14,9 @@ check is unchanged. A peer that holds more weight than its known joins explain a
 one of their directories. Without it the weight cannot be told from the surplus of a copied disk, and the mismatch names both causes.
 Sending every join with every share would cost each phone the joins of the whole fleet.
 
+**Dropped attempt.** A public peer with at most eight joins sent each new peer those of unconnected peers. That passed the failing test with one earlier phone, but not with nine.
+Its messages also changed seed 6 of the fault search into a failing run: a wait returned without an update, after its owner, which had taken the phone's weight, was uninstalled. That resembles W2, and was not traced further.
+
 **Test.** `tests/protocol/test_join_copies.py` and `test_absent_peers.py`.
 
 **Cost.** The message `JoinCopies`. A public peer sends all its joins, and a phone those of its present run plus 256.

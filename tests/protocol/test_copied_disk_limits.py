@@ -153,3 +153,22 @@ def test_a_join_whose_every_record_is_destroyed_counts_as_departed():
     for name in "ac":
         swarm.destroy_disk(name)
     assert audit_swarm(swarm).departed_weight == 2
+
+
+def test_peers_that_a_restore_has_left_little_weight_do_not_magnify_an_update():
+    swarm = create_swarm("abc")
+    backup = swarm.take_backup("a")
+    for name in "bc":
+        complete_handover(swarm, name, is_permanent=False)
+    add_peer(swarm, "light", weight=0.02)
+    swarm.run_rounds(5)
+    swarm.restore_backup(backup, "a")
+    for name in "abc":
+        swarm.devices[name].start()
+    swarm.run_rounds(10)
+    assert 0 < sum(device.get_status().weight for device in swarm.devices.values()) < 0.1
+    submit_update(swarm, "b", 3.02)
+    swarm.run_rounds(60)
+    for device in swarm.devices.values():
+        estimate = device.get_estimate()
+        assert estimate.is_current and estimate.tensors["w"] == pytest.approx(2, rel=0.02)

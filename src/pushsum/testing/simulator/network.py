@@ -60,6 +60,8 @@ class Host:
     download_count: int = 0
     # When the "upload" and the "download" direction of the link will have carried their queued control messages.
     control_end_times: dict[str, float] = field(default_factory=dict)
+    # The `bytes_per_s` for which those times were computed.
+    control_bytes_per_s: float = 0.0
     counters: Counter[str] = field(default_factory=Counter)
     address_change_count: int = 0
     ip_versions: frozenset[int] = DUAL_STACK
@@ -362,6 +364,10 @@ class Network:
         links.append((socket.remote_host, "download", socket.remote_host.download_count))
         now = end_time = self._scheduler.now
         for host, direction, transfer_count in links:
+            if host.control_bytes_per_s != host.bytes_per_s:
+                scale, host.control_bytes_per_s = host.control_bytes_per_s / host.bytes_per_s, host.bytes_per_s
+                for key, each in host.control_end_times.items():
+                    host.control_end_times[key] = now + scale * max(0.0, each - now)
             start_time = max(now, host.control_end_times.get(direction, now))
             host.control_end_times[direction] = start_time + size_bytes * (transfer_count + 1) / host.bytes_per_s
             end_time = max(end_time, host.control_end_times[direction])
