@@ -18,4 +18,4 @@ shortened in the wrong direction. A peer now rebases all its weight, which is id
 Each peer cancels its provisional mass up to there. See `tests/training/test_rebase_outage.py`.
 
 **Cost.** The mass is cancelled as a whole. If a second holder does not rebase, as after an absence of under K rounds, it pulls that training back.
-Beside 0.3 peers, the first rule applies.
+Beside 0.3 peers or one with rebases disabled, the first rule applies.

@@ -7,7 +7,7 @@
 **Cause.** Seeds hold the weight of suspended phones, but only a trainer's peer rebased. And only a stale peer did: two seeds
 made each other current, and new phones adopted their model. The gap then counted as a pull, which disabled the rebases of killed phones.
 
-**Fix.** Once a trainer has saved an update, all peers rebase by default. A peer that is not stale does too, if it has seen no training for
+**Fix.** Once a trainer has saved an update, all peers rebase by default, unless their application has saved updates without one. A peer that is not stale does too, if it has seen no training for
 K rounds and a partner reports training from before that time, or from before its return. The report is the first message on a connection,
 and a peer that has rebased sends it to all partners. So each moves its own weight before it mixes with the newer model.
 

@@ -355,6 +355,28 @@ def test_a_configuration_of_release_0_3_releases_no_mass():
     np.testing.assert_array_equal(holding.provisional_mass[0], expected_mass)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_wait_in_pairs_returns_no_estimate_that_the_returning_weight_has_diluted(seed):
+    swarm = create_trained_swarm("pairs", seed=seed)
+    core = swarm.devices["b"].node.core
+    wait_until(swarm, lambda: core.is_serving_update(1), 30)
+    swarm.devices["a"].start()
+    for _ in range(400):
+        swarm.run_rounds(0.1)
+        assert get_value(swarm, "b") > 3.7 or not core.is_serving_update(1)
+    assert core.is_serving_update(1)
+
+
+@pytest.mark.xfail(reason="W81", strict=True, raises=AssertionError)
+def test_the_weight_that_a_killed_new_peer_leaves_behind_releases_no_mass():
+    swarm = create_trained_swarm("pairs")
+    add_peer(swarm, "e", seeds=["c"], adopt=True, weight=60.0)
+    swarm.run_rounds(10)
+    swarm.devices["e"].stop()
+    swarm.run_rounds(70)
+    assert get_value(swarm, "b") == pytest.approx(5.0, rel=0.01)
+
+
 @pytest.mark.xfail(reason="W81", raises=AssertionError)
 def test_new_peers_release_no_mass_in_a_swarm_of_several_groups():
     swarm = create_trained_swarm("groups", group_size=4)

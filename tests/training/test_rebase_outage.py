@@ -35,12 +35,12 @@ def set_seeds_running(fleet, *, is_running):
         (device.start if is_running else device.stop)()
 
 
-def train_phones(fleet, names, delta):
+def train_phones(fleet, names, delta, **settings):
     """Start the phones `names`, train on the last, and return its estimate."""
     for name in names:
-        fleet.start_phone(name)
+        fleet.start_phone(name, **settings)
     fleet.swarm.run_rounds(18)
-    fleet.start_phone(names[-1]).take_steps(10, delta)
+    fleet.start_phone(names[-1], **settings).take_steps(10, delta)
     fleet.swarm.run_rounds(12)
     assert fleet.get_estimate(names[-1]) @ delta > 3
     return fleet.get_estimate(names[-1])
@@ -114,16 +114,48 @@ def test_an_uninstalled_phone_takes_no_provisional_training_with_it(monkeypatch,
     assert_estimate_is_near(fleet, newest)
 
 
-def test_seeds_with_rebases_disabled_save_no_update(monkeypatch):
+@pytest.mark.parametrize("reason", ["disabled seeds", "disabled trainers", "own update"])
+def test_seeds_save_no_rebase_if_an_application_expects_the_average_of_its_receipts(monkeypatch, reason):
     fleet = create_fleet(monkeypatch, "groups", suspended_count=1)
     for name in SEED_NAMES:
-        fleet.swarm.devices[name].call(lambda core, now: core.configure_rebase(now, is_enabled=False))
+        if reason == "disabled seeds":
+            fleet.swarm.devices[name].call(lambda core, now: core.configure_rebase(now, is_enabled=False))
+        elif reason == "own update":
+            fleet.swarm.submit_update(name, {"w": DENSE_DELTAS[1]})
     set_seeds_running(fleet, is_running=False)
-    train_phones(fleet, fleet.names[1:], DENSE_DELTAS[0])
+    train_phones(fleet, fleet.names[1:], DENSE_DELTAS[0], rebase=reason != "disabled trainers")
     set_seeds_running(fleet, is_running=True)
     fleet.swarm.run_rounds(30)
-    assert not any(fleet.swarm.devices[name].state.receipts.count for name in SEED_NAMES)
+    assert not any(fleet.swarm.devices[name].state.rebases.updates for name in SEED_NAMES)
     assert_estimate_is_near(fleet, fleet.compute_step_average())
+
+
+@pytest.mark.xfail(reason="L121", strict=True, raises=AssertionError)
+def test_a_briefly_absent_seed_gets_provisional_mass_beside_one_that_rebases(monkeypatch):
+    fleet = create_fleet(monkeypatch, "groups", suspended_count=3)
+    fleet.swarm.devices["seed"].stop()
+    start_phones(fleet, fleet.names)
+    for name in fleet.names:
+        complete_handover(fleet.swarm, name, is_permanent=False)
+    fleet.swarm.devices["seed1"].stop()
+    for name in fleet.names:
+        fleet.swarm.devices[name].start()
+    fleet.swarm.run_rounds(12)
+    fleet.start_phone("phone0").take_steps(3, DENSE_DELTAS[0])
+    newest = fleet.get_estimate("phone0")
+    set_seeds_running(fleet, is_running=True)
+    fleet.swarm.run_rounds(30)
+    assert_estimate_is_near(fleet, newest)
+
+
+def test_a_seed_that_does_not_rebase_gets_provisional_mass_beside_one_that_does(monkeypatch):
+    fleet = create_fleet(monkeypatch, "groups", suspended_count=3)
+    fleet.swarm.devices["seed1"].call(lambda core, now: core.configure_rebase(now, is_enabled=False))
+    set_seeds_running(fleet, is_running=False)
+    newest = train_phones(fleet, fleet.names, DENSE_DELTAS[0])
+    set_seeds_running(fleet, is_running=True)
+    fleet.swarm.run_rounds(30)
+    assert_estimate_is_near(fleet, newest)
 
 
 def test_unacknowledged_rebases_do_not_stop_a_seed(monkeypatch):

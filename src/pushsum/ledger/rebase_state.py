@@ -40,6 +40,8 @@ class TrainingDistance:
     has_trainer: bool = False
     # The value of `provisional` up to which a peer has rebased other peers' weight, which needs no provisional mass.
     rebased: Distance = 0.0
+    # Whether any peer has had rebases disabled.
+    has_disabled_peer: bool = False
 
     @property
     def total(self) -> float:
@@ -61,6 +63,13 @@ class TrainingDistance:
             max(self.late_round, other.late_round),
             self.has_trainer or other.has_trainer,
             max(self.rebased, other.rebased),
+            self.has_disabled_peer or other.has_disabled_peer,
+        )
+
+    def select_swarm_fields(self) -> "TrainingDistance":
+        """Return the fields that describe the swarm, and not one estimate."""
+        return TrainingDistance(
+            has_trainer=self.has_trainer, rebased=self.rebased, has_disabled_peer=self.has_disabled_peer
         )
 
     def has_different_training(self, other: "TrainingDistance", max_round: int) -> bool:
@@ -135,10 +144,16 @@ class SavedRebases:
     model_blob_name: str | None = None
     # The estimates at which the peer lost a witness, oldest first.
     snapshots: tuple[EstimateSnapshot, ...] = ()
+    # Whether the application has saved an update while `is_enabled` was None. It then expects exact averages.
+    has_plain_updates: bool = False
+
+    @property
+    def is_disabled(self) -> bool:
+        return self.has_plain_updates if self.is_enabled is None else not self.is_enabled
 
     def is_active(self, distance: TrainingDistance) -> bool:
         """Return whether the peer rebases. By default it does if `distance` has any training by a peer that does."""
-        return distance.has_trainer if self.is_enabled is None else self.is_enabled
+        return bool(self.is_enabled or distance.has_trainer) and not self.is_disabled
 
     def list_unacknowledged(self) -> list[RebaseUpdate]:
         return [each for each in self.updates if each.receipt.update_index > self.acknowledged_index]

@@ -22,6 +22,8 @@ _SHORT_SEARCH_ROUNDS = 1
 _SETTLING_ROUNDS = 4
 # Released mass enters this peer's own estimate, so it does in falling installments, which exchanges spread meanwhile.
 _INSTALLMENT_COUNT = 12
+# Less returning weight than this fraction of the joined weight hardly dilutes a provisional update.
+_MIN_RISE_FRACTION = 0.05
 # With provisional weight, exchanges go on until weights differ by this fraction, so that each shows what is missing.
 WEIGHT_TOLERANCE = 1 / 1024
 
@@ -45,6 +47,10 @@ class WeightSearch(Component):
         self._weight_samples: deque[tuple[int, int]] = deque(maxlen=_SETTLING_ROUNDS)
         # Of `_compute_expected_weight`, which falls with a resumed partner before that has taken any weight.
         self._expected_samples: deque[int] = deque(maxlen=2 * _SETTLING_ROUNDS)
+        # The held weight in as many rounds as a release can take to start.
+        self._recent_weights: deque[int] = deque(maxlen=3 * _SETTLING_ROUNDS)
+        # When the held weight was last above the least of those.
+        self._risen_at = -math.inf
         self._max_partner_provisional_weight = 0
         # By peer id, the `DistanceReport.former_join` of partners.
         self._former_joins = BoundedDict[int, tuple[int, int]](tuning.VIEW_SIZE)
@@ -63,6 +69,13 @@ class WeightSearch(Component):
     def is_searching(self) -> bool:
         return self._deadline < math.inf
 
+    @property
+    def is_weight_returning(self) -> bool:
+        """Whether weight has recently arrived that dilutes provisional updates, whose mass may be about to enter."""
+        # The held weight dips during an exchange.
+        has_risen = self._clock.now < self._risen_at + self._clock.period_s
+        return (has_risen or self._installment_count > 0) and provisional_weight.has_provisional_updates(self._state)
+
     def needs_estimate(self, connection: Connection, mixed_round: float) -> bool:
         """Return whether this peer's estimate stands for no mass, and is older than `mixed_round`.
 
@@ -76,6 +89,9 @@ class WeightSearch(Component):
     def advance(self, *, is_leaving: bool, is_offering: bool) -> None:
         """Assume provisional weight if the search has timed out, unless an open offer has stated the old weight."""
         holding = self._state.holding
+        risen_weight = holding.weight - min(self._recent_weights, default=0)
+        if holding.provisional_mass and risen_weight > _MIN_RISE_FRACTION * self._state.joined_weight:
+            self._risen_at = self._clock.now
         if holding.provisional_weight and 2 * holding.mixing_weight < holding.provisional_weight and not is_offering:
             # Debts have used it up.
             provisional_weight.assume_provisional_weight(self._writer)
@@ -178,11 +194,13 @@ class WeightSearch(Component):
         if not state.holding.provisional_weight:
             samples.clear()
             self._expected_samples.clear()
+            self._recent_weights.clear()
             self._installment_count = 0
             return
         if samples and samples[-1][0] == clock.swarm_round:
             return
         samples.append((clock.swarm_round, state.holding.weight))
+        self._recent_weights.append(max(0, state.holding.weight))
         if self._installment_count:
             self._release_installment()
             return

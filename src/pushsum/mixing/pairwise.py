@@ -257,7 +257,8 @@ class PairwiseMixer:
 
     def is_update_published(self, update_index: int) -> bool:
         is_in_doubt = any(start < update_index <= end for start, end in self._state.list_updates_in_doubt())
-        return update_index <= self._published_update_index and not is_in_doubt
+        is_diluted = self._weight_search.is_weight_returning
+        return update_index <= self._published_update_index and not (is_in_doubt or is_diluted)
 
     def drain(self, *, has_unsettled_updates: bool, deadline: float) -> str | None:
         if not self._is_leaving:

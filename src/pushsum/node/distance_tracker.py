@@ -11,7 +11,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from pushsum.ledger.provisional_account import merge_weights
-from pushsum.ledger.rebase_state import TrainingDistance
+from pushsum.ledger.rebase_state import REBASE_ID_PREFIX, TrainingDistance
 from pushsum.mixing.freshness import lacks_published_training
 from pushsum.mixing.interface import Mixer
 from pushsum.mixing.provisional_weight import has_provisional_updates, record_rebased_weight, record_withdrawals
@@ -76,6 +76,8 @@ class DistanceTracker(Component):
         self._samples = deque([(self._state.training.published_at, self.distance.published)])
         if self.distance.total > self.distance.published:
             self._samples.append((self._clock.mixed_at or 0.0, self.distance.total))
+        if not all(each.startswith(REBASE_ID_PREFIX) for each in self._state.receipts.recent):
+            self._record_application_update()
         if is_upgrade:
             self._merge_distance(TrainingDistance(uncounted_round=self._clock.mixed_round))
 
@@ -131,7 +133,7 @@ class DistanceTracker(Component):
             return False
         has_returned = saved.returned_at is not None and saved.returned_at > trained_at
         is_ancestor = has_returned or connection.contact.peer_id in state.rebases.witness_ids
-        is_allowed = state.rebases.is_enabled is not False and not has_max_rebase_count(state.rebases)
+        is_allowed = not (state.rebases.is_disabled or has_max_rebase_count(state.rebases))
         return is_ancestor and is_allowed and not has_provisional_updates(state)
 
     def record_adoption(self, connection: Connection) -> None:
@@ -151,6 +153,7 @@ class DistanceTracker(Component):
     def record_update(self, update_index: int, norm: float) -> None:
         """Count an update of the application, whose delta has the L2 norm `norm`."""
         state = self._state
+        self._record_application_update()
         if state.trailing_estimate is not None and state.holding.mixing_weight > 0 and state.is_last_update_step:
             # In pairs, steps count for more than their size if the peers hold less weight than they joined with.
             scale = next(reversed(state.receipts.recent.values())).scale
@@ -163,6 +166,10 @@ class DistanceTracker(Component):
             self._unpublished.append(_UnpublishedUpdate(update_index, total, provisional_total, *times, norm))
             self._save_pending_norm()
             self._merge_distance(TrainingDistance(saved=total, has_trainer=bool(self._state.rebases.is_enabled)))
+
+    def _record_application_update(self) -> None:
+        if (saved := self._state.rebases).is_enabled is None and not saved.has_plain_updates:
+            self._writer.write(replace(saved, has_plain_updates=True))
 
     def record_rebase(self, report: DistanceReport) -> None:
         """Take the distance in `report`, on whose estimate the peer has rebased its mass."""
@@ -223,9 +230,8 @@ class DistanceTracker(Component):
 
     def handle_report(self, connection: Connection, report: DistanceReport) -> None:
         self._track_return()
-        # These two describe the swarm, and not the sender's estimate.
-        previous, other = self.distance, report.distance
-        self._merge_distance(TrainingDistance(has_trainer=other.has_trainer, rebased=other.rebased))
+        previous = self.distance
+        self._merge_distance(report.distance.select_swarm_fields())
         if self._return is not None and (not self._is_current or report.age_s > self._clock.staleness_limit_s):
             self._return.lead = max(self._return.lead, report.distance.compute_lead(self.distance))
         self._record_concurrent_training(report.distance)
@@ -243,6 +249,8 @@ class DistanceTracker(Component):
 
     def start_round(self) -> None:
         self._relay_count = 0
+        if self._state.rebases.is_enabled is False or (self._state.rebases.is_disabled and self.distance.has_trainer):
+            self._merge_distance(TrainingDistance(has_disabled_peer=True))
         if self._has_legacy_partner:
             self._merge_distance(TrainingDistance(uncounted_round=self._clock.mixed_round))
             self._has_legacy_partner = any(map(is_legacy_peer, self._connections))

@@ -169,9 +169,7 @@ class Rebaser(Component):
             self._distances.record_rebase(report)
             return
         holding = self._capture_holding()
-        # Weight on a legacy peer does not rebase, and so needs the provisional mass.
-        is_counted = report.distance.uncounted_round <= max(0.0, holding.mixed_round - self._count_limit_rounds())
-        if rebases_surplus := is_counted and report.distance.has_trainer and holding.own_weight_fraction < 1:
+        if rebases_surplus := holding.own_weight_fraction < 1 and self._do_all_peers_rebase(report.distance):
             holding = replace(holding, own_weight_fraction=1.0)
         distance = report.distance if self._state.rebases.is_enabled else replace(report.distance, uncounted_round=0.0)
         delta = full_delta = holding.compute_delta(estimate, distance)
@@ -199,8 +197,11 @@ class Rebaser(Component):
         self._save_rebase(delta, holding.weight)
         self._distances.record_rebase(report)
 
-    def _count_limit_rounds(self) -> float:
-        return self._clock.staleness_limit_s / self._clock.period_s
+    def _do_all_peers_rebase(self, distance: TrainingDistance) -> bool:
+        """Return whether no weight is known to need provisional mass, as that on a legacy peer does."""
+        clock, own = self._clock, self._distances.distance
+        min_round = max(0.0, clock.mixed_round - clock.staleness_limit_s / clock.period_s)
+        return own.has_trainer and not own.has_disabled_peer and distance.uncounted_round <= min_round
 
     def _replace_estimate(self, values: Array) -> None:
         """Change the estimate, but not the mass."""
