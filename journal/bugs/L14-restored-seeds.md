@@ -11,3 +11,7 @@
 **Test.** `tests/protocol/test_newest_estimate.py`.
 
 **Cost.** Two appended messages, and one copy of the model. A phone that arrives after the others have published an update is L52.
+
+**Open without trainers.** A language model's check restored three seeds of the phones' weight. Two had no witness and kept their old weight,
+and the resumed phones took their model. The trained mass is destroyed then, so only a new update can keep the model. In a swarm with
+a trainer, the seeds' rebase is that update. See `test_outdated_weight_does_not_replace_the_model_of_phones_whose_weight_is_destroyed`.

@@ -432,3 +432,21 @@ def test_a_light_seed_keeps_inherited_training_when_a_phone_with_one_published_u
     swarm.devices["d"].start()
     swarm.run_rounds(35)
     assert [read_value(swarm, name) for name in "dx"] == pytest.approx([31.0] * 2, rel=0.01)
+
+
+@pytest.mark.parametrize("has_trainer", [True, pytest.param(False, marks=pytest.mark.xfail(reason="L14", strict=True))])
+def test_outdated_weight_does_not_replace_the_model_of_phones_whose_weight_is_destroyed(has_trainer):
+    swarm = create_swarm("abcde")
+    if has_trainer:
+        swarm.devices["d"].call(lambda core, now: core.configure_rebase(now, is_enabled=True))
+    for name in "bc":
+        swarm.devices[name].stop()
+    submit_update(swarm, "d", 15.0)
+    swarm.run_rounds(40)
+    for name in "de":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.destroy_disk("a")
+    for name in "bcde":
+        swarm.devices[name].start()
+        swarm.run_rounds(8)
+    assert read_value(swarm, "d") == pytest.approx(6.0, rel=0.01)
