@@ -441,6 +441,7 @@ def test_outdated_weight_does_not_replace_the_model_of_phones_whose_weight_is_de
         swarm.devices["d"].call(lambda core, now: core.configure_rebase(now, is_enabled=True))
     for name in "bc":
         swarm.devices[name].stop()
+    swarm.run_rounds(5)
     submit_update(swarm, "d", 15.0)
     swarm.run_rounds(40)
     for name in "de":

@@ -5,11 +5,12 @@ import pytest
 
 from pushsum.mixing.rebase_updates import MAX_UNACKNOWLEDGED_REBASE_COUNT
 from pushsum.testing.simulator.swarm_checks import complete_handover
+from pushsum.wire import versions
 from tests.protocol.support import add_peer
 from tests.training.night_search import PHONE_WEIGHT, Fleet
 from tests.training.outage_search import OutageSearch
-from tests.training.test_rebase import start_phones
-from tests.training.test_rebase_directions import DENSE_DELTAS
+from tests.training.test_rebase import start_phones, train_without
+from tests.training.test_rebase_directions import DENSE_DELTAS, compute_receipt_ratio
 
 for_each_mixing = pytest.mark.parametrize("mixing", ["groups", "pairs"])
 SEED_NAMES = ["seed", "seed1"]
@@ -155,6 +156,48 @@ def test_a_seed_that_does_not_rebase_gets_provisional_mass_beside_one_that_does(
     newest = train_phones(fleet, fleet.names, DENSE_DELTAS[0])
     set_seeds_running(fleet, is_running=True)
     fleet.swarm.run_rounds(30)
+    assert_estimate_is_near(fleet, newest)
+
+
+@for_each_mixing
+def test_a_rebase_cancels_no_provisional_mass_of_phones_that_have_trained_apart(monkeypatch, mixing):
+    fleet = Fleet(monkeypatch, mixing)
+    for name in fleet.names:
+        complete_handover(fleet.swarm, name, is_permanent=False)
+    fleet.swarm.devices["seed"].stop()
+    for names, delta in ((fleet.names[:2], DENSE_DELTAS[0]), (fleet.names[2:], 0.9 * DENSE_DELTAS[1])):
+        train_phones(fleet, names, delta)
+        fleet.stop_phones(*names)
+    fleet.swarm.devices["seed"].start()
+    start_phones(fleet, fleet.names[:2])
+    start_phones(fleet, fleet.names[2:])
+    assert fleet.swarm.devices["seed"].state.rebases.updates
+    assert compute_receipt_ratio(fleet, DENSE_DELTAS[1]) == pytest.approx(1, rel=0.01)
+
+
+def test_a_seed_keeps_the_training_from_before_its_adoption(monkeypatch):
+    fleet = Fleet(monkeypatch, "groups")
+    train_without(fleet, "phone0", "phone1", step_size=DENSE_DELTAS[0])
+    device = add_peer(fleet.swarm, "seed1", 0.0, adopt=True, weight=1)
+    fleet.swarm.run_rounds(8)
+    for name in ("seed", "phone2", "phone3"):
+        complete_handover(fleet.swarm, name, is_permanent=False)
+    device.stop()
+    train_phones(fleet, fleet.names[:2], 4 * DENSE_DELTAS[1])
+    device.start()
+    fleet.swarm.run_rounds(20)
+    assert device.state.rebases.updates
+    assert compute_receipt_ratio(fleet, DENSE_DELTAS[0]) == pytest.approx(1, rel=0.01)
+
+
+def test_no_provisional_mass_is_cancelled_beside_peers_without_the_feature(monkeypatch):
+    monkeypatch.setattr(versions, "SUPPORTED_FEATURES", ~versions.Feature.SURPLUS_REBASE)
+    fleet = create_fleet(monkeypatch, "groups", suspended_count=3)
+    set_seeds_running(fleet, is_running=False)
+    newest = train_phones(fleet, fleet.names, DENSE_DELTAS[0])
+    set_seeds_running(fleet, is_running=True)
+    fleet.swarm.run_rounds(30)
+    assert not fleet.swarm.devices["seed"].state.training.distance.rebased
     assert_estimate_is_near(fleet, newest)
 
 

@@ -162,7 +162,7 @@ def _complete_account(state: PeerState) -> ProvisionalAccount:
     """Return the account as a successor would inherit it, with this peer's own weight and training."""
     account, (start, end) = state.holding.provisional_account, state.training.concurrent_range or (0.0, 0.0)
     if account.rebased_distance is not None and account.rebased_distance < state.training.distance.rebased:
-        account = _apply_rebased_distance(state, state.training.distance.rebased)
+        account = _apply_rebased_distance(state, state.training.distance.compute_covered_distance())
     return replace(
         account,
         inherited_weights=_get_absorbing_weights(state),

@@ -192,11 +192,12 @@ class DistanceTracker(Component):
 
     def _merge_distance(self, other: TrainingDistance, report: DistanceReport | None = None) -> None:
         """Raise the saved distance to `other`, whose training has the ages in `report`, or else is new."""
-        if other.rebased > self.distance.rebased:
-            record_rebased_weight(self._writer, other.rebased)
         saved, now = self._state.training, self._clock.local_time
         if (merged := saved.distance.merge(other)) == saved.distance:
             return
+        if (merged.rebased, merged.rebased_steps) != (saved.distance.rebased, saved.distance.rebased_steps):
+            distance = saved.distance.merge(other.select_swarm_fields())
+            record_rebased_weight(self._writer, distance.compute_covered_distance())
         is_raised = merged.published > saved.distance.published
         published_at = now - (report.age_s if report else 0.0) if is_raised else saved.published_at
         self._writer.write(replace(saved, distance=merged, published_at=published_at))
@@ -232,6 +233,8 @@ class DistanceTracker(Component):
         self._track_return()
         previous = self.distance
         self._merge_distance(report.distance.select_swarm_fields())
+        if Feature.SURPLUS_REBASE not in connection.features:
+            self._merge_distance(TrainingDistance(has_disabled_peer=True))
         if self._return is not None and (not self._is_current or report.age_s > self._clock.staleness_limit_s):
             self._return.lead = max(self._return.lead, report.distance.compute_lead(self.distance))
         self._record_concurrent_training(report.distance)
@@ -280,7 +283,7 @@ class DistanceTracker(Component):
             while self._unpublished and self._unpublished[0].update_index <= settled_index:
                 update = self._unpublished.popleft()
                 if self._is_provisional:
-                    self._merge_distance(TrainingDistance(provisional=update.provisional_distance))
+                    self._record_provisional_update(update.provisional_distance)
                 elif self._clock.is_recent(update.saved_at):
                     publisher = self._clock.swarm_round // _PERIOD_ROUNDS * _PERIOD_ROUNDS, self._state.ledger.peer_id
                     self._merge_distance(TrainingDistance(update.distance, update.distance, publishers=(publisher,)))
@@ -292,6 +295,10 @@ class DistanceTracker(Component):
         if is_current and (self.distance != previous or not was_current):
             self._announce_distance()
 
+    def _record_provisional_update(self, distance: float) -> None:
+        steps = ((self._state.ledger.peer_id, distance),)
+        self._merge_distance(TrainingDistance(provisional=distance, provisional_steps=steps))
+
     def _record_late_update(self, update: _UnpublishedUpdate) -> None:
         self._late_norm, self._late_round = self._late_norm + update.norm, update.saved_round
 
@@ -301,7 +308,7 @@ class DistanceTracker(Component):
             return
         norm, self._late_norm = self._late_norm, 0.0
         if self._is_provisional:
-            self._merge_distance(TrainingDistance(provisional=self.distance.provisional + norm))
+            self._record_provisional_update(self.distance.provisional + norm)
         else:
             self._merge_distance(TrainingDistance(late=self.distance.late + norm, late_round=self._late_round))
         self._save_pending_norm()

@@ -184,8 +184,7 @@ class Rebaser(Component):
         if not delta.any() and self._compute_lead(report.distance) <= 0:
             return
         if rebases_surplus:
-            rebased_distance = holding.compute_rebased_distance(estimate, delta, report.distance)
-            report = replace(report, distance=replace(report.distance, rebased=rebased_distance))
+            report = replace(report, distance=holding.add_rebased_distance(estimate, delta, report.distance))
         rebased = self._state.holding.estimate + delta
         if (trailing := self._state.trailing_estimate) is not None:
             # It moves by `delta` too, so that it still lacks unspread updates if another rebase follows.
@@ -276,7 +275,8 @@ class Rebaser(Component):
     def _capture_holding(self) -> StaleHolding:
         state, weight = self._state, self._state.holding.weight
         base = state.holding.estimate if state.trailing_estimate is None else state.trailing_estimate
-        origin = self.history.load_origin()
+        # A trainer's initial model may be a random one of its own. A seed's is the operator's.
+        origin = self.history.load_origin() if state.rebases.is_enabled else self.history.load_initial_model()
         mean = state.compute_mass() / to_float(weight)
         distance = self._distances.distance
         has_uncounted_updates = bool(state.receipts.count and not distance.saved)
