@@ -152,6 +152,7 @@ def test_a_briefly_absent_seed_gets_provisional_mass_beside_one_that_rebases(mon
 def test_a_seed_that_does_not_rebase_gets_provisional_mass_beside_one_that_does(monkeypatch):
     fleet = create_fleet(monkeypatch, "groups", suspended_count=3)
     fleet.swarm.devices["seed1"].call(lambda core, now: core.configure_rebase(now, is_enabled=False))
+    fleet.swarm.run_rounds(1)
     set_seeds_running(fleet, is_running=False)
     newest = train_phones(fleet, fleet.names, DENSE_DELTAS[0])
     set_seeds_running(fleet, is_running=True)

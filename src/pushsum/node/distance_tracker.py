@@ -252,8 +252,6 @@ class DistanceTracker(Component):
 
     def start_round(self) -> None:
         self._relay_count = 0
-        if self._state.rebases.is_enabled is False or (self._state.rebases.is_disabled and self.distance.has_trainer):
-            self._merge_distance(TrainingDistance(has_disabled_peer=True))
         if self._has_legacy_partner:
             self._merge_distance(TrainingDistance(uncounted_round=self._clock.mixed_round))
             self._has_legacy_partner = any(map(is_legacy_peer, self._connections))
@@ -273,6 +271,13 @@ class DistanceTracker(Component):
 
     def advance(self, mixer: Mixer | None, *, is_current: bool) -> None:
         previous, was_current, self._is_current = self.distance, self._is_current, is_current
+        rebases = self._state.rebases
+        if (
+            rebases.is_disabled
+            and not previous.has_disabled_peer
+            and (rebases.is_enabled is False or previous.has_trainer)
+        ):
+            self._merge_distance(TrainingDistance(has_disabled_peer=True))
         self._track_return()
         if is_current and (self._needs_distance or not was_current):
             self._merge_reports([each for key, each in self.list_reports() if not self._has_missed_training(key, each)])

@@ -275,8 +275,7 @@ class Rebaser(Component):
     def _capture_holding(self) -> StaleHolding:
         state, weight = self._state, self._state.holding.weight
         base = state.holding.estimate if state.trailing_estimate is None else state.trailing_estimate
-        # A trainer's initial model may be a random one of its own. A seed's is the operator's.
-        origin = self.history.load_origin() if state.rebases.is_enabled else self.history.load_initial_model()
+        origin = self.history.load_origin()
         mean = state.compute_mass() / to_float(weight)
         distance = self._distances.distance
         has_uncounted_updates = bool(state.receipts.count and not distance.saved)
@@ -286,7 +285,8 @@ class Rebaser(Component):
             distance,
             mean,
             base.copy(),
-            origin,
+            # A trainer's initial model may be a random one of its own. A seed's is the operator's.
+            origin if state.rebases.is_enabled else self.history.load_initial_model(),
             has_uncounted_updates,
             is_base_trailing,
             self._clock.mixed_round,
