@@ -388,8 +388,8 @@ class DistanceTracker(Component):
             self._send_report(connection, report)
 
     def _send_report(self, connection: Connection, report: DistanceReport) -> None:
-        if (former_id := self._state.ledger.former_peer_id) is not None:
-            report = replace(report, former_join=(former_id, self._state.joined_weight))
+        if self._state.ledger.rollback_count:
+            report = replace(report, former_join=(self._state.ledger.joined_peer_id, self._state.joined_weight))
         if connection not in self._sent:
             account = self._state.holding.provisional_account
             weights = merge_weights(account.inherited_weights, account.withdrawn_weights)

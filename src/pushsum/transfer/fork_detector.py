@@ -341,7 +341,8 @@ class ForkDetector(Component):
         record_fork(self._writer, build_lineage(chain, len(chain)), fork_depth)
         # After an earlier fork, the observed publishes are those of the losing branch.
         sent_count = self._sent_update_count if fork_depth == len(chain) - 1 else 0
-        self._writer.write(records.RolledBack(liability_key, fork_depth, owed_blocks, sent_count), sync=True)
+        record = records.RolledBack(liability_key, fork_depth, owed_blocks, sent_count, keeps_former_id=True)
+        self._writer.write(record, sync=True)
         for handover in list_forfeited_outboxes(self._writer, debts, winner, 2 * self._clock.staleness_limit_s):
             share = encode_handover_records(handover)
             self._writer.write(records.ShareCommitted(self._state.own_contact, share, records.Location.PENDING))
