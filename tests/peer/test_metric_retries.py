@@ -6,6 +6,7 @@ import pytest
 from pushsum import InvalidInputError
 from pushsum.fleet.metrics_recorder import MetricRecorder
 from pushsum.fleet.metrics_results import MetricValue
+from tests.fleet.test_metrics_aggregation import create_fleet
 
 
 def test_a_retry_in_a_later_window_is_ignored():
@@ -42,4 +43,24 @@ def test_a_retry_after_a_restart_is_ignored(open_peer, monkeypatch, is_killed):
     for value in (11, 11, 12, 11):
         with open_peer("phone") as peer:
             peer.record_metric("loss", value, metric_id="first")
+            recorder = peer._driver._core.metric_recorder
+            recorder.take_values()
+            recorder.mark_taken_values_sent()
     assert added_means == [11, 12]
+
+
+def test_a_retry_of_a_value_that_was_never_sent_counts_after_a_restart():
+    first, second = MetricRecorder(), MetricRecorder()
+    first.record_value("loss", 1, 10, "first")
+    first.take_values()
+    second.restore_ids(first.encode_ids())
+    second.record_value("loss", 1, 10, "first")
+    assert second.take_values() == {"loss": MetricValue(1, 10)}
+
+
+def test_an_id_is_saved_once_its_value_is_handed_over():
+    device = create_fleet("ab").devices["a"]
+    device.call(lambda core, _: core.record_metric("loss", 1, 100, "first"))
+    assert not device.call(lambda core, _: core.metric_recorder.encode_ids())
+    device.call(lambda core, now: core.hand_over_metrics(now))
+    assert device.call(lambda core, _: core.metric_recorder.encode_ids())

@@ -221,6 +221,8 @@ class MetricsAggregator(Component):
         """Count those of `masses`, which are about to be sent, that first show a neighbor this peer's values."""
         keys = self._unsent_keys.intersection((mass.end_round_index, mass.round_count) for mass in masses)
         self._unsent_keys -= keys
+        if keys:
+            self.recorder.mark_taken_values_sent()
         self._counters.update(unmasked_metric_shares=len(keys), exposed_uploads=len(keys))
 
     def _close_window(self, is_current: bool) -> None:

@@ -34,6 +34,8 @@ class MetricRecorder:
         self._recent_values: OrderedDict[tuple[str, str], MetricValue] = OrderedDict()
         # The digests of earlier runs' calls with a `metric_id`, oldest first.
         self._earlier_digests: dict[bytes, None] = {}
+        # How many of the last ids have values that were not yet taken, and not yet sent.
+        self._untaken_id_count = self._unsent_id_count = 0
 
     def record_value(
         self, name: str, value: SupportsFloat, example_count: SupportsFloat, metric_id: str | None = None
@@ -54,14 +56,21 @@ class MetricRecorder:
             if _compute_call_digest(name, metric_id, added) in self._earlier_digests:
                 return
             self._recent_values[name, metric_id] = added
+            self._untaken_id_count += 1
+            self._unsent_id_count += 1
             if len(self._recent_values) > _MAX_ID_COUNT:
                 self._recent_values.popitem(last=False)
         self._values[name] = combine_values(self._values.get(name, ZERO_VALUE), added)
 
     def encode_ids(self) -> bytes:
-        """Return what `restore_ids` needs to ignore retries in a later run, or nothing if this run has no new id."""
+        """Return what `restore_ids` needs to ignore retries in a later run, or nothing if no value was sent."""
         digests = [_compute_call_digest(*key, value) for key, value in self._recent_values.items()]
+        # A value that was never sent is lost with this run, so its retry must count.
+        del digests[max(0, len(digests) - self._unsent_id_count) :]
         return b"".join([*self._earlier_digests, *digests][-_MAX_ID_COUNT:]) if digests else b""
+
+    def mark_taken_values_sent(self) -> None:
+        self._unsent_id_count = self._untaken_id_count
 
     def restore_ids(self, data: bytes) -> None:
         offsets = range(0, len(data), _DIGEST_SIZE_BYTES)
@@ -69,6 +78,7 @@ class MetricRecorder:
 
     def take_values(self) -> dict[str, MetricValue]:
         """Return what was recorded since the last call."""
+        self._untaken_id_count = 0
         values, self._values = self._values, dict.fromkeys(self._values, ZERO_VALUE)
         return {
             name: MetricValue(value.mean, min(value.example_count, MAX_JOINED_WEIGHT))
