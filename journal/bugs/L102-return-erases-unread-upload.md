@@ -12,8 +12,9 @@ The owner divides those that it had not read among its former members, so each p
 so the survivors need not know whether the owner had read it. That covers uploads without masks, gossip shares and forwarded sums.
 It also ends the 1.67 times that the same check found after other members were uninstalled.
 
-An owner that gets a copy before the compensations are due ignores all copies of that recovery, until it restarts. At first it compared only the time
-of each delivery, and a second check showed that it divided a late upload among members that had been uninstalled after its return.
+A second check found three faults in the first version, which ignored a copy until the compensations were due. A late upload was divided among members
+that had been uninstalled since. A restarted member compensated its saved part of an upload that had gone back whole. And a copy that followed
+over 8 shares came too late. Now the first copy is always divided, unless it is both early and over K rounds old, and a delivery extends to the copy.
 
 A masked upload stays open. The other uploads of its batch are refunded one by one, so some peer would have to read this one alone, and it cannot
 tell an uninstalled member from a stopped one.

@@ -10,7 +10,15 @@ from pushsum.node.handover import Throttle
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
 from pushsum.wire.messages import Acknowledgment, Delivery, MaskedUpload
 from pushsum.wire.messages.recovery import RecoveredSum
-from tests.protocol.support import create_swarm, find_coordinator, list_owners, restart_peer, submit_update, wait_until
+from tests.protocol.support import (
+    add_peer,
+    create_swarm,
+    find_coordinator,
+    list_owners,
+    restart_peer,
+    submit_update,
+    wait_until,
+)
 from tests.protocol.test_dormancy import set_throttle
 from tests.protocol.test_owner_return import assert_stays_at_average, find_collector
 from tests.protocol.test_sum_recovery import DELAYED_RECOVERY_ROUNDS, assert_has_updates, start_updates
@@ -194,10 +202,10 @@ def test_a_sender_that_returns_after_the_delivery_of_its_copy_adds_no_upload_aga
     assert swarm.devices[sender].get_status().mixed_update_index == 1
 
 
-def test_a_late_upload_is_not_divided_if_its_owner_has_returned_before_the_compensations():
+def test_a_stale_upload_is_not_divided_if_its_owner_has_returned_before_the_compensations():
     names = "abcdefghijkl"
     swarm, owner, updaters, sender, _ = stop_owner_with_unacknowledged_share(
-        names, ShareKind.UPDATE, is_read=False, absence_rounds=12, group_size=7
+        names, ShareKind.UPDATE, is_read=False, absence_rounds=12, group_size=7, staleness_limit_rounds=8
     )
     members = [name for name in updaters if find_coordinator(swarm, name) == find_coordinator(swarm, sender)]
     swarm.devices[sender].stop()
@@ -210,6 +218,48 @@ def test_a_late_upload_is_not_divided_if_its_owner_has_returned_before_the_compe
     swarm.run_rounds(16)
     # All of the update of 10 is with the 10 peers that remain.
     assert swarm.devices[sender].get_estimate().tensors["w"][names.index(sender)] == pytest.approx(2, abs=0.01)
+
+
+def test_a_saved_part_counts_once_if_its_owner_has_returned_early_and_is_then_uninstalled():
+    names = "abcdefghijkl"
+    swarm, owner, updaters, sender, _ = stop_owner_with_unacknowledged_share(
+        names, ShareKind.UPDATE, is_read=False, absence_rounds=12, group_size=7
+    )
+    *_, member = (name for name in updaters if name != sender and swarm.devices[name].state.recovered_parts)
+    swarm.devices[member].stop()
+    swarm.run_rounds(4)
+    swarm.devices[owner].start()
+    swarm.run_rounds(12)
+    swarm.destroy_disk(owner)
+    swarm.run_rounds(4)
+    swarm.devices[member].start()
+    swarm.run_rounds(16)
+    change = swarm.devices[sender].get_estimate().tensors["w"][names.index(sender)] - 1
+    # The member also recovers a fifth of the owner's own part, which is 1/30 of the update.
+    assert change == pytest.approx(10 / len(names), rel=0.05)
+
+
+def test_unread_uploads_of_more_stripes_than_one_delivery_has_count_once():
+    swarm = create_swarm("ab", size=2048, stripe_count=32, upload_mode="plain")
+    for name in "cde":
+        add_peer(swarm, name, nat_kind="symmetric")
+    swarm.run_rounds(8)
+    swarm.network.intercept = lambda _, receiver, message: (
+        None if receiver == "a" and isinstance(message, Delivery) else message
+    )
+    submit_update(swarm, "c", 5.0)
+    wait_until(swarm, lambda: swarm.devices["c"].get_status().unacknowledged_share_count > 8)
+    swarm.run_rounds(0.03)
+    swarm.devices["a"].stop()
+    swarm.network.intercept = None
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    for name in "bd":
+        swarm.destroy_disk(name)
+    swarm.run_rounds(4)
+    swarm.devices["a"].start()
+    swarm.run_rounds(16)
+    # The first half is the 16 stripes that "a" owned.
+    np.testing.assert_allclose(swarm.devices["c"].get_estimate().tensors["w"][:1024], 2, atol=0.01)
 
 
 def test_the_unread_share_of_an_uninstalled_gossip_partner_counts_on_both_sides():

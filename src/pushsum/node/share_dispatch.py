@@ -43,7 +43,7 @@ class ShareDispatcher:
     joins: JoinReplication
     rebaser: Rebaser
     clock: Clock
-    # The owner's incarnation and `due_at` of each recovery that this disk has returned in time to cancel.
+    # The owner's incarnation and `due_at` of each recovery whose copies this disk ignores.
     canceled_recoveries: set[tuple[int, float]] = field(default_factory=set)
 
     def handle_delivery(self, connection: Connection, delivery: Delivery, mixer: Mixer | None) -> None:
@@ -131,7 +131,9 @@ class ShareDispatcher:
 
     def _deliver_copy(self, arrival: Arrival, copy: OutboxCopy, mixer: Mixer) -> None:
         recovery_id = copy.receiver.incarnation, copy.due_at
-        if self.clock.swarm_time < copy.due_at and copy.receiver.incarnation in self.writer.state.ledger.inboxes:
+        # With no refunds to cancel them, the parts of a stale share would enter faster than the share may.
+        is_early = arrival.origin.is_stale and self.clock.swarm_time < copy.due_at
+        if is_early and copy.receiver.incarnation in self.writer.state.ledger.inboxes:
             self.canceled_recoveries.add(recovery_id)
         if recovery_id in self.canceled_recoveries:
             return

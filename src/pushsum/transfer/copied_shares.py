@@ -49,6 +49,7 @@ def deliver_copy(state: PeerState, transfers: Transfers, origin: Origin, copy: O
     for share in transfers.receiver.iterate_due_shares(arrival):
         transfers.receiver.credit_share(channel, share, Location.PENDING)
         if isinstance(share, MassShare):
+            transfers.receiver.count_stale_share(origin)
             *parts, own_part = _divide_share(state, share, copy)
             for entry, part in zip(copy.parts, parts, strict=True):
                 transfers.commit(entry.member, part)

@@ -116,6 +116,9 @@ class ShareReceiver(Component):
                 depths, staged_blocks or blocks, state.holding.weight - previous_weight, share_id
             )
 
+    def count_stale_share(self, origin: Origin) -> None:
+        self._counters["stale_shares_limited"] += origin.is_stale
+
     def acknowledge_delivery(self, connection: Connection, channel: Channel, arrival: Arrival | None) -> None:
         """Tell the deliverer on `connection` the cursor of `channel`. With no `arrival`, refuse the delivery."""
         number, missing_stripes = None, []

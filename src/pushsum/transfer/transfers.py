@@ -441,7 +441,7 @@ class Transfers(Component):
             self._postpone(attempts)
         else:
             restore_outbox(self._writer, channel)
-            shares = [] if channel.is_upload else outbox.list_shares_after(number - 1)[:_MAX_DELIVERY_SHARE_COUNT]
+            shares = [] if channel.is_upload else _limit_share_count(channel, outbox.list_shares_after(number - 1))
             # The other half is for the stripes that `_prepare_share` adds to weight shares.
             batches = split_into_batches(shares, measure_share_bytes, get_max_message_size(self._state.schema) / 2)
             self._send_shares(connection, channel, outbox, number, _limit_publish_rounds(next(batches, [])))
@@ -504,6 +504,13 @@ class Transfers(Component):
         self._counters["payload_bytes_sent"] += size_bytes
         self._counters["shares_sent"] += 1
         return share
+
+
+def _limit_share_count(channel: Channel, shares: list[Share]) -> list[Share]:
+    """Return the first `_MAX_DELIVERY_SHARE_COUNT` of `shares`, or all up to an `OutboxCopy` of `channel`."""
+    copies = (each.outbox_copy if isinstance(each, RecordsShare) else None for each in shares)
+    count = next((count for count, each in enumerate(copies, 1) if each and each.channel == channel), 0)
+    return shares[: max(count, _MAX_DELIVERY_SHARE_COUNT)]
 
 
 def _limit_publish_rounds(shares: list[Share]) -> list[Share]:
