@@ -176,11 +176,14 @@ def test_a_rebase_cancels_no_provisional_mass_of_phones_that_have_trained_apart(
     assert compute_receipt_ratio(fleet, DENSE_DELTAS[1]) == pytest.approx(1, rel=0.01)
 
 
-def test_a_seed_keeps_the_training_from_before_its_adoption(monkeypatch):
+@pytest.mark.parametrize("has_trainer", [False, pytest.param(True, marks=pytest.mark.xfail(reason="L8", strict=True))])
+def test_a_peer_keeps_the_training_from_before_its_adoption(monkeypatch, has_trainer):
     fleet = Fleet(monkeypatch, "groups")
     train_without(fleet, "phone0", "phone1", step_size=DENSE_DELTAS[0])
     device = add_peer(fleet.swarm, "seed1", 0.0, adopt=True, weight=1)
     fleet.swarm.run_rounds(8)
+    if has_trainer:
+        fleet.start_phone("seed1")
     for name in ("seed", "phone2", "phone3"):
         complete_handover(fleet.swarm, name, is_permanent=False)
     device.stop()
@@ -200,6 +203,19 @@ def test_no_provisional_mass_is_cancelled_beside_peers_without_the_feature(monke
     fleet.swarm.run_rounds(30)
     assert not fleet.swarm.devices["seed"].state.training.distance.rebased
     assert_estimate_is_near(fleet, newest)
+
+
+def test_stale_phones_with_provisional_mass_erase_no_later_training_in_pairs(monkeypatch):
+    fleet = Fleet(monkeypatch, "pairs")
+    for name in fleet.names:
+        complete_handover(fleet.swarm, name, is_permanent=False)
+    fleet.swarm.devices["seed"].stop()
+    train_phones(fleet, fleet.names[:2], DENSE_DELTAS[0])
+    fleet.stop_phones(*fleet.names[:2])
+    fleet.swarm.devices["seed"].start()
+    newest = train_phones(fleet, fleet.names[2:], 3 * DENSE_DELTAS[1])
+    start_phones(fleet, fleet.names[:2])
+    assert fleet.compute_average() @ DENSE_DELTAS[1] == pytest.approx(newest @ DENSE_DELTAS[1], rel=0.01)
 
 
 def test_unacknowledged_rebases_do_not_stop_a_seed(monkeypatch):

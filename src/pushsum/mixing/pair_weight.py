@@ -97,9 +97,11 @@ class WeightSearch(Component):
             provisional_weight.assume_provisional_weight(self._writer)
         if holding.provisional_weight or is_leaving or not self._connections:
             self._deadline, self._has_provisional_partner = math.inf, False
-            if self._clock.is_stale and not self._connections:
+            if self._clock.is_stale and (not self._connections or (self._has_newer_weight() and not is_offering)):
                 # With it, the old estimate would pull the next partner back.
                 provisional_weight.drop_provisional_weight(self._writer)
+            return
+        if self._clock.is_stale and self._has_newer_weight():
             return
         if holding.weight > 0:
             self._deadline = self._clock.now if holding.provisional_mass or self._has_provisional_partner else math.inf
@@ -108,6 +110,13 @@ class WeightSearch(Component):
                 self._searched_at = self._clock.local_time
             is_one_unit = holding.weight > 0 and not provisional_weight.has_provisional_updates(self._state)
             provisional_weight.assume_provisional_weight(self._writer, is_one_unit=is_one_unit)
+
+    def _has_newer_weight(self) -> bool:
+        """Return whether a connected peer holds weight that is not provisional, and has more training."""
+        reports, own = (each.distance_report for each in self._connections), self._state.training.distance
+        return any(
+            each and each.weight and not each.is_provisional and each.distance.compute_lead(own) > 0 for each in reports
+        )
 
     def observe_partner(self, connection: Connection, partner: PairSummary) -> None:
         """Copy the estimate of `partner` if it is needed, and start or cancel the timeout of the search."""
