@@ -179,3 +179,18 @@ def test_a_restore_of_the_whole_pair_moves_no_origin(join_trainer, name):
     with trainer.replace_weights():
         trainer.params = saved
     jax.tree.map(np.testing.assert_array_equal, trainer.params, saved)
+
+
+@pytest.mark.parametrize("restores_state", [False, True])
+def test_a_synchronization_inside_a_swap_moves_the_copy_once(join_trainer, restores_state):
+    optimizer, params = optax.contrib.schedule_free_sgd(0.1), {"w": jnp.zeros(2)}
+    trainer = join_trainer((params, optimizer.init(params)), trainer_class=pushsum.JaxTrainer)
+    trainer.peer.submit_update({"0.w": np.array([0, 5.0])}, update_id="remote")
+    params, state = trainer.params
+    with trainer.replace_weights():
+        trainer.params = {"w": jnp.ones(2)}, state
+        trainer.synchronize()
+        current_state = trainer.params[1]
+        trainer.params = params, state if restores_state else current_state
+    trainer.synchronize()
+    assert train_schedule_free(trainer, optimizer, [0.0, 0.0]) == pytest.approx([0, 5], abs=1e-5)

@@ -128,6 +128,13 @@ class ModelAdapter(abc.ABC):
         if previous:
             self.prepare_replacement()
 
+    def restore_replacement(self, tensors: Tensors) -> None:
+        """Put back the `tensors` of an open replacement, which a load has overwritten."""
+        self.prepare_replacement()
+        for name, values in tensors.items():
+            self.write_tensor(name, values)
+        self.finish_replacement()
+
     def record_undone_steps(self, names: Collection[str]) -> None:  # noqa: B027
         """Call when a replacement has taken back steps of the tensors `names`."""
 

@@ -205,8 +205,7 @@ class ReplacementTracker:
         def restore_values() -> None:
             progress.update(progress or local_model.compute_progress())
             replacement.trained = progress
-            for name, values in replaced_values.items():
-                self._adapter.write_tensor(name, values)
+            self._adapter.restore_replacement(replaced_values)
             replacement.replaced = local_model.compute_progress()
 
         self._keep_progress(replacement)

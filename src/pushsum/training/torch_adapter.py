@@ -125,6 +125,11 @@ class TorchAdapter(ModelAdapter):
     def finish_replacement(self) -> None:
         self.optimizers.finish_replacement()
 
+    def restore_replacement(self, tensors: Tensors) -> None:
+        # The copies follow when the replacement ends.
+        for name, values in tensors.items():
+            self.write_tensor(name, values)
+
     def record_undone_steps(self, names: Collection[str]) -> None:
         self.optimizers.discard_offsets(set(map(self._get_tensor, names)))
 
