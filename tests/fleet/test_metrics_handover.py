@@ -2,8 +2,10 @@
 
 import pytest
 
+from pushsum.node.handover import Throttle
 from tests.fleet.test_metrics_aggregation import create_fleet, read_windows, record_metric, run_until_round
 from tests.protocol.support import list_owners
+from tests.protocol.test_dormancy import set_throttle
 
 
 @pytest.mark.parametrize("mixing", ["groups", "pairs"])
@@ -35,3 +37,16 @@ def test_a_retried_metric_counts_once(mixing):
         swarm.devices["a"].call(lambda core, now: core.record_metric("loss", 1, 100, "step-1"))
     run_until_round(swarm, 18.1)
     assert read_windows(swarm, "a")[6].metrics["loss"].example_count == pytest.approx(100, rel=0.01)
+
+
+@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+def test_a_dormant_peer_hands_over_the_values_that_it_has_recorded_since(mixing):
+    swarm = create_fleet("abc", mixing=mixing)
+    set_throttle(swarm, ["c"], Throttle.HAND_OVER)
+    run_until_round(swarm, 31)
+    assert swarm.devices["c"].call(lambda core, _: core.phase) == "dormant"
+    record_metric(swarm, "c", "loss", 1, 100)
+    swarm.devices["c"].hand_over(60, is_permanent=False)
+    run_until_round(swarm, 48.1)
+    counts = [each.example_count for each in read_windows(swarm, "a")[36].metrics.values()]
+    assert sum(counts) == pytest.approx(100, rel=0.01)

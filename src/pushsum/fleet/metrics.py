@@ -67,6 +67,8 @@ class MetricsAggregator(Component):
         self._unsent_keys: set[tuple[int, int]] = set()
         # Set while the peer is stopping.
         self._search: ReceiverSearch | None = None
+        # Whether a handover has finished. Only a dormant peer can begin another.
+        self._is_stopped = False
         # The receiver and the content of an unanswered `MetricHandover`.
         self._offer: tuple[Connection, list[WindowMass]] | None = None
         self._names: dict[int, str] = {}
@@ -119,12 +121,18 @@ class MetricsAggregator(Component):
 
         Recorded values wait for an acknowledgment if `may_wait`. The loss of other mass shows in the markers.
         """
-        search = self._search = self._search or ReceiverSearch(self._context, self._membership)
+        if is_dormant := self._is_stopped:
+            # The window that was open at the last handover may have ended since.
+            self._opened_at = self._clock.now
         if (recorded := self._take_recorded_mass()).values:
             self._add_mass(recorded)
+            if is_dormant:
+                self._search = ReceiverSearch(self._context, self._membership, is_dormant=True)
+        search = self._search = self._search or ReceiverSearch(self._context, self._membership)
         if self._offer is not None and self._connections.get(self._offer[0].connection_id) is None:
             # A receiver replies before it closes the connection, unless it has crashed or has not read the offer.
             self._settle_offer(self._offer[0], is_accepted=False)
+        self._is_stopped = not may_wait
         has_values = self._offer is not None or bool(self._list_held_hashes())
         may_wait = may_wait and has_values and not self._clock.is_due(search.deadline)
         if self._offer is not None or not self._masses:
@@ -141,9 +149,14 @@ class MetricsAggregator(Component):
         self._send_names(connection)
         return True
 
+    def defer_mixing(self) -> bool:
+        """Return whether a dormant peer has woken only to hand its values over, and so should join no group."""
+        return self._search is not None and self._search.is_dormant and not self._clock.is_due(self._search.deadline)
+
     def cancel_handover(self) -> None:
         """Accept the metrics of stopping peers again."""
         self._search = self._offer = None
+        self._is_stopped = False
 
     def poll_metrics(self, window_count: int) -> FleetMetrics | None:
         """Return the last `window_count` finished windows, or None while the peer is catching up."""

@@ -326,7 +326,7 @@ class PeerCore:
 
     def hand_over_metrics(self, now: float) -> bool:
         """Pass on the fleet metrics before a stop. Call it after each batch of events, until it returns True."""
-        return self._set_time(now).metrics.hand_over()
+        return self._set_time(now).metrics.hand_over(may_wait=self.phase != "dormant")
 
     def poll_fleet_metrics(self, window_count: int, now: float) -> FleetMetrics | None:
         """Return None while the peer fetches windows from its neighbors, which takes a bounded time."""

@@ -438,6 +438,9 @@ class PeerDriver:
             if not has_begun:
                 if self._is_handing_over:
                     raise PeerStateError("another call to suspend or leave is in progress")
+                if self._budget and self._budget.schedule.is_at_limit and core.phase == "dormant":
+                    # The budget allows no connection for these values, and they must not make the handover fail.
+                    core.metric_recorder.take_values()
                 core.begin_handover(now, is_permanent=is_permanent, timeout_s=float(timeout_s))
                 has_begun = self._is_handing_over = True
             if core.phase not in FINAL_PHASES and self._budget and self._budget.schedule.is_at_limit:
