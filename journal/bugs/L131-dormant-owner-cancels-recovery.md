@@ -6,7 +6,7 @@
 
 **Cause.** A peer that disconnects without finishing its handover still sent a `DepartureNotice`. Its neighbors took its sums for passed on.
 
-**Fix.** The notice says whether such a peer still has a sum or an open share. Its neighbors then recover its sums, as after a kill.
+**Fix.** The notice says whether such a peer still has a sum, an open share, or the inbox for uploads in flight. Its neighbors then recover its sums, as after a kill.
 Sending no notice worked too, but delays the peer's removal from its group. Seed 32 of the fault search then ran into H63.
 
 **Test.** `test_the_sums_of_an_owner_that_has_used_up_its_budget_are_recovered`.

@@ -20,6 +20,7 @@ from tests.protocol.support import (
     wait_until,
 )
 from tests.protocol.test_dormancy import set_throttle
+from tests.protocol.test_exchange import create_lost_upload
 from tests.protocol.test_owner_return import assert_stays_at_average, find_collector
 from tests.protocol.test_sum_recovery import DELAYED_RECOVERY_ROUNDS, assert_has_updates, start_updates
 
@@ -130,6 +131,13 @@ def test_the_sums_of_an_owner_that_has_used_up_its_budget_are_recovered():
     assert_stays_at_average(swarm, _NAMES, survivors, survivors, 1)
     set_throttle(swarm, [owner], Throttle.NONE)
     assert_stays_at_average(swarm, _NAMES, survivors, survivors)
+
+
+def test_an_upload_that_is_in_flight_to_an_owner_without_budget_is_recovered():
+    swarm, sender, owner = create_lost_upload()
+    set_throttle(swarm, [owner], Throttle.DISCONNECT)
+    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
+    assert swarm.devices[sender].get_estimate().tensors["w"] == pytest.approx(3, abs=0.01)
 
 
 def stop_owner_with_unacknowledged_share(names, kind, *, is_read, absence_rounds=DELAYED_RECOVERY_ROUNDS, **settings):
