@@ -16,6 +16,10 @@ A second check found three faults in the first version, which ignored a copy unt
 that had been uninstalled since. A restarted member compensated its saved part of an upload that had gone back whole. And a copy that followed
 over 8 shares came too late. Now the first copy is always divided, unless it is both early and over K rounds old, and a delivery extends to the copy.
 
+A divided upload then mixes without its sender, as if the owner had read it, so later uninstalls take their parts of it. With the sender stopped and two of
+six peers uninstalled, one of them the next owner, it ended at 0.64 to 0.91 times ([L61](L61-publish-misses-minority.md)). Two members that missed the return
+of an owner that was then uninstalled also recovered that owner's own part, which gave 1.12 times ([W102](W102-refund-precedes-sum.md)).
+
 A masked upload stays open. The other uploads of its batch are refunded one by one, so some peer would have to read this one alone, and it cannot
 tell an uninstalled member from a stopped one.
 
