@@ -5,7 +5,7 @@ import pytest
 from pushsum.node.handover import Throttle
 from tests.fleet.test_metrics_aggregation import create_fleet, read_windows, record_metric, run_until_round
 from tests.protocol.support import list_owners
-from tests.protocol.test_dormancy import set_throttle
+from tests.protocol.test_dormancy import make_dormant, set_throttle
 
 
 @pytest.mark.parametrize("mixing", ["groups", "pairs"])
@@ -40,13 +40,26 @@ def test_a_retried_metric_counts_once(mixing):
 
 
 @pytest.mark.parametrize("mixing", ["groups", "pairs"])
-def test_a_dormant_peer_hands_over_the_values_that_it_has_recorded_since(mixing):
+@pytest.mark.parametrize("is_permanent", [False, pytest.param(True, marks=pytest.mark.xfail(reason="L152"))])
+def test_a_dormant_peer_hands_over_the_values_that_it_has_recorded_since(mixing, is_permanent):
     swarm = create_fleet("abc", mixing=mixing)
     set_throttle(swarm, ["c"], Throttle.HAND_OVER)
     run_until_round(swarm, 31)
     assert swarm.devices["c"].call(lambda core, _: core.phase) == "dormant"
     record_metric(swarm, "c", "loss", 1, 100)
-    swarm.devices["c"].hand_over(60, is_permanent=False)
+    swarm.devices["c"].hand_over(60, is_permanent=is_permanent)
     run_until_round(swarm, 48.1)
     counts = [each.example_count for each in read_windows(swarm, "a")[36].metrics.values()]
     assert sum(counts) == pytest.approx(100, rel=0.01)
+
+
+def test_metrics_do_not_make_a_short_suspend_of_a_dormant_peer_wait():
+    swarm = create_fleet("abc")
+    make_dormant(swarm, ["c"])
+    record_metric(swarm, "c", "loss", 1, 100)
+
+    def suspend_peer(core, now):
+        core.begin_handover(now, is_permanent=False, timeout_s=1)
+        return core.phase
+
+    assert swarm.devices["c"].call(suspend_peer) == "suspended"

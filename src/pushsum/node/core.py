@@ -13,6 +13,7 @@ from pushsum.base import tuning
 from pushsum.base.arrays import Array, Buffer, Tensors
 from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.errors import PeerStateError, UpdateConflictError
+from pushsum.fleet.metrics_handover import HANDOVER_TIMEOUT_S
 from pushsum.fleet.metrics_recorder import MetricRecorder
 from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.fleet.signed_settings import decode_settings
@@ -337,6 +338,9 @@ class PeerCore:
 
         The caller cancels it after `timeout_s`, which limits how long its updates wait for a full batch.
         """
+        if self.phase == "dormant" and timeout_s < 2 * HANDOVER_TIMEOUT_S:
+            # A dial for these values could make the handover time out.
+            self.metric_recorder.take_values()
         self._set_time(now).begin_handover(is_permanent=is_permanent, timeout_s=timeout_s)
         self._clock.schedule(now)
 
