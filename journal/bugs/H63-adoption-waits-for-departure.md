@@ -9,5 +9,6 @@
 **Fix.** Open. Serving it would bring back the wrong answer of W17. Its disk and its messages are the same in both cases, so no protocol can fix both.
 
 **Test.** `test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone`, expected to fail.
+So is the fault search's fixed seed 28, whose schedule has reached this case since d0ef847. It converges after 64 rounds, against a limit of 60.
 
 **Cost.** None.
