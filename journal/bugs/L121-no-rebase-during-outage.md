@@ -13,9 +13,8 @@ which no one peer knows (20 became 32).
 
 **Test.** `tests/training/test_rebase_provisional.py`.
 
-**Second fix.** Weight for which nobody kept provisional mass still pulled that training back, and a mix of both kinds of training was
-shortened in the wrong direction. A peer now rebases all its weight, which is idempotent, and reports the provisional distance that it has covered.
-Each peer cancels its provisional mass up to there. See `tests/training/test_rebase_outage.py`.
+**Cost.** If that peer holds other peers' weight for which nobody keeps provisional mass, that weight pulls the provisional training back.
 
-**Cost.** The mass is cancelled as a whole. If a second holder does not rebase, as after an absence of under K rounds, it pulls that training back.
-Beside 0.3 peers or one with rebases disabled, the first rule applies.
+**A failed attempt.** Holders rebased all their weight, and reported that, upon which peers cancelled their provisional mass. But not every
+holder rebases. A language model's check cut off four seeds, of which up to three then did not, and 10 fell to between 4.4 and 8.7 for good. It was undone.
+`test_seeds_rebase_on_ordinary_and_provisional_training_together` is expected to fail.

@@ -11,14 +11,18 @@ made each other current, and new phones adopted their model. The gap then counte
 K rounds and a partner reports training from before that time, or from before its return. The report is the first message on a connection,
 and a peer that has rebased sends it to all partners. So each moves its own weight before it mixes with the newer model.
 
-A language model's check broke a first version in three ways. It cancelled the provisional mass of phones that had trained apart, so
-the distance now has a version vector of provisional updates. It hid its distance from earlier builds of 0.4, which then rebased twice.
-And a seed that had adopted erased the training from before that, so a seed now protects its progress since the initial model.
+In pairs, a step's distance now includes its magnification, which had limited rebases.
+
+A language model's check broke a first version. A seed that had adopted erased the training from before that, so a seed now protects its
+progress since the initial model. Under `hold`, its rebase blocked its `leave`, so it does not rebase there.
+
+**Open.** Seeds still pull back if any of the training was provisional ([L121](L121-no-rebase-during-outage.md)). Seeds 22 and 25 of the
+search also lose much of their last night in groups, for a cause that is not traced.
 
 *Rejected.* One returning phone could save the difference for the whole group, but two that return together would both do so.
 
 **Test.** `tests/training/test_rebase_outage.py`. `tests/training/outage_search.py` runs seeded nights with outages.
 
 **Cost.** Seeds save updates of their own, and keep the blobs of a trainer's peer and of up to 7 rebases. A peer that rebases while it is not stale
-reconnects to its partners. There is a new feature bit. Phones that train on the outdated model before the newer one returns
+reconnects to its partners. Phones that train on the outdated model before the newer one returns
 are averaged with it, as after a partition.

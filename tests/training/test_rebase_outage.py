@@ -5,7 +5,6 @@ import pytest
 
 from pushsum.mixing.rebase_updates import MAX_UNACKNOWLEDGED_REBASE_COUNT
 from pushsum.testing.simulator.swarm_checks import complete_handover
-from pushsum.wire import versions
 from tests.protocol.support import add_peer
 from tests.training.night_search import PHONE_WEIGHT, Fleet
 from tests.training.outage_search import OutageSearch
@@ -52,7 +51,9 @@ def assert_estimate_is_near(fleet, expected, name="seed"):
 
 
 @for_each_mixing
-@pytest.mark.parametrize("suspended_count", [1, 3])
+@pytest.mark.parametrize(
+    "suspended_count", [1, pytest.param(3, marks=pytest.mark.xfail(reason="L121", raises=AssertionError))]
+)
 @pytest.mark.parametrize("do_seeds_return_first", [False, True])
 def test_restarted_seeds_do_not_pull_the_model_back(monkeypatch, mixing, suspended_count, do_seeds_return_first):
     fleet = create_fleet(monkeypatch, mixing, suspended_count)
@@ -91,6 +92,7 @@ def test_seeds_that_were_cut_off_together_rebase(monkeypatch, mixing):
 
 
 @for_each_mixing
+@pytest.mark.xfail(reason="L121", raises=AssertionError)
 def test_seeds_rebase_on_ordinary_and_provisional_training_together(monkeypatch, mixing):
     fleet = create_fleet(monkeypatch, mixing, suspended_count=1)
     set_seeds_running(fleet, is_running=False)
@@ -101,17 +103,6 @@ def test_seeds_rebase_on_ordinary_and_provisional_training_together(monkeypatch,
     newest = train_phones(fleet, fleet.names[1:], DENSE_DELTAS[1])
     set_seeds_running(fleet, is_running=True)
     start_phones(fleet, fleet.names)
-    assert_estimate_is_near(fleet, newest)
-
-
-@for_each_mixing
-def test_an_uninstalled_phone_takes_no_provisional_training_with_it(monkeypatch, mixing):
-    fleet = create_fleet(monkeypatch, mixing, suspended_count=3)
-    set_seeds_running(fleet, is_running=False)
-    newest = train_phones(fleet, fleet.names, DENSE_DELTAS[0])
-    fleet.swarm.destroy_disk("phone0")
-    set_seeds_running(fleet, is_running=True)
-    fleet.swarm.run_rounds(40)
     assert_estimate_is_near(fleet, newest)
 
 
@@ -131,7 +122,6 @@ def test_seeds_save_no_rebase_if_an_application_expects_the_average_of_its_recei
     assert_estimate_is_near(fleet, fleet.compute_step_average())
 
 
-@pytest.mark.xfail(reason="L121", strict=True, raises=AssertionError)
 def test_a_briefly_absent_seed_gets_provisional_mass_beside_one_that_rebases(monkeypatch):
     fleet = create_fleet(monkeypatch, "groups", suspended_count=3)
     fleet.swarm.devices["seed"].stop()
@@ -194,17 +184,6 @@ def test_a_peer_keeps_the_training_from_before_its_adoption(monkeypatch, has_tra
     assert compute_receipt_ratio(fleet, DENSE_DELTAS[0]) == pytest.approx(1, rel=0.01)
 
 
-def test_no_provisional_mass_is_cancelled_beside_peers_without_the_feature(monkeypatch):
-    monkeypatch.setattr(versions, "SUPPORTED_FEATURES", ~versions.Feature.SURPLUS_REBASE)
-    fleet = create_fleet(monkeypatch, "groups", suspended_count=3)
-    set_seeds_running(fleet, is_running=False)
-    newest = train_phones(fleet, fleet.names, DENSE_DELTAS[0])
-    set_seeds_running(fleet, is_running=True)
-    fleet.swarm.run_rounds(30)
-    assert not fleet.swarm.devices["seed"].state.training.distance.rebased
-    assert_estimate_is_near(fleet, newest)
-
-
 def test_stale_phones_with_provisional_mass_erase_no_later_training_in_pairs(monkeypatch):
     fleet = Fleet(monkeypatch, "pairs")
     for name in fleet.names:
@@ -216,6 +195,24 @@ def test_stale_phones_with_provisional_mass_erase_no_later_training_in_pairs(mon
     newest = train_phones(fleet, fleet.names[2:], 3 * DENSE_DELTAS[1])
     start_phones(fleet, fleet.names[:2])
     assert fleet.compute_average() @ DENSE_DELTAS[1] == pytest.approx(newest @ DENSE_DELTAS[1], rel=0.01)
+
+
+def test_a_seed_does_not_rebase_if_small_batches_are_held(monkeypatch):
+    fleet = Fleet(monkeypatch, "groups", phone_count=8, small_batch_policy="hold")
+    device = fleet.swarm.devices["seed"]
+    device.stop()
+    fleet.swarm.run_rounds(3)
+    for name in fleet.names:
+        fleet.swarm.submit_update(name, {"w": DENSE_DELTAS[0]}, as_step=True)
+    fleet.wait_until_stale()
+    device.start()
+    fleet.swarm.run_rounds(6)
+    assert device.state.training.distance.published and not device.state.receipts.count
+
+
+@pytest.mark.xfail(reason="L140", raises=AssertionError)
+def test_an_untraced_schedule_of_outages_loses_no_training():
+    OutageSearch("groups", 25).run_nights()
 
 
 def test_unacknowledged_rebases_do_not_stop_a_seed(monkeypatch):

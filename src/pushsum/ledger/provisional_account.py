@@ -32,8 +32,6 @@ class ProvisionalAccount:
     concurrent_distance: Annotated[float, Range(0, 1e100)] = 0.0
     # Whether the peer has stopped counting with provisional weight, and only keeps the mass.
     is_expired: bool = False
-    # The least `TrainingDistance.rebased` that a sender of inherited mass knew, until `concurrent_distance` covers it.
-    rebased_distance: Annotated[float, Range(0, 1e100)] | None = None
 
     @property
     def absent_weights(self) -> dict[int, int]:
@@ -42,7 +40,6 @@ class ProvisionalAccount:
 
     def merge(self, inherited: "ProvisionalAccount") -> "ProvisionalAccount":
         is_unused = self.balance is None
-        distances = (each for each in (self.rebased_distance, inherited.rebased_distance) if each is not None)
         return ProvisionalAccount(
             self.balance or inherited.balance,
             merge_weights(self.withdrawn_weights, inherited.withdrawn_weights),
@@ -50,7 +47,6 @@ class ProvisionalAccount:
             self.has_training or inherited.has_training,
             max(self.concurrent_distance, inherited.concurrent_distance),
             inherited.is_expired and (is_unused or self.is_expired),
-            min(distances, default=None),
         )
 
 

@@ -11,16 +11,6 @@ Distance = Annotated[float, Range(0, 1e100)]
 _MAX_PUBLISHER_COUNT = 4
 # A group can count a member for this long after its last mix.
 _COUNTED_ROUNDS = 3
-_MAX_STEP_COUNT = 16
-# A version vector: peer ids, each with `TrainingDistance.provisional` at its last update. It keeps the largest entries.
-_Steps = Annotated[tuple[tuple[int, Distance], ...], MaxLength(_MAX_STEP_COUNT)]
-
-
-def _merge_steps(first: _Steps, second: _Steps) -> _Steps:
-    if first == second or not second:
-        return first
-    steps = dict(sorted(first + second))
-    return tuple(sorted(steps.items(), key=lambda each: (each[1], each[0]))[-_MAX_STEP_COUNT:])
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,13 +38,6 @@ class TrainingDistance:
     late_round: SwarmRound = 0.0
     # Whether a peer with rebases enabled has saved an update.
     has_trainer: bool = False
-    # The value of `provisional` up to which a peer has rebased other peers' weight, which needs no provisional mass.
-    rebased: Distance = 0.0
-    # Whether any peer has had rebases disabled.
-    has_disabled_peer: bool = False
-    # The provisional updates of this estimate, and those of the estimates that `rebased` stems from.
-    provisional_steps: _Steps = ()
-    rebased_steps: _Steps = ()
 
     @property
     def total(self) -> float:
@@ -75,27 +58,7 @@ class TrainingDistance:
             max(self.late, other.late),
             max(self.late_round, other.late_round),
             self.has_trainer or other.has_trainer,
-            max(self.rebased, other.rebased),
-            self.has_disabled_peer or other.has_disabled_peer,
-            _merge_steps(self.provisional_steps, other.provisional_steps),
-            _merge_steps(self.rebased_steps, other.rebased_steps),
         )
-
-    def select_swarm_fields(self) -> "TrainingDistance":
-        """Return the fields that describe the swarm, and not one estimate."""
-        return TrainingDistance(
-            has_trainer=self.has_trainer,
-            rebased=self.rebased,
-            has_disabled_peer=self.has_disabled_peer,
-            rebased_steps=self.rebased_steps,
-        )
-
-    def compute_covered_distance(self) -> float:
-        """Return `provisional` up to which weight has been rebased on the updates of this very estimate."""
-        rebased_steps = dict(self.rebased_steps)
-        omitted_distance = min(rebased_steps.values()) if len(rebased_steps) == _MAX_STEP_COUNT else 0.0
-        distances = (min(each, rebased_steps.get(key, omitted_distance)) for key, each in self.provisional_steps)
-        return min(self.rebased, max(distances, default=self.rebased))
 
     def has_different_training(self, other: "TrainingDistance", max_round: int) -> bool:
         """Return whether only one of the two estimates has an update from a period that began by `max_round`."""

@@ -84,16 +84,10 @@ def record_withdrawals(writer: StateWriter, joined_weights: dict[int, int]) -> N
         save_account(writer, replace(holding.provisional_account, withdrawn_weights=withdrawn_weights))
 
 
-def record_rebased_weight(writer: StateWriter, rebased_distance: float) -> None:
-    """Mark for cancellation the mass up to `rebased_distance`. Call it before `TrainingDistance.rebased` rises."""
-    if has_provisional_updates(writer.state):
-        save_account(writer, _apply_rebased_distance(writer.state, rebased_distance))
-
-
 def release_mass(context: PeerContext, fraction: float, *, is_rest_departed: bool = False) -> None:
     """Make `fraction` of the provisional mass pending. A `fraction` of 1 also drops the provisional weight.
 
-    Of a trainer's mass, this cancels the part that the held weight has trained or rebased by. It cancels all if
+    Of a trainer's mass, this cancels the part that the held weight has had as training of its own. It cancels all if
     `is_rest_departed`, which means that the weight for which the mass was kept is not expected any more.
     """
     writer, state, holding = context.writer, context.writer.state, context.writer.state.holding
@@ -125,7 +119,7 @@ def compute_cancelled_distance(state: PeerState, *, is_rest_departed: bool) -> f
 def hand_over_mass(writer: StateWriter, transfers: Transfers, successor: Contact) -> None:
     """Commit the provisional mass to `successor`, with its account."""
     state = writer.state
-    account = replace(_complete_account(state), rebased_distance=state.training.distance.rebased)
+    account = _complete_account(state)
     group_weight = account.balance.present_weight + account.balance.missing_weight if account.balance else 0
     weight = to_float(max(state.joined_weight, int(tuning.MIN_REMAINING_WEIGHT_FRACTION * group_weight)))
     blocks = [RawBlock(index, weight, mass / weight) for index, mass in state.holding.provisional_mass.items()]
@@ -150,22 +144,12 @@ def _get_absorbing_weights(state: PeerState) -> dict[int, int]:
     return merge_weights(state.holding.provisional_account.inherited_weights, own_weight)
 
 
-def _apply_rebased_distance(state: PeerState, rebased_distance: float) -> ProvisionalAccount:
-    """Return the account after the absent weight has been rebased on provisional updates up to `rebased_distance`."""
-    account, later_distance = state.holding.provisional_account, state.training.distance.provisional - rebased_distance
-    distance = float(np.linalg.norm(compute_provisional_change(state))) - max(0.0, later_distance)
-    distance = max(account.concurrent_distance, distance)
-    return replace(account, has_training=True, concurrent_distance=distance, rebased_distance=None)
-
-
 def _complete_account(state: PeerState) -> ProvisionalAccount:
     """Return the account as a successor would inherit it, with this peer's own weight and training."""
     account, (start, end) = state.holding.provisional_account, state.training.concurrent_range or (0.0, 0.0)
-    if account.rebased_distance is not None and account.rebased_distance < state.training.distance.rebased:
-        account = _apply_rebased_distance(state, state.training.distance.compute_covered_distance())
     return replace(
         account,
         inherited_weights=_get_absorbing_weights(state),
-        has_training=account.has_training or has_training(state),
+        has_training=has_training(state),
         concurrent_distance=max(account.concurrent_distance, end - start),
     )

@@ -14,7 +14,7 @@ from pushsum.ledger.provisional_account import merge_weights
 from pushsum.ledger.rebase_state import REBASE_ID_PREFIX, TrainingDistance
 from pushsum.mixing.freshness import lacks_published_training
 from pushsum.mixing.interface import Mixer
-from pushsum.mixing.provisional_weight import has_provisional_updates, record_rebased_weight, record_withdrawals
+from pushsum.mixing.provisional_weight import has_provisional_updates, record_withdrawals
 from pushsum.mixing.rebase_updates import has_max_rebase_count
 from pushsum.node.jump_detector import JumpDetector
 from pushsum.overlay.connections import Connection
@@ -65,6 +65,8 @@ class DistanceTracker(Component):
         self._return = _Return(self._state.holding.weight) if self._clock.mixed_at is None else None
         self._is_current = False
         self._jumps = JumpDetector()
+        # Whether `small_batch_policy` is "hold", under which a seed's rebase would wait for a batch.
+        self.holds_small_batches = False
         self._relay_count = 0
         # Whether a peer that counts no distance has been connected in this round.
         self._has_legacy_partner = False
@@ -88,6 +90,11 @@ class DistanceTracker(Component):
     @property
     def _is_provisional(self) -> bool:
         return bool(self._state.holding.provisional_mass)
+
+    @property
+    def may_rebase(self) -> bool:
+        saved = self._state.rebases
+        return bool(saved.is_enabled) or not (saved.is_disabled or self.holds_small_batches)
 
     def list_reports(self) -> list[tuple[Connection, DistanceReport]]:
         return [(each, self._received[each]) for each in self._connections if each in self._received]
@@ -133,7 +140,7 @@ class DistanceTracker(Component):
             return False
         has_returned = saved.returned_at is not None and saved.returned_at > trained_at
         is_ancestor = has_returned or connection.contact.peer_id in state.rebases.witness_ids
-        is_allowed = not (state.rebases.is_disabled or has_max_rebase_count(state.rebases))
+        is_allowed = self.may_rebase and not has_max_rebase_count(state.rebases)
         return is_ancestor and is_allowed and not has_provisional_updates(state)
 
     def record_adoption(self, connection: Connection) -> None:
@@ -195,9 +202,6 @@ class DistanceTracker(Component):
         saved, now = self._state.training, self._clock.local_time
         if (merged := saved.distance.merge(other)) == saved.distance:
             return
-        if (merged.rebased, merged.rebased_steps) != (saved.distance.rebased, saved.distance.rebased_steps):
-            distance = saved.distance.merge(other.select_swarm_fields())
-            record_rebased_weight(self._writer, distance.compute_covered_distance())
         is_raised = merged.published > saved.distance.published
         published_at = now - (report.age_s if report else 0.0) if is_raised else saved.published_at
         self._writer.write(replace(saved, distance=merged, published_at=published_at))
@@ -232,9 +236,7 @@ class DistanceTracker(Component):
     def handle_report(self, connection: Connection, report: DistanceReport) -> None:
         self._track_return()
         previous = self.distance
-        self._merge_distance(report.distance.select_swarm_fields())
-        if Feature.SURPLUS_REBASE not in connection.features:
-            self._merge_distance(TrainingDistance(has_disabled_peer=True))
+        self._merge_distance(TrainingDistance(has_trainer=report.distance.has_trainer))
         if self._return is not None and (not self._is_current or report.age_s > self._clock.staleness_limit_s):
             self._return.lead = max(self._return.lead, report.distance.compute_lead(self.distance))
         self._record_concurrent_training(report.distance)
@@ -271,13 +273,6 @@ class DistanceTracker(Component):
 
     def advance(self, mixer: Mixer | None, *, is_current: bool) -> None:
         previous, was_current, self._is_current = self.distance, self._is_current, is_current
-        rebases = self._state.rebases
-        if (
-            rebases.is_disabled
-            and not previous.has_disabled_peer
-            and (rebases.is_enabled is False or previous.has_trainer)
-        ):
-            self._merge_distance(TrainingDistance(has_disabled_peer=True))
         self._track_return()
         if is_current and (self._needs_distance or not was_current):
             self._merge_reports([each for key, each in self.list_reports() if not self._has_missed_training(key, each)])
@@ -288,7 +283,7 @@ class DistanceTracker(Component):
             while self._unpublished and self._unpublished[0].update_index <= settled_index:
                 update = self._unpublished.popleft()
                 if self._is_provisional:
-                    self._record_provisional_update(update.provisional_distance)
+                    self._merge_distance(TrainingDistance(provisional=update.provisional_distance))
                 elif self._clock.is_recent(update.saved_at):
                     publisher = self._clock.swarm_round // _PERIOD_ROUNDS * _PERIOD_ROUNDS, self._state.ledger.peer_id
                     self._merge_distance(TrainingDistance(update.distance, update.distance, publishers=(publisher,)))
@@ -300,10 +295,6 @@ class DistanceTracker(Component):
         if is_current and (self.distance != previous or not was_current):
             self._announce_distance()
 
-    def _record_provisional_update(self, distance: float) -> None:
-        steps = ((self._state.ledger.peer_id, distance),)
-        self._merge_distance(TrainingDistance(provisional=distance, provisional_steps=steps))
-
     def _record_late_update(self, update: _UnpublishedUpdate) -> None:
         self._late_norm, self._late_round = self._late_norm + update.norm, update.saved_round
 
@@ -313,7 +304,7 @@ class DistanceTracker(Component):
             return
         norm, self._late_norm = self._late_norm, 0.0
         if self._is_provisional:
-            self._record_provisional_update(self.distance.provisional + norm)
+            self._merge_distance(TrainingDistance(provisional=self.distance.provisional + norm))
         else:
             self._merge_distance(TrainingDistance(late=self.distance.late + norm, late_round=self._late_round))
         self._save_pending_norm()

@@ -21,7 +21,7 @@ from pushsum.mixing.provisional_weight import drop_provisional_weight
 from pushsum.mixing.rebase_updates import has_max_rebase_count, save_rebase_update
 from pushsum.node.distance_tracker import DistanceTracker, is_legacy_peer
 from pushsum.node.estimate_history import EstimateHistory
-from pushsum.node.stale_holding import StaleHolding, omit_unmixed_mass
+from pushsum.node.stale_holding import StaleHolding, limit_norm, omit_unmixed_mass
 from pushsum.overlay.connections import Connection
 from pushsum.overlay.context import Component, PeerContext
 from pushsum.results import Rebase
@@ -74,7 +74,7 @@ class Rebaser(Component):
 
     @property
     def _is_active(self) -> bool:
-        return self._state.rebases.is_active(self._distances.distance)
+        return self._state.rebases.is_active(self._distances.distance) and self._distances.may_rebase
 
     @property
     def _is_stale(self) -> bool:
@@ -169,8 +169,6 @@ class Rebaser(Component):
             self._distances.record_rebase(report)
             return
         holding = self._capture_holding()
-        if rebases_surplus := holding.own_weight_fraction < 1 and self._do_all_peers_rebase(report.distance):
-            holding = replace(holding, own_weight_fraction=1.0)
         distance = report.distance if self._state.rebases.is_enabled else replace(report.distance, uncounted_round=0.0)
         delta = full_delta = holding.compute_delta(estimate, distance)
         if holding.distance.published and not self.history.is_witness(connection):
@@ -183,8 +181,11 @@ class Rebaser(Component):
             self._current_compared_at = self._clock.local_time
         if not delta.any() and self._compute_lead(report.distance) <= 0:
             return
-        if rebases_surplus:
-            report = replace(report, distance=holding.add_rebased_distance(estimate, delta, report.distance))
+        has_provisional_lead = distance.provisional > holding.distance.provisional
+        if has_provisional_lead and not (self._state.rebases.is_enabled and self._is_stale):
+            # The direction of the provisional training is unknown, and other peers keep its mass for the surplus.
+            max_norm = holding.own_weight_fraction * float(np.linalg.norm(estimate - holding.mean))
+            delta = limit_norm(delta, max_norm)
         rebased = self._state.holding.estimate + delta
         if (trailing := self._state.trailing_estimate) is not None:
             # It moves by `delta` too, so that it still lacks unspread updates if another rebase follows.
@@ -195,12 +196,6 @@ class Rebaser(Component):
         self._counters["stale_shares_limited"] += 1
         self._save_rebase(delta, holding.weight)
         self._distances.record_rebase(report)
-
-    def _do_all_peers_rebase(self, distance: TrainingDistance) -> bool:
-        """Return whether no weight is known to need provisional mass, as that on a legacy peer does."""
-        clock, own = self._clock, self._distances.distance
-        min_round = max(0.0, clock.mixed_round - clock.staleness_limit_s / clock.period_s)
-        return own.has_trainer and not own.has_disabled_peer and distance.uncounted_round <= min_round
 
     def _replace_estimate(self, values: Array) -> None:
         """Change the estimate, but not the mass."""

@@ -64,17 +64,6 @@ class StaleHolding:
         provisional_norm = min(norm := _compute_norm(delta), max(0.0, distance.provisional - own.provisional))
         return limit_norm(delta, norm - (1 - self.own_weight_fraction) * provisional_norm)
 
-    def add_rebased_distance(
-        self, estimate: Array, delta: Float64Array, distance: TrainingDistance
-    ) -> TrainingDistance:
-        """Return `distance`, that of `estimate`, with the provisional updates that a rebase by `delta` covers."""
-        gap = distance.provisional - self.distance.provisional
-        omitted_norm = max(0.0, _compute_norm(estimate - self.mean) - _compute_norm(delta))
-        if omitted_norm >= gap or not delta.any():
-            return distance
-        rebased = distance.provisional - omitted_norm
-        return distance.merge(TrainingDistance(rebased=rebased, rebased_steps=distance.provisional_steps))
-
     def _omit_dilution(self, delta: Float64Array, max_norm: float) -> Float64Array:
         """Return `delta` without the part, of up to `max_norm`, that averaging with less trained estimates explains.
 

@@ -22,8 +22,6 @@ class Feature(enum.IntFlag):
     # 8 was the recovery of release 0.4, in which each neighbor reverted its own flows.
     # `DistanceReport`. The training of a peer without it counts in no distance.
     TRAINING_DISTANCE = 16
-    # `TrainingDistance.rebased`. A peer without it would release provisional mass for weight that has been rebased.
-    SURPLUS_REBASE = 1024
     # `MassShare.provisional_account`. A receiver that ignored it could divide the mass by too little weight.
     PROVISIONAL_HANDOVER = 32
     # Recovery of a lost owner's sums, which counts mass twice unless every neighbor takes part.
