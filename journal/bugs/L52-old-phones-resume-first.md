@@ -11,3 +11,7 @@
 **Test.** `test_weightless_phones_continue_from_the_model_with_more_training`. `test_weightless_phones_in_pairs_continue_from_the_model_with_more_training`, whose case with a new seed is expected to fail.
 
 **Cost.** A defaulted field in each distance report. A trainer's provisional steps leave the estimate when a longer training replaces it.
+
+**A second copy.** A coordinator that had copied the more trained estimate copied the old one back from a former member, whose last report
+was from before its provisional updates. A peer with provisional mass now copies from no weightless peer with less training.
+`test_the_training_of_a_copied_estimate_cancels_no_later_provisional_step` showed it.

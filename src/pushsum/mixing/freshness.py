@@ -188,7 +188,11 @@ class Freshness(Component):
         If this peer `is_current` or has just joined, it must be newer by the staleness limit.
         """
         clock, report = self._clock, connection.distance_report
-        if report and report.is_provisional and self._state.holding.weight <= 0 and self._compute_lead(report) < 0:
+        # A former member's last report can be from before its provisional updates.
+        is_provisional = report and (
+            report.is_provisional or (self._state.holding.provisional_mass and not report.weight)
+        )
+        if report and is_provisional and self._state.holding.weight <= 0 and self._compute_lead(report) < 0:
             return False
         is_new_peer = clock.mixed_at is None and self._state.holding.weight > 0
         lead_rounds = clock.staleness_limit_s / clock.period_s if is_current or is_new_peer else MIN_LEAD_ROUNDS
