@@ -8,7 +8,10 @@ from tests.protocol.test_publication import is_published
 
 
 @pytest.mark.usefixtures("without_sum_recovery")
-def test_a_merge_that_the_coordinator_never_broadcasts_does_not_block_a_wait(monkeypatch):
+@pytest.mark.parametrize(
+    "max_rounds", [40, pytest.param(12, marks=pytest.mark.xfail(reason="H150", strict=True, raises=AssertionError))]
+)
+def test_a_merge_that_the_coordinator_never_broadcasts_does_not_block_a_wait(max_rounds, monkeypatch):
     def assign_member(members, owner_ids):
         return (members[min(1, len(members) - 1)].contact.peer_id,) * len(owner_ids)
 
@@ -18,5 +21,5 @@ def test_a_merge_that_the_coordinator_never_broadcasts_does_not_block_a_wait(mon
     wait_until(swarm, lambda: is_published(swarm.devices["d"], receipt))
     monkeypatch.setattr(GroupConfiguration, "has_pending_correction", property(lambda group: len(group.members) > 1))
     restart_peer(swarm, "d")
-    wait_until(swarm, lambda: is_published(swarm.devices["d"], receipt), max_rounds=40)
+    wait_until(swarm, lambda: is_published(swarm.devices["d"], receipt), max_rounds)
     assert swarm.devices["d"].get_estimate().tensors["w"] == pytest.approx(2, abs=1e-3)

@@ -293,3 +293,23 @@ def test_the_return_of_an_owner_keeps_the_unread_masked_upload_of_an_uninstalled
     swarm.devices[owner].start()
     swarm.run_rounds(16)
     assert_has_updates(swarm, survivors, _NAMES)
+
+
+@pytest.mark.parametrize(
+    "is_uninstalled",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="L61", strict=True, raises=AssertionError))],
+)
+def test_a_stopped_member_gets_its_part_of_a_published_update_although_the_owner_is_uninstalled(is_uninstalled):
+    swarm = create_swarm(_NAMES, stripe_count=1, upload_mode="plain")
+    (owner,) = list_owners(swarm)
+    updater, *_, member = sorted(swarm.devices.keys() - {owner})
+    submit_update(swarm, updater, len(_NAMES))
+    wait_until(swarm, lambda: any(each.max() > 1 for each in swarm.devices[owner].state.holding.sums.values()))
+    swarm.devices[member].stop()
+    swarm.run_rounds(10)
+    if is_uninstalled:
+        swarm.destroy_disk(owner)
+    swarm.run_rounds(3)
+    swarm.devices[member].start()
+    swarm.run_rounds(60)
+    assert swarm.devices[updater].get_estimate().tensors["w"] == pytest.approx(2, rel=1e-3)
