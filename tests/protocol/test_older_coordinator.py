@@ -3,15 +3,20 @@
 import pytest
 
 from pushsum.wire.configuration import GroupConfiguration
-from tests.protocol.support import create_swarm, restart_peer, submit_update, wait_until
+from tests.protocol.support import (
+    add_peer,
+    create_swarm,
+    get_protocol,
+    list_owners,
+    restart_peer,
+    submit_update,
+    wait_until,
+)
 from tests.protocol.test_publication import is_published
 
 
 @pytest.mark.usefixtures("without_sum_recovery")
-@pytest.mark.parametrize(
-    "max_rounds", [40, pytest.param(12, marks=pytest.mark.xfail(reason="H150", strict=True, raises=AssertionError))]
-)
-def test_a_merge_that_the_coordinator_never_broadcasts_does_not_block_a_wait(max_rounds, monkeypatch):
+def test_a_merge_that_the_coordinator_never_broadcasts_does_not_block_a_wait(monkeypatch):
     def assign_member(members, owner_ids):
         return (members[min(1, len(members) - 1)].contact.peer_id,) * len(owner_ids)
 
@@ -21,5 +26,9 @@ def test_a_merge_that_the_coordinator_never_broadcasts_does_not_block_a_wait(max
     wait_until(swarm, lambda: is_published(swarm.devices["d"], receipt))
     monkeypatch.setattr(GroupConfiguration, "has_pending_correction", property(lambda group: len(group.members) > 1))
     restart_peer(swarm, "d")
-    wait_until(swarm, lambda: is_published(swarm.devices["d"], receipt), max_rounds)
+    wait_until(swarm, lambda: is_published(swarm.devices["d"], receipt), max_rounds=12)
     assert swarm.devices["d"].get_estimate().tensors["w"] == pytest.approx(2, abs=1e-3)
+    add_peer(swarm, "e")
+    wait_until(swarm, lambda: all(each.get_status().group_size == 5 for each in swarm.devices.values()))
+    swarm.run_rounds(4)
+    assert all(get_protocol(swarm, name).mixer.gate.check_gossip() for name in list_owners(swarm))

@@ -35,6 +35,7 @@ from pushsum.mixing.heavy_shares import MAX_MAGNIFICATION, HeavyShares
 from pushsum.mixing.late_mass import LateMass
 from pushsum.mixing.member.pending_weight import PendingWeight
 from pushsum.wire.configuration import get_min_size
+from pushsum.wire.versions import Feature
 
 # A share that waits is delivered again once a round, so a refusal that is older than this has ended.
 _CREDIT_REFUSAL_EXPIRY_ROUNDS = 2
@@ -136,6 +137,12 @@ class MixingGate(MixingComponent):
             return wait
         return Wait(WaitReason.MISSING_WEIGHT, deadline)
 
+    @property
+    def learns_of_merges(self) -> bool:
+        """False if the coordinator runs release 0.3, which broadcasts no change of `Member.is_merged` alone."""
+        connection = self._connections.get_by_contact(self._group.configuration.coordinator)
+        return connection is None or Feature.SUM_RECOVERY in connection.features
+
     def check_gossip(self) -> Wait | None:
         """Return why this peer may neither start nor answer an exchange."""
         if wait := self.check_group() or self._check_syncs():
@@ -230,6 +237,12 @@ class MixingGate(MixingComponent):
             self._gossip_wait = max(self._gossip_wait, wait, key=lambda each: each.deadline)
         if not new.has_pending_correction:
             self._correction_wait = None
+        elif not self.learns_of_merges:
+            # The flag may have stayed set since an earlier merge, so each new member starts another wait.
+            has_new_member = any(each.contact.peer_id not in old.by_peer_id for each in new.members)
+            if has_new_member or self._correction_wait is None:
+                deadline = now + tuning.MAX_STALE_ROUNDS * self._clock.period_s
+                self._correction_wait = Wait(WaitReason.CORRECTION, deadline)
         elif self._correction_wait is None:
             self._correction_wait = Wait(
                 WaitReason.CORRECTION, now + tuning.MAX_WITHHOLDING_ROUNDS * self._clock.period_s
