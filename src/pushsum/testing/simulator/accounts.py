@@ -54,8 +54,8 @@ class BatchAccountant:
         # The estimate itself may move again within the batch of an adoption.
         self._adopted_stripes: list[Float64Array] = []
         self.debits: list[Amount] = []
-        # Those of `debits` that an owner has returned to its former members, by the incarnation that had the sum.
-        self.returned_parts: dict[int, list[Amount]] = {}
+        # Those of `debits` that an owner has returned to its former members.
+        self.returned_parts: list[Amount] = []
 
     def apply_record(self, record: records.Record) -> None:
         version, obligations = self._version, self._obligations
@@ -75,7 +75,7 @@ class BatchAccountant:
                     handover = Obligations(outbox={(copy.channel, number) for number in numbers})
                 self._debit_share(receiver.incarnation, self._measure_share(share), handover)
                 if isinstance(share, MassShare) and share.owner_incarnation is not None:
-                    self.returned_parts.setdefault(share.owner_incarnation, []).append(self.debits[-1])
+                    self.returned_parts.append(self.debits[-1])
             case records.UploadCommitted(receiver=receiver, share=share):
                 channel = record.get_channel(version.chain[-1].incarnation)
                 self._debit_share(receiver.incarnation, self._measure_share(share), None, channel)
