@@ -16,8 +16,9 @@ In pairs, a step's distance now includes its magnification, which had limited re
 A language model's check broke a first version. A seed that had adopted erased the training from before that, so a seed now protects its
 progress since the initial model. Under `hold`, its rebase blocked its `leave`, so it does not rebase there.
 
-**Open.** Seeds still pull back if any of the training was provisional ([L121](L121-no-rebase-during-outage.md)). Seeds 22 and 25 of the
-search also lose much of their last night in groups, for a cause that is not traced.
+**Open.** Seeds still pull back if any of the training was provisional ([L121](L121-no-rebase-during-outage.md)). So one of the three schedules
+still fails: a night fell from 10 to 7.6. In groups, seed 25 of the search keeps a quarter of its last night, as it did before this fix, and seed 22
+kept half on one build. Their cause is not traced.
 
 *Rejected.* One returning phone could save the difference for the whole group, but two that return together would both do so.
 
